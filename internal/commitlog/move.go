@@ -58,11 +58,7 @@ func (u Update) Encode() []byte {
 	buffer := append(codec.AppendBytes(nil, u.Name), u.Epoch[:]...)
 	buffer = codec.AppendInt(codec.AppendBool(codec.AppendBool(buffer, u.IsOnPeer), u.IsRepeat), len(u.Moves))
 	for _, move := range u.Moves {
-		buffer = append(codec.AppendInt(append(buffer, byte(move.Kind)), move.Sequence), move.Head[:]...)
-		buffer = append(codec.AppendInt(buffer, move.Generation), move.Previous[:]...)
-		buffer = codec.AppendBool(slice.AppendAddress(buffer, move.Slice), move.IsMirrored)
-		buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, move.EarliestTime), move.LatestTime), move.RunStart)
-		buffer = codec.AppendBytes(buffer, move.Author)
+		buffer = AppendMove(buffer, move)
 	}
 	return buffer
 }
@@ -73,13 +69,8 @@ func DecodeUpdate(payload []byte) (Update, error) {
 	u := Update{Name: string(decoder.ReadBytes()), Epoch: decoder.ReadID(), IsOnPeer: decoder.ReadBool(), IsRepeat: decoder.ReadBool()}
 	u.Moves = make([]Move, decoder.ReadCount(object.HashSize))
 	for index := range u.Moves {
-		move := &u.Moves[index]
-		move.Kind, move.Sequence = MoveKind(decoder.ReadBounded(int(MoveUpgrade))), decoder.ReadInt()
-		decoder.ReadInto(move.Head[:])
-		move.Generation, move.Previous = decoder.ReadInt(), decoder.ReadID()
-		move.Slice, move.IsMirrored = slice.ReadAddress(decoder), decoder.ReadBool()
-		move.EarliestTime, move.LatestTime, move.RunStart = decoder.ReadInt(), decoder.ReadInt(), decoder.ReadInt()
-		move.Author = string(decoder.ReadBytes())
+		move := ReadMove(decoder)
+		u.Moves[index] = move
 		if move.Kind == 0 || move.Head.IsZero() || (index > 0 && move.Sequence <= u.Moves[index-1].Sequence) {
 			decoder.Fail()
 		}
@@ -88,4 +79,24 @@ func DecodeUpdate(payload []byte) (Update, error) {
 		decoder.Fail()
 	}
 	return u, decoder.Finish("entry of a ref's record")
+}
+
+// AppendMove appends the encoding of move.
+func AppendMove(buffer []byte, move Move) []byte {
+	buffer = append(codec.AppendInt(append(buffer, byte(move.Kind)), move.Sequence), move.Head[:]...)
+	buffer = append(codec.AppendInt(buffer, move.Generation), move.Previous[:]...)
+	buffer = codec.AppendBool(slice.AppendAddress(buffer, move.Slice), move.IsMirrored)
+	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, move.EarliestTime), move.LatestTime), move.RunStart)
+	return codec.AppendBytes(buffer, move.Author)
+}
+
+// ReadMove decodes the result of AppendMove.
+func ReadMove(decoder *codec.Decoder) (move Move) {
+	move.Kind, move.Sequence = MoveKind(decoder.ReadBounded(int(MoveUpgrade))), decoder.ReadInt()
+	decoder.ReadInto(move.Head[:])
+	move.Generation, move.Previous = decoder.ReadInt(), decoder.ReadID()
+	move.Slice, move.IsMirrored = slice.ReadAddress(decoder), decoder.ReadBool()
+	move.EarliestTime, move.LatestTime, move.RunStart = decoder.ReadInt(), decoder.ReadInt(), decoder.ReadInt()
+	move.Author = string(decoder.ReadBytes())
+	return move
 }

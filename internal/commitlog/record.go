@@ -61,14 +61,16 @@ type Position struct {
 // IsZero reports whether p is no position.
 func (p Position) IsZero() bool { return p.Offset == 0 }
 
-func appendPosition(buffer []byte, p Position) []byte {
+// AppendPosition appends the encoding of p.
+func AppendPosition(buffer []byte, p Position) []byte {
 	if buffer = codec.AppendInt(buffer, p.Offset); p.IsZero() {
 		return buffer
 	}
 	return append(buffer, p.Anchor[:]...)
 }
 
-func readPosition(decoder *codec.Decoder) (p Position) {
+// ReadPosition decodes the result of AppendPosition.
+func ReadPosition(decoder *codec.Decoder) (p Position) {
 	if p.Offset = decoder.ReadInt(); p.Offset >= AnchorSize {
 		decoder.ReadInto(p.Anchor[:])
 	} else if !p.IsZero() {
@@ -87,12 +89,12 @@ func EncodeBarrier(nonce codec.ID) []byte { return appendAnchor(nil, nonce) }
 
 // EncodeFence returns an append that also makes every entry with an earlier base void.
 func EncodeFence(nonce codec.ID) []byte {
-	return appendAnchor(bytes.Repeat([]byte{' '}, WindowSize), nonce)
+	return appendAnchor(bytes.Clone(fencePadding), nonce)
 }
 
 // EncodeEntry returns the append of an entry: two frames of equal length, and the anchor. nonce is new in every attempt.
 func EncodeEntry(nonce codec.ID, base Position, payload []byte) ([]byte, error) {
-	body := append(appendPosition(append([]byte{kindFirstCopy}, nonce[:]...), base), payload...)
+	body := append(AppendPosition(append([]byte{kindFirstCopy}, nonce[:]...), base), payload...)
 	first := encodeFrame(body, WindowSize)
 	if len(first) > MaxFrameSize || base.IsZero() {
 		return nil, failure.Errorf(failure.ErrInvalid, "an entry has %d bytes and base %d; it needs a base, and at most %d bytes",
@@ -109,11 +111,11 @@ func EncodeReceipt(nonce, entryNonce codec.ID, unixTime int64) []byte {
 
 // Entry is an intact entry of a record.
 type Entry struct {
-	// Start is the offset of its first frame.
-	Start   int64
-	Nonce   codec.ID
-	Base    Position
-	Payload []byte
+	// Start is the offset of its first frame. End is that of its append, unless another one has split it.
+	Start, End int64
+	Nonce      codec.ID
+	Base       Position
+	Payload    []byte
 }
 
 // Extent is a range of a file's bytes.
@@ -147,6 +149,8 @@ type Contents struct {
 	Orphans []Entry
 	// ArrivalTimes has the time of each receipt, by the nonce of its entry.
 	ArrivalTimes map[codec.ID]int64
+	// HasUndecided is set if Decode has omitted an entry.
+	HasUndecided bool
 }
 
 // Decode applies the window rule. It omits an entry whose base's anchor precedes e, which cannot happen to one that
@@ -161,7 +165,7 @@ func (e Extent) Decode() (contents Contents) {
 			}
 			continue
 		}
-		entry := Entry{Start: e.Offset + int64(next.start), Nonce: next.fields.ReadID(), Base: readPosition(next.fields)}
+		entry := Entry{Start: e.Offset + int64(next.start), Nonce: next.fields.ReadID(), Base: ReadPosition(next.fields)}
 		entry.Payload = next.fields.ReadRaw(next.fields.Len())
 		length := int64(next.end - next.start)
 		if next.kind > kindSecondCopy || next.fields.HasFailed() || length < WindowSize || isDecided[entry.Nonce] {
@@ -172,11 +176,13 @@ func (e Extent) Decode() (contents Contents) {
 			// Other appends between the two frames make this too high, and never too low.
 			entry.Start -= length
 		}
+		entry.End = entry.Start + 2*length + AnchorSize
 		switch {
 		case entry.Start >= entry.Base.Offset+WindowSize:
 		case entry.Start < entry.Base.Offset:
 			contents.Orphans = append(contents.Orphans, entry)
 		case entry.Base.Offset-AnchorSize < e.Offset:
+			contents.HasUndecided = true
 		case e.HasPosition(entry.Base):
 			contents.Accepted = append(contents.Accepted, entry)
 		default:
@@ -185,3 +191,22 @@ func (e Extent) Decode() (contents Contents) {
 	}
 	return contents
 }
+
+// MayCutEntry reports whether an entry that starts before offset may be undecidable in e, because e ends before its second frame does.
+func (e Extent) MayCutEntry(offset int64) bool {
+	return bytes.Count(e.Data[min(max(offset-e.Offset, 0), int64(len(e.Data))):], []byte{frameEnd}) < 2
+}
+
+// CountInvalidBytes returns how many bytes of e from offset on belong to no valid frame, no fence, and no anchor after a frame.
+func (e Extent) CountInvalidBytes(offset int64) int {
+	data := e.Data[min(max(offset-e.Offset, 0), int64(len(e.Data))):]
+	count := len(data) - bytes.Count(data, fencePadding)*(WindowSize+AnchorSize)
+	for next := range iterateFrames(data) {
+		if count -= next.end - next.start; next.kind != kindFirstCopy {
+			count -= AnchorSize
+		}
+	}
+	return max(count, 0)
+}
+
+var fencePadding = bytes.Repeat([]byte{' '}, WindowSize)

@@ -10,6 +10,8 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
+var zeroSector [SectorSize]byte
+
 func isWrite(request transport.Request) bool { return request.Operation.IsWrite() }
 
 // RunBatch runs requests so that each begins after every earlier write has succeeded. Reads without a write between
@@ -71,6 +73,11 @@ func (c *Client) runReads(ctx context.Context, requests []transport.Request) ([]
 	group.SetLimit(maxParallelRequestCount)
 	for index, request := range requests {
 		group.Go(func() (err error) {
+			if request.ZeroesBadSectors {
+				data, _, err := c.ReadWithSubstitute(ctx, request.Path, request.Offset, request.Length, zeroSector[:])
+				replies[index], err = request.AllowAbsence(transport.Reply{Data: data}, err)
+				return err
+			}
 			replies[index], err = transport.SendRequest(ctx, c, request)
 			return err
 		})

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// MaxParallelCount bounds the records, or directories, that one call reads from a server at a time.
+const MaxParallelCount = 128
+
+func (m *Member) newNoteAppend(feed int, note commitlog.Note, mayCreate bool) transport.Request {
+	note.Nonce = m.GenerateID()
+	return transport.Request{
+		Operation: transport.OperationAppend, Path: m.GetFeedPath(feed), Data: note.Encode(),
+		MustExist: !mayCreate, HasDurableEntry: !mayCreate, CreatesParent: mayCreate,
+	}
+}
+
+// AppendNote durably appends note, with a new nonce, to the feed at index. It is for an entry whose writer has left no note.
+func (m *Member) AppendNote(ctx context.Context, feed int, note commitlog.Note) error {
+	for retry := m.StartRetry(); ; {
+		_, err := m.runWriteBatch(ctx, retry.failureCount, m.newNoteAppend(feed, note, true))
+		if err == nil {
+			return nil
+		} else if err := retry.WaitAfterFailure(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// Cursors are a reader's positions in the feeds of one member. The zero value is none. They can be stored as JSON.
+type Cursors struct {
+	Epoch      codec.ID
+	Generation int64
+	Feeds      [commitlog.FeedCount]commitlog.Cursor
+}
+
+// ReadFeeds returns the refs that have notes after cursors, and the next cursors. Unless isComplete is set, a note may be lost or the
+// notes exceed maxNoteCount, and the caller must then call ListRecords. It stores next only after the heads that it reads.
+func (m *Member) ReadFeeds(ctx context.Context, cursors Cursors, maxNoteCount int) (refs []commitlog.RefID, next Cursors, isComplete bool, _ error) {
+	next = Cursors{Epoch: m.GetMembership().Epoch, Generation: m.session.GetSnapshot().FeedGeneration}
+	if cursors.Epoch != next.Epoch || cursors.Generation != next.Generation {
+		cursors = Cursors{}
+	}
+	var notes [commitlog.FeedCount][]commitlog.Note
+	var areComplete [commitlog.FeedCount]bool
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, cursor := range cursors.Feeds {
+		group.Go(func() (err error) {
+			// One busy ref has all of its notes in one feed.
+			notes[index], next.Feeds[index], areComplete[index], err = m.readFeed(groupContext, index, cursor, int64(maxNoteCount/4+2)*commitlog.NoteSize)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, cursors, false, err
+	}
+	noted := map[commitlog.RefID]bool{}
+	for _, note := range slices.Concat(notes[:]...) {
+		noted[note.Ref] = true
+	}
+	delete(noted, commitlog.RefID{})
+	return slices.SortedFunc(maps.Keys(noted), commitlog.RefID.Compare), next, !slices.Contains(areComplete[:], false), nil
+}
+
+func (m *Member) readFeed(ctx context.Context, index int, cursor commitlog.Cursor, maxLength int64) (
+	notes []commitlog.Note, next commitlog.Cursor, isComplete bool, _ error,
+) {
+	feedPath := m.GetFeedPath(index)
+	if cursor.End >= commitlog.NoteSize {
+		extent, err := m.ReadExtent(ctx, feedPath, cursor.End-commitlog.NoteSize, maxLength)
+		if err != nil {
+			return nil, next, false, err
+		}
+		if next = extent.FindCursor(); int64(len(extent.Data)) < maxLength && next.End > 0 {
+			notes, isComplete = cursor.ReadNotes(extent.Data)
+			return notes, next, isComplete, nil
+		}
+	}
+	replies, err := m.Client.RunBatch(ctx, 0, newOptionalStat(feedPath))
+	for span := int64(2 * commitlog.NoteSize); err == nil; span *= 16 {
+		var extent commitlog.Extent
+		extent, err = m.readToEnd(ctx, feedPath, max(0, replies[0].Info.Size-span), replies[0].Info.Size)
+		if next = extent.FindCursor(); next.End > 0 || extent.Offset == 0 {
+			break
+		}
+	}
+	return nil, next, false, err
+}
+
+// ListRecords returns the size and modification time of the record of each branch, or of each tag. A record may have no accepted entry.
+func (m *Member) ListRecords(ctx context.Context, isTag bool) (map[commitlog.RefID]transport.FileInfo, error) {
+	root := m.GetPath(getRefDirectory(isTag))
+	directories, err := m.Client.List(ctx, root)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = m.CheckDirectory(ctx) // a backup may omit an empty directory
+	}
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	records := map[commitlog.RefID]transport.FileInfo{}
+	directories = slices.DeleteFunc(directories, func(info transport.FileInfo) bool { return !info.IsDir || len(info.Name) != 2 })
+	return records, RunParallel(ctx, directories, func(ctx context.Context, directory transport.FileInfo) error {
+		files, err := m.Client.List(ctx, path.Join(root, directory.Name))
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, file := range files {
+			if digest, isValid := codec.ParseID(file.Name); isValid && file.Name[:2] == directory.Name {
+				records[commitlog.RefID{Digest: digest, IsTag: isTag}] = file
+			}
+		}
+		return err
+	})
+}
+
+// RunParallel calls run for each of items, MaxParallelCount at a time, until one fails.
+func RunParallel[T any](ctx context.Context, items []T, run func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(MaxParallelCount)
+	for _, item := range items {
+		group.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			return run(ctx, item)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// FormatVersion is the version in the format file.
+const FormatVersion = 3
+
+// FormatPath and the store directory, whose name begins with StorePrefix, are in a server's directory.
+const (
+	FormatPath  = "format"
+	StorePrefix = "store-"
+)
+
+// Paths in the store directory.
+const (
+	StatePath       = "state"
+	ReservePath     = "reserve"
+	BranchDirectory = "heads"
+	TagDirectory    = "tags"
+	FeedDirectory   = "feeds"
+	OfferDirectory  = "offers"
+	BucketDirectory = "buckets"
+)
+
+var storeDirectories = []string{
+	BranchDirectory, TagDirectory, FeedDirectory, OfferDirectory, BucketDirectory, packstore.PackDirectory, packstore.LockDirectory,
+}
+
+// defaultReserveSize is room for a few thousand seals.
+const defaultReserveSize = 256 << 10
+
+func getRefDirectory(isTag bool) string {
+	if isTag {
+		return TagDirectory
+	}
+	return BranchDirectory
+}
+
+// GetRecordPath returns the path of a ref's record.
+func (m *Member) GetRecordPath(ref commitlog.RefID) string {
+	name := ref.Digest.String()
+	return m.GetPath(path.Join(getRefDirectory(ref.IsTag), name[:2], name))
+}
+
+// GetFeedPath returns the path of the change feed at index.
+func (m *Member) GetFeedPath(index int) string {
+	return m.GetPath(fmt.Sprintf("%s/%x-%d", FeedDirectory, index, m.session.GetSnapshot().FeedGeneration))
+}
+
+// GetWitnessPath returns the path of the witness file.
+func (m *Member) GetWitnessPath() string {
+	return m.GetPath(fmt.Sprintf("%s/witness-%d", FeedDirectory, m.session.GetSnapshot().FeedGeneration))
+}
+
+type formatFile struct {
+	Version    int      `json:"bkv_format"`
+	Repository codec.ID `json:"repository"`
+	Checksum   codec.ID `json:"checksum"`
+}
+
+// EncodeFormat returns the format file of a repository.
+func EncodeFormat(repository codec.ID) []byte {
+	encoded, _ := json.Marshal(formatFile{FormatVersion, repository, codec.ComputeDigest(fmt.Appendf(nil, "%d %s", FormatVersion, repository))})
+	return append(encoded, '\n')
+}
+
+// readFormat returns the format file, which is empty if it is absent or unreadable.
+func (m *Member) readFormat(ctx context.Context) ([]byte, error) {
+	data, err := m.Client.ReadReplaceable(ctx, FormatPath, 0, 4<<10)
+	return data, ignoreError(err, fs.ErrNotExist)
+}
+
+// RestoreFormat writes the format file of the snapshot's repository, unless the server has exactly that.
+func (m *Member) RestoreFormat(ctx context.Context) error {
+	expected := EncodeFormat(m.session.GetSnapshot().Repository)
+	if data, err := m.readFormat(ctx); err != nil || slices.Equal(data, expected) {
+		return err
+	}
+	return m.Client.Replace(ctx, FormatPath, expected)
+}
+
+// RestoreLayout creates what the existing store directory lacks of its directories, feeds and reserve. A backup may omit them.
+func (m *Member) RestoreLayout(ctx context.Context) error {
+	var directories, files errgroup.Group
+	for _, name := range storeDirectories {
+		directories.Go(func() error { return ignoreError(m.Client.Mkdir(ctx, m.GetPath(name)), fs.ErrExist) })
+	}
+	if err := directories.Wait(); err != nil {
+		return err
+	}
+	for index := range commitlog.FeedCount {
+		files.Go(func() error {
+			if info, err := m.Client.Stat(ctx, m.GetFeedPath(index)); ignoreError(err, fs.ErrNotExist) != nil || info.Size > 0 {
+				return err
+			}
+			// A cursor needs a note.
+			return m.AppendNote(ctx, index, commitlog.Note{})
+		})
+	}
+	files.Go(func() error { return ignoreError(m.RestoreReserve(ctx), transport.ErrNoSpace) })
+	return files.Wait()
+}
+
+// RestoreReserve writes the reserve file if a full disk has used it up, or if its writer was interrupted.
+func (m *Member) RestoreReserve(ctx context.Context) error {
+	reservePath, size := m.GetPath(ReservePath), m.session.Config.Environment.Sizes.Reserve
+	if size == 0 {
+		size = defaultReserveSize
+	}
+	if info, err := m.Client.Stat(ctx, reservePath); ignoreError(err, fs.ErrNotExist) != nil || info.Size >= int64(size) {
+		return err
+	}
+	// A compressing file system would reserve no room for a repeated byte.
+	reserve := make([]byte, size)
+	m.fill(reserve)
+	isExtended, err := m.Client.ReplaceOrExtend(ctx, reservePath, reserve)
+	if isExtended && errors.Is(err, transport.ErrNoSpace) {
+		return errors.Join(err, m.Client.Delete(ctx, reservePath)) // it has taken the last free bytes
+	}
+	return err
+}
+
+// UseReserve runs write, and again after deleting the reserve file if the disk is full.
+func (m *Member) UseReserve(ctx context.Context, write func() error) error {
+	if err := write(); !errors.Is(err, transport.ErrNoSpace) {
+		return err
+	}
+	if err := m.Client.Delete(ctx, m.GetPath(ReservePath)); err != nil {
+		return err
+	}
+	return write()
+}
+
+// ProbeStorage checks that the server's storage is safe for appends, unless this clone has done so. It must precede the first
+// write. The methods of this package call it themselves.
+func (m *Member) ProbeStorage(ctx context.Context) error {
+	m.probeMutex.Lock()
+	defer m.probeMutex.Unlock()
+	getProbe := m.session.Config.Environment.GetProbe
+	if m.isProbed || getProbe == nil || getProbe(m.URL) == nil {
+		return nil
+	}
+	err := getProbe(m.URL)(ctx, m.Client)
+	defer m.lock()()
+	m.isProbed = err == nil
+	return err
+}
+
+func ignoreError(err, ignored error) error {
+	if errors.Is(err, ignored) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+// This file reads and extends any record: that of a ref, or "state".
+
+// tailReadSize holds three ordinary entries.
+const tailReadSize = 1536
+
+// tail is what a clone remembers of a record.
+type tail struct {
+	// entry is the last accepted one, and arrivalTime that of its receipt, or 0.
+	entry       commitlog.Entry
+	arrivalTime int64
+	isOwnEntry  bool
+	// own is the end of this clone's last acknowledged append. The clone has read the record up to there.
+	own commitlog.Position
+}
+
+// isDurable reports whether the fsync of an own append has covered the entry.
+func (t tail) isDurable() bool { return t.own.Offset > t.entry.Start }
+
+// getReadOffset returns where the next read begins. A provisional entry is read again, since a power loss can replace it.
+func (t tail) getReadOffset() int64 {
+	if t.isDurable() {
+		return t.own.Offset - commitlog.AnchorSize
+	}
+	return max(0, t.entry.Base.Offset-commitlog.AnchorSize)
+}
+
+// logView is a record at one moment.
+type logView struct {
+	tail
+	// extent reaches the end of the record.
+	extent   commitlog.Extent
+	contents commitlog.Contents
+	modTime  time.Time
+	isAbsent bool
+	// lacksOwn is set if the record has lost the append that was tail.own.
+	lacksOwn bool
+}
+
+// hasOpenWindow reports whether an entry whose base is v.own could still be accepted.
+func (v logView) hasOpenWindow() bool {
+	return !v.own.IsZero() && v.extent.GetEnd() < v.own.Offset+commitlog.WindowSize
+}
+
+func newLogRead(path string, offset, length int64) transport.Request {
+	return transport.Request{Operation: transport.OperationRead, Path: path, Offset: offset, Length: length, IsOptional: true, ZeroesBadSectors: true}
+}
+
+func newOptionalStat(path string) transport.Request {
+	return transport.Request{Operation: transport.OperationStat, Path: path, IsOptional: true}
+}
+
+// ReadExtent returns up to length bytes of an append-only file. An absent file is empty, and a bad sector reads as zeros.
+func (m *Member) ReadExtent(ctx context.Context, path string, offset, length int64) (commitlog.Extent, error) {
+	replies, err := m.Client.RunBatch(ctx, 0, newLogRead(path, offset, length))
+	if err != nil {
+		return commitlog.Extent{}, err
+	}
+	return commitlog.Extent{Offset: offset, Data: replies[0].Data}, nil
+}
+
+// readToEnd returns a file from offset to its end, which is about size, in one reply.
+func (m *Member) readToEnd(ctx context.Context, path string, offset, size int64) (commitlog.Extent, error) {
+	for length := max(size-offset, 0) + tailReadSize; ; length *= 2 {
+		if extent, err := m.ReadExtent(ctx, path, offset, length); err != nil || int64(len(extent.Data)) < length {
+			return extent, err
+		}
+	}
+}
+
+// logRead is the read of a record's tail within a batch.
+type logRead struct {
+	path  string
+	known tail
+	// appended is an append that precedes the read in the batch, and nonce is its nonce.
+	appended []byte
+	nonce    codec.ID
+}
+
+func (r logRead) listRequests() []transport.Request {
+	return []transport.Request{newLogRead(r.path, r.known.getReadOffset(), tailReadSize+int64(len(r.appended))), newOptionalStat(r.path)}
+}
+
+// newAppend returns the request for r.appended. An accepted entry shows that its author has synced the directory.
+func (r logRead) newAppend(createsParent bool) transport.Request {
+	exists := !r.known.own.IsZero() || r.known.entry.Start > 0
+	return transport.Request{
+		Operation: transport.OperationAppend, Path: r.path, Data: r.appended, Offset: max(r.known.own.Offset, r.known.entry.End),
+		HasDurableEntry: exists, CreatesParent: createsParent && !exists,
+	}
+}
+
+// finishRead turns the replies to r.listRequests into a view. It reads more only if they do not include the last accepted entry.
+func (m *Member) finishRead(ctx context.Context, r logRead, replies []transport.Reply) (view logView, err error) {
+	request, size := r.listRequests()[0], replies[1].Info.Size
+	view = logView{tail: r.known, modTime: replies[1].Info.ModTime, isAbsent: replies[0].IsAbsent}
+	view.extent = commitlog.Extent{Offset: request.Offset, Data: replies[0].Data}
+	isAtEnd := int64(len(view.extent.Data)) < request.Length
+	if own := r.known.own; !own.IsZero() && !view.extent.HasPosition(own) && (own.Offset > request.Offset || len(view.extent.Data) == 0) {
+		// Another request tells a lost append from a corrupt reply.
+		hasOwn, err := m.hasPosition(ctx, r.path, own)
+		if err != nil {
+			return view, err
+		}
+		if view.lacksOwn, isAtEnd = !hasOwn, false; !hasOwn {
+			view.tail = tail{}
+		}
+	}
+	for span := int64(tailReadSize + len(r.appended)); ; span *= 4 {
+		if isAtEnd {
+			view.contents = view.extent.Decode()
+			accepted := view.contents.Accepted
+			isUnchanged := view.isDurable() && view.extent.HasPosition(view.own) && !view.contents.HasUndecided
+			// An undecided entry starts within a window of the extent's start, and so precedes each accepted one.
+			if len(accepted) > 0 {
+				view.setEntry(accepted[len(accepted)-1])
+				break
+			} else if isUnchanged {
+				view.setEntry(view.entry)
+				break
+			} else if view.extent.Offset == 0 {
+				view.setEntry(commitlog.Entry{})
+				break
+			}
+			size = min(size, view.extent.Offset)
+		}
+		if view.extent, err = m.readToEnd(ctx, r.path, max(0, size-span), max(size, view.extent.GetEnd())); err != nil {
+			return view, err
+		}
+		isAtEnd = true
+	}
+	if r.appended != nil {
+		if position := view.extent.FindAppend(r.nonce); !position.IsZero() {
+			view.own = position
+		}
+		view.isOwnEntry = view.isOwnEntry || view.entry.Nonce == r.nonce
+	}
+	return view, nil
+}
+
+func (v *logView) setEntry(entry commitlog.Entry) {
+	if entry.Nonce != v.entry.Nonce {
+		v.arrivalTime, v.isOwnEntry = 0, false
+	}
+	v.entry, v.arrivalTime = entry, max(v.arrivalTime, v.contents.ArrivalTimes[entry.Nonce])
+}
+
+// hasAppended reports whether v.own is the append of r.
+func (v logView) hasAppended(r logRead) bool { return v.own.Anchor == commitlog.GetAnchor(r.nonce) }
+
+// hasAccepted reports whether the entry that r has appended is accepted.
+func (v logView) hasAccepted(r logRead) bool {
+	return slices.ContainsFunc(v.contents.Accepted, func(entry commitlog.Entry) bool { return entry.Nonce == r.nonce })
+}
+
+func newPositionRead(path string, position commitlog.Position) transport.Request {
+	return newLogRead(path, max(0, position.Offset-commitlog.AnchorSize), commitlog.AnchorSize)
+}
+
+func (m *Member) hasPosition(ctx context.Context, path string, position commitlog.Position) (bool, error) {
+	replies, err := m.Client.RunBatch(ctx, 0, newPositionRead(path, position))
+	if err != nil || position.Anchor.Matches(replies[0].Data) {
+		return err == nil, err
+	}
+	return false, m.CheckDirectory(ctx)
+}
+
+// runWriteBatch is reliable.Client.RunBatch for appends to records and feeds. A failed fsync takes the member out of service.
+func (m *Member) runWriteBatch(ctx context.Context, attemptCount int, requests ...transport.Request) ([]transport.Reply, error) {
+	if err := m.ProbeStorage(ctx); err != nil {
+		return nil, err
+	}
+	replies, err := m.Client.RunBatch(ctx, attemptCount, requests...)
+	if errors.Is(err, transport.ErrSyncFailed) {
+		err = m.ReportLoss(commitlog.StaleSyncFailure, "%v", err)
+	}
+	return replies, err
+}
+
+// Retry paces the attempts at one write. Its zero value is not valid.
+type Retry struct {
+	member  *Member
+	backoff *reliable.Backoff
+	// failureCount counts the attempts without a reply, and raceCount those that another writer has overtaken.
+	failureCount, raceCount int
+}
+
+// StartRetry returns a Retry whose timeout runs from now.
+func (m *Member) StartRetry() *Retry { return &Retry{member: m, backoff: m.Client.StartBackoff()} }
+
+// WaitAfterFailure returns nil once the next attempt is due, unless cause is definite or the retry timeout has passed.
+func (r *Retry) WaitAfterFailure(ctx context.Context, cause error) error {
+	if errors.Is(cause, failure.ErrCorrupt) {
+		return cause
+	}
+	r.failureCount++
+	return r.backoff.Wait(ctx, cause)
+}
+
+// WaitAfterRace waits for a random time that doubles with each call, so that one of the racing writers gets through.
+func (r *Retry) WaitAfterRace(ctx context.Context) error {
+	if r.raceCount++; r.raceCount > maxRaceCount {
+		return errContended
+	}
+	r.backoff = r.member.Client.StartBackoff()
+	limit := max(r.member.Client.GetTiming().GetRoundTripTime(), time.Millisecond) << min(r.raceCount, 12)
+	return reliable.Sleep(ctx, r.member.DrawDuration(min(limit, maxRaceDelay)))
+}
+
+const (
+	maxRaceCount = 40
+	maxRaceDelay = 4 * time.Second
+)
+
+var errContended = failure.Errorf(failure.ErrUnreachable, "other writers have overtaken %d attempts to append to one record", maxRaceCount)

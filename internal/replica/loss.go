@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+// maxFlagDelay spreads the flags of the clients that find one loss at the same time, so that few of them write.
+const maxFlagDelay = time.Second
+
+// finding is a loss that a clone has found. It is stored, since its evidence can disappear before a flag has been written.
+type finding struct {
+	Directory string
+	Epoch     codec.ID
+	Reason    commitlog.StaleReasons
+	Message   string
+}
+
+func (f *finding) Error() string {
+	if f.Reason == commitlog.StaleSyncFailure {
+		return f.Message + "; the server is out of service until `bkv repair`, which must follow a remount"
+	}
+	return fmt.Sprintf("%v: %s; run `bkv repair`", failure.ErrServerLost, f.Message)
+}
+
+func (f *finding) Unwrap() error { return failure.ErrServerLost }
+
+// ReportLoss takes m out of service for this clone, until its next epoch, and returns the error for the step. The end of the
+// operation flags it for all clients. The evidence must have been read in the current attempt at the operation.
+func (m *Member) ReportLoss(reason commitlog.StaleReasons, format string, args ...any) error {
+	defer m.lock()()
+	found := &finding{m.directory, m.getMembership().Epoch, reason, fmt.Sprintf(format, args...)}
+	if m.finding == nil || reason == commitlog.StaleSyncFailure {
+		m.finding = found
+	}
+	if reason == commitlog.StaleSyncFailure {
+		m.failure = found
+	}
+	return found
+}
+
+// reportLostAppend is ReportLoss for acknowledged bytes. On a member that is out of service already, it only voids the repair.
+func (m *Member) reportLostAppend(subject string, offset int64) error {
+	unlock := m.lock()
+	isStale := m.staleness != nil || m.getMembership().StaleReasons != 0
+	m.hasRolledBack = m.hasRolledBack || isStale
+	if unlock(); isStale {
+		return nil
+	}
+	return m.ReportLoss(commitlog.StaleLoss, "%s lacks the acknowledged bytes before offset %d", subject, offset)
+}
+
+// checkRecord reports the losses that one record shows.
+func (m *Member) checkRecord(ctx context.Context, ref commitlog.RefID, view logView) error {
+	if view.lacksOwn {
+		return m.reportLostAppend(m.describeRef(ref), m.newRecordRead(ref).known.own.Offset)
+	}
+	if m.GetError() != nil {
+		return nil
+	}
+	for _, orphan := range view.contents.Orphans {
+		if update, err := commitlog.DecodeUpdate(orphan.Payload); err == nil && update.Epoch == m.GetMembership().Epoch {
+			if err := m.CheckPosition(ctx, ref, orphan.Base); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// flagFindings records the findings in the snapshot. A client without write access cannot, and still does not use the member.
+func (s *Session) flagFindings(ctx context.Context) {
+	isUnflagged := func(m *Member) bool {
+		defer m.lock()()
+		if m.finding == nil || m.finding.Epoch != m.getMembership().Epoch {
+			return false
+		}
+		return m.getMembership().StaleReasons&(m.finding.Reason|commitlog.StaleSyncFailure) == 0 &&
+			(m.finding.Reason == commitlog.StaleSyncFailure || m.getMembership().StaleReasons == 0)
+	}
+	s.saveFindings()
+	if !slices.ContainsFunc(s.Members, isUnflagged) || s.forbidsFlags {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalWriteTimeout)
+	defer cancel()
+	if reliable.Sleep(ctx, s.DrawDuration(min(maxFlagDelay, 25*s.Members[0].Client.GetTiming().GetRoundTripTime()))) != nil {
+		return
+	}
+	// The flag changes no result of the operation, and a failure to write it must not either.
+	fork := s.Fork()
+	fork.forbidsFlags = true
+	for _, m := range fork.Members {
+		if _, isLoss := m.failure.(*finding); isLoss { //nolint:errorlint // ReportLoss stores it unwrapped
+			m.failure = nil
+		}
+	}
+	_ = fork.ContinueOperation(ctx, func(ctx context.Context) error {
+		if _ = fork.RunOn(ctx, fork.ListReachable(), func(ctx context.Context, m *Member) error { return m.readSnapshot(ctx) }); fork.evaluate() != nil ||
+			!slices.ContainsFunc(fork.Members, isUnflagged) {
+			return nil
+		}
+		return fork.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
+			for _, m := range fork.Members {
+				if isUnflagged(m) {
+					next.Members[m.GetIndex()].StaleReasons |= m.finding.Reason
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// lossFile is the only file that a session writes without being exclusive.
+type lossFile struct {
+	Findings []finding
+	// LostURLs were out of service when they were last contacted.
+	LostURLs []string
+}
+
+func (s *Session) saveFindings() {
+	if s.Config.Files == nil {
+		return
+	}
+	stored := readLossFile(s.Config)
+	next := lossFile{Findings: slices.Clone(stored.Findings), LostURLs: slices.Clone(stored.LostURLs)}
+	s.mutex.Lock()
+	for _, m := range s.Members {
+		if !m.isRefreshed && m.finding == nil {
+			continue
+		}
+		// Another session may have stored a finding of the current epoch meanwhile.
+		next.Findings = slices.DeleteFunc(next.Findings, func(f finding) bool {
+			return s.snapshot.FindMember(f.Directory) < 0 || (f.Directory == m.directory && (f.Epoch != m.getMembership().Epoch || m.finding != nil))
+		})
+		next.LostURLs = slices.DeleteFunc(next.LostURLs, func(url string) bool { return url == m.URL })
+		if m.finding != nil {
+			next.Findings = append(next.Findings, *m.finding)
+		}
+		hasFinding := slices.ContainsFunc(next.Findings, func(f finding) bool { return f.Directory == m.directory })
+		if hasFinding || (m.staleness != nil && s.snapshot.Generation > 0) {
+			next.LostURLs = append(next.LostURLs, m.URL)
+		}
+	}
+	s.mutex.Unlock()
+	if slices.Equal(next.Findings, stored.Findings) && slices.Equal(next.LostURLs, stored.LostURLs) {
+		return
+	}
+	encoded, _ := json.Marshal(next) // no field can fail
+	if err := s.Config.Files.WriteFile(getFileName(s.Config, lossSuffix), encoded, true); err != nil {
+		s.Config.Environment.OnWarning(fmt.Sprintf("cannot store the evidence of a server's loss: %v", err))
+	}
+}

@@ -1,0 +1,334 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// The reasons for which only `bkv repair --admit` returns a server to service. Each matches failure.ErrServerLost.
+var (
+	ErrEmpty = failure.Errorf(failure.ErrServerLost,
+		"its directory has no store; check the URL and the mount, or run `bkv repair --admit` if its disk was replaced")
+	ErrUnadmitted = failure.Errorf(failure.ErrServerLost, "its store directory is restored or new; run `bkv repair --admit`")
+	ErrRetired    = failure.Errorf(failure.ErrServerLost,
+		"another server has replaced it, or it is a copy of the other one; check the URL, or rename its store directory and run `bkv repair --admit`")
+)
+
+// discover finds the store directory of each server that is not known as a member, and decides by the cached snapshots who is in service.
+func (s *Session) discover(ctx context.Context) error {
+	unknown := slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool {
+		defer m.lock()()
+		isKnown := m.hasCountingSnapshot() && s.snapshot.FindMember(m.directory) >= 0 && !m.needsDiscovery
+		if !isKnown {
+			m.staleness = nil
+		}
+		return m.failure != nil || isKnown
+	})
+	if len(unknown) > 0 {
+		if _ = s.RunOn(ctx, unknown, func(ctx context.Context, m *Member) error {
+			directory, state, err := m.findDirectory(ctx)
+			if err == nil {
+				m.setDirectory(directory, state)
+			}
+			return err
+		}); ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	if first, last := s.Members[0], s.Members[len(s.Members)-1]; len(unknown) == 1 && first != last && first.GetDirectory() == last.GetDirectory() {
+		defer unknown[0].setDirectory("", logView{})
+	}
+	return s.evaluate()
+}
+
+// findDirectory returns the store directory with the newest snapshot that names it, or else the only one.
+func (m *Member) findDirectory(ctx context.Context) (directory string, state logView, _ error) {
+	entries, err := m.Client.List(ctx, ".")
+	if err := ignoreError(err, fs.ErrNotExist); err != nil {
+		return "", state, err
+	}
+	var found serverState
+	var foundView logView
+	names := listStoreDirectories(entries)
+	for _, name := range names {
+		read := logRead{path: path.Join(name, StatePath)}
+		replies, err := m.Client.RunBatch(ctx, 0, read.listRequests()...)
+		if err != nil {
+			return "", state, err
+		}
+		view, err := m.finishRead(ctx, read, replies)
+		if err != nil {
+			return "", state, err
+		}
+		next := serverState{directory: name}
+		if next.snapshot, err = decodeSnapshot(view.entry); err != nil {
+			return "", state, err
+		}
+		if len(names) == 1 || (next.hasCountingSnapshot() && next.snapshot.Compare(found.snapshot) > 0) {
+			found, foundView = next, view
+		}
+	}
+	if found.snapshot.Generation == 0 {
+		if err := m.checkFormat(ctx); err != nil {
+			return "", state, err
+		}
+	}
+	if len(names) > 1 && found.directory == "" {
+		return "", state, failure.Errorf(failure.ErrServerLost, "it has the store directories %q, and none is a member; keep one, and run `bkv repair --admit`", names)
+	}
+	if known := m.session.GetSnapshot().Repository; !known.IsZero() && found.snapshot.Generation > 0 && found.snapshot.Repository != known {
+		return "", state, failure.Errorf(failure.ErrInvalid, "the directory holds another remote than before; check the URL, or add it under another name")
+	}
+	return found.directory, foundView, nil
+}
+
+// RunOnPacks calls read under RunMonitored, with or without an operation, and whether m is in service or not. It changes nothing
+// that an operation sees, and sends no request of its own if the store directory is where the clone last found it.
+func (m *Member) RunOnPacks(ctx context.Context, read func(context.Context, packstore.Store) error) error {
+	return m.RunMonitored(ctx, func(ctx context.Context, m *Member) (err error) {
+		unlock := m.lock()
+		directory := cmp.Or(m.packDirectory, m.directory)
+		if unlock(); directory != "" {
+			if err = read(ctx, packstore.Store{Client: m.Client, Directory: directory}); !errors.Is(err, packstore.ErrAbsent) && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			if _, statErr := m.Client.Stat(ctx, directory); !errors.Is(statErr, fs.ErrNotExist) {
+				return cmp.Or(statErr, err)
+			}
+		}
+		if directory, _, err = m.findDirectory(ctx); err != nil || directory == "" {
+			return cmp.Or(err, ErrEmpty)
+		}
+		unlock = m.lock()
+		m.packDirectory = directory
+		unlock()
+		return read(ctx, packstore.Store{Client: m.Client, Directory: directory})
+	})
+}
+
+func listStoreDirectories(entries []transport.FileInfo) (names []string) {
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name, StorePrefix) {
+			names = append(names, entry.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// checkFormat fails if a server without a snapshot has the format file of another version, or of another repository.
+func (m *Member) checkFormat(ctx context.Context) error {
+	data, err := m.readFormat(ctx)
+	var format formatFile
+	known := m.session.GetSnapshot().Repository
+	switch {
+	case err != nil || json.Unmarshal(data, &format) != nil || format.Version == 0:
+		return err
+	case format.Version < FormatVersion:
+		return &backend.FormatError{Version: format.Version, Advice: "run `bkv remote upgrade`"}
+	case format.Version > FormatVersion:
+		return &backend.FormatError{Version: format.Version, Advice: "upgrade bkv"}
+	case !known.IsZero() && format.Repository != known && slices.Equal(data, EncodeFormat(format.Repository)):
+		return failure.Errorf(failure.ErrInvalid, "the directory holds another remote; check the URL")
+	}
+	return nil
+}
+
+// setDirectory makes m the server in directory, whose record "state" is view. What the clone knows of that directory is kept.
+func (m *Member) setDirectory(directory string, view logView) {
+	defer m.lock()()
+	if directory != m.directory {
+		next := newServerState(m.URL)
+		if index := slices.IndexFunc(m.session.storedServers, func(s serverState) bool { return s.directory == directory }); index >= 0 && directory != "" {
+			next = m.session.storedServers[index].clone()
+		} else {
+			next.seen = m.seen // they are the evidence of a lost tag
+		}
+		next.url, next.latency, next.isProbed, next.directory = m.URL, m.latency, m.isProbed, directory
+		m.serverState = next
+	}
+	m.snapshot, _ = decodeSnapshot(view.entry) // the caller has decoded it before
+	view.own = m.state.own
+	if view.own.Offset > view.entry.Start && view.entry.Nonce != m.state.entry.Nonce {
+		view.tail = m.state // the next read then finds that the own append is lost
+	}
+	m.state, m.needsDiscovery, m.isRefreshed = view.tail, false, true
+}
+
+func decodeSnapshot(entry commitlog.Entry) (commitlog.Snapshot, error) {
+	if entry.Payload == nil {
+		return commitlog.Snapshot{}, nil
+	}
+	snapshot, err := commitlog.DecodeSnapshot(entry.Payload)
+	if err == nil && len(snapshot.RequiredFeatures) > 0 {
+		err = failure.Errorf(transport.ErrRejected, "the remote requires the feature %.40q, which this program lacks; upgrade bkv", snapshot.RequiredFeatures[0])
+	}
+	return snapshot, err
+}
+
+func (m *Member) newStateRead() logRead {
+	defer m.lock()()
+	return logRead{path: path.Join(m.directory, StatePath), known: m.state}
+}
+
+func (m *Member) readSnapshot(ctx context.Context) error {
+	read := m.newStateRead()
+	replies, err := m.Client.RunBatch(ctx, 0, read.listRequests()...)
+	if err != nil {
+		return err
+	}
+	return m.finishStateRead(ctx, read, replies)
+}
+
+func (m *Member) finishStateRead(ctx context.Context, read logRead, replies []transport.Reply) error {
+	_, err := m.finishStateView(ctx, read, replies)
+	return err
+}
+
+func (m *Member) finishStateView(ctx context.Context, read logRead, replies []transport.Reply) (logView, error) {
+	view, err := m.finishRead(ctx, read, replies)
+	if err == nil && view.isAbsent {
+		err = m.CheckDirectory(ctx)
+	}
+	var snapshot commitlog.Snapshot
+	if err == nil {
+		snapshot, err = decodeSnapshot(view.entry)
+	}
+	if err != nil {
+		return view, err
+	}
+	unlock := m.lock()
+	// The reply to a concurrent read may be newer than this one.
+	if m.state.entry.Nonce == read.known.entry.Nonce || view.entry.Start > m.state.entry.Start {
+		m.state, m.snapshot = view.tail, snapshot
+	}
+	if m.isRefreshed = true; view.lacksOwn {
+		// The loss belongs to the epoch that the server shows now.
+		m.hasRolledBack = true
+		if index := snapshot.FindMember(m.directory); index >= 0 && m.getMembership().StaleReasons == 0 && m.hasSeenEpoch(snapshot.Members[index].Epoch) {
+			m.finding = &finding{m.directory, snapshot.Members[index].Epoch, commitlog.StaleLoss, fmt.Sprintf("%q lacks an acknowledged append", StatePath)}
+		}
+	}
+	unlock()
+	return view, nil
+}
+
+func (m *Member) hasNewSnapshot() bool {
+	defer m.lock()()
+	return m.snapshot.ID != m.evaluatedID
+}
+
+// evaluate selects the newest snapshot, and decides who is in service. It sends no request.
+func (s *Session) evaluate() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	first, last := s.Members[0], s.Members[len(s.Members)-1]
+	if first != last && first.snapshot.Generation > 0 && last.snapshot.Generation > 0 &&
+		(first.snapshot.Repository != last.snapshot.Repository || (first.directory == last.directory && s.snapshot.Generation == 0)) {
+		first.serverState, last.serverState = newServerState(first.URL), newServerState(last.URL)
+		return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+
+			"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, last.URL)
+	}
+	// What the clone has seen counts only while a member is silent, since a power loss can remove a provisional snapshot.
+	answeredCount := 0
+	for _, m := range s.Members {
+		if m.isRefreshed && m.hasCountingSnapshot() && s.snapshot.FindMember(m.directory) >= 0 {
+			answeredCount++
+		}
+	}
+	newest := s.snapshot
+	if answeredCount >= len(newest.Members) {
+		newest = commitlog.Snapshot{}
+	}
+	for _, m := range s.Members {
+		if m.hasCountingSnapshot() && m.snapshot.Compare(newest) > 0 {
+			newest = m.snapshot
+		}
+	}
+	hasConflict := false
+	for _, m := range s.Members {
+		if m.hasCountingSnapshot() && m.snapshot.Compare(newest) == 0 && m.snapshot.ID != newest.ID {
+			merged, hasSuccessor := newest.Merge(m.snapshot)
+			if hasConflict = !hasSuccessor; hasSuccessor {
+				newest = merged
+			}
+		}
+	}
+	if len(newest.Members) == 1 && first != last {
+		return failure.Errorf(failure.ErrInvalid, "%s is a remote of one server, and takes no second URL; for two copies, create a pair with "+
+			"`bkv remote init URL URL`, add it as another remote, and push to it", s.Members[max(0, slices.IndexFunc(s.Members, (*Member).hasCountingSnapshot))].URL)
+	}
+	s.snapshot = newest
+	for _, m := range s.Members {
+		if m.staleness, m.evaluatedID = m.findStaleness(), m.snapshot.ID; hasConflict {
+			m.staleness = failure.Errorf(failure.ErrServerLost, "the two servers name different members; rename the store directory of one, and run `bkv repair --admit`")
+		}
+		membership := m.getMembership()
+		if m.finding != nil && (m.finding.Directory != m.directory || m.finding.Epoch != membership.Epoch) {
+			m.finding = nil
+		}
+		m.setEpoch(membership.Epoch)
+	}
+	return nil
+}
+
+func (m *Member) findStaleness() error {
+	newest, reasons := m.session.snapshot, m.getMembership().StaleReasons
+	isNamed := newest.FindMember(m.directory) >= 0
+	switch peer := m.GetPeer(); {
+	case m.directory == "":
+		return ErrEmpty
+	case !isNamed && m.hasCountingSnapshot(), isNamed && peer != nil && peer.directory == m.directory && m.isRefreshed && !peer.isRefreshed:
+		return ErrRetired
+	case !isNamed:
+		return ErrUnadmitted
+	case reasons&commitlog.StaleSyncFailure != 0:
+		return &finding{Reason: commitlog.StaleSyncFailure, Message: "an fsync has failed on the server"}
+	case reasons&commitlog.StaleAdmission != 0:
+		return failure.Errorf(failure.ErrServerLost, "it has been admitted, and its repair has not finished")
+	case reasons != 0:
+		return failure.Errorf(failure.ErrServerLost, "%v, and its repair has not finished; run `bkv repair`", failure.ErrServerLost)
+	case m.snapshot.ID != newest.ID && !newest.MayOverwrite(m.snapshot):
+		return failure.Errorf(failure.ErrServerLost, "%v: its file %q is older than the other server's; run `bkv repair`", failure.ErrServerLost, StatePath)
+	}
+	return nil
+}
+
+// reconcile follows the reads of Refresh. It completes an update whose writer has reached only one member.
+func (s *Session) reconcile(ctx context.Context) error {
+	if err := s.evaluate(); err != nil {
+		return err
+	}
+	newest := s.GetSnapshot()
+	lagging := slices.DeleteFunc(s.ListReachable(), func(m *Member) bool {
+		defer m.lock()()
+		return !m.hasCountingSnapshot() || m.snapshot.Compare(newest) >= 0 || !newest.MayOverwrite(m.snapshot) || m.staleness != nil
+	})
+	for _, m := range lagging {
+		// Without write access the copy fails. The member is still in service, by either snapshot.
+		if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error {
+			return m.writeSnapshot(ctx, logView{}, newest, newest.MayOverwrite)
+		}); errors.Is(err, ErrChanged) {
+			return err
+		} else if !errors.Is(err, transport.ErrRejected) {
+			m.SetError(err)
+		}
+	}
+	if len(lagging) == 0 {
+		return nil
+	}
+	return cmp.Or(context.Cause(ctx), s.evaluate())
+}

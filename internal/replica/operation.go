@@ -1,0 +1,268 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+// ErrChanged means that the snapshot or a store directory has changed, so that earlier results of the operation may be
+// outdated. An operation returns it to RunOperation, which then runs the operation again.
+var ErrChanged = failure.Errorf(failure.ErrUnreachable, "the membership of the remote has changed; run the command again")
+
+const maxRestartCount = 8
+
+// Step is the work of an operation on one server. Its error, unless it is ErrChanged, makes that server fail.
+type Step func(ctx context.Context, m *Member) error
+
+// RunOperation tries every server again, and calls operation until that returns anything but ErrChanged. A server that has
+// failed is not tried after such a restart. It sends no request first unless a server is unknown or no member, so the
+// operation must begin with Refresh or ReadRefs. Afterwards it flags the losses that were found, and stores the state.
+func (s *Session) RunOperation(ctx context.Context, operation func(context.Context) error) error {
+	for _, m := range s.Members {
+		unlock := m.lock()
+		m.failure, m.isRefreshed = nil, false
+		unlock()
+	}
+	return s.ContinueOperation(ctx, operation)
+}
+
+// ContinueOperation is RunOperation without the servers that have failed in the previous operation.
+func (s *Session) ContinueOperation(ctx context.Context, operation func(context.Context) error) error {
+	err := ErrChanged
+	for restartCount := 0; errors.Is(err, ErrChanged) && restartCount <= maxRestartCount; restartCount++ {
+		s.attempt = newTaskGroup(ctx)
+		if err = s.discover(ctx); err == nil {
+			err = operation(ctx)
+		}
+		s.attempt.stop()
+		for _, m := range s.Members {
+			unlock := m.lock()
+			m.check = nil
+			unlock()
+		}
+	}
+	s.flagFindings(ctx)
+	if saveErr := s.SaveState(false); saveErr != nil {
+		s.Config.Environment.OnWarning(saveErr.Error())
+	}
+	return err
+}
+
+// Refresh reads the snapshot of every server, and in the same round trip runs step, unless that is nil, on each usable one. It
+// also starts the requests that CheckLosses waits for. Its error is that of RunOn. Without any, each usable member is in service.
+func (s *Session) Refresh(ctx context.Context, step Step) error {
+	usable, previousID := s.ListUsable(), s.GetSnapshot().ID
+	s.startLossChecks()
+	err := s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *Member) error {
+		if step == nil || !slices.Contains(usable, m) {
+			return m.readSnapshot(ctx)
+		}
+		var snapshotErr error
+		var group sync.WaitGroup
+		group.Go(func() { snapshotErr = m.readSnapshot(ctx) })
+		err := step(ctx, m)
+		group.Wait()
+		return cmp.Or(snapshotErr, err)
+	})
+	if ctx.Err() != nil || errors.Is(err, ErrChanged) {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	if err := s.reconcile(ctx); err != nil {
+		return err
+	}
+	if s.GetSnapshot().ID != previousID || slices.ContainsFunc(s.ListUsable(), func(m *Member) bool { return !slices.Contains(usable, m) }) {
+		return ErrChanged
+	}
+	return s.checkUsable(ctx)
+}
+
+// RunAll is RunOn for the usable members.
+func (s *Session) RunAll(ctx context.Context, step Step) error {
+	return s.RunOn(ctx, s.ListUsable(), step)
+}
+
+// RunOn runs step on members at once, whether they are usable or not. It returns the cause of ctx, or ErrChanged if a step has,
+// or GetFailure if no member of the session is usable afterwards. It is safe for concurrent use.
+func (s *Session) RunOn(ctx context.Context, members []*Member, step Step) error {
+	errs := make([]error, len(members))
+	var group sync.WaitGroup
+	for index, m := range members {
+		group.Go(func() { errs[index] = m.runStep(ctx, step) })
+	}
+	group.Wait()
+	if ctx.Err() == nil && errors.Is(errors.Join(errs...), ErrChanged) {
+		return ErrChanged
+	}
+	return s.checkUsable(ctx)
+}
+
+// RunFirst runs step on one usable member after another, in commit order, until it succeeds on one. Its error is that of RunOn.
+func (s *Session) RunFirst(ctx context.Context, step Step) error {
+	for _, m := range s.ListUsable() {
+		if err := s.RunOn(ctx, []*Member{m}, step); err != nil || m.GetError() == nil {
+			return err
+		}
+	}
+	return s.checkUsable(ctx)
+}
+
+func (s *Session) checkUsable(ctx context.Context) error {
+	if ctx.Err() != nil || len(s.ListUsable()) == 0 {
+		return s.GetFailure(ctx)
+	}
+	return nil
+}
+
+func (m *Member) runStep(ctx context.Context, step Step) error {
+	err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error {
+		err := step(ctx, m)
+		if errors.Is(err, reliable.ErrAbsentOnServer) {
+			return cmp.Or(m.CheckDirectory(ctx), err)
+		}
+		return err
+	})
+	if ctx.Err() == nil && !errors.Is(err, ErrChanged) {
+		m.SetError(err)
+	}
+	return err
+}
+
+// CheckDirectory returns ErrChanged if the store directory has gone, as after a restore. It must follow a reply that an
+// optional file is absent, before that absence is relied on.
+func (m *Member) CheckDirectory(ctx context.Context) error {
+	_, err := m.Client.Stat(ctx, m.GetPath("."))
+	if errors.Is(err, fs.ErrNotExist) {
+		defer m.lock()()
+		m.needsDiscovery = true
+		return ErrChanged
+	}
+	return err
+}
+
+type extendedSilenceKey struct{}
+
+// WithExtendedSilence returns a context in which an unresponsive server times out later. It is for an operation that
+// needs only that server, such as a push that repeats a partial one.
+func WithExtendedSilence(ctx context.Context) context.Context {
+	return context.WithValue(ctx, extendedSilenceKey{}, true)
+}
+
+// RunMonitored runs step, and cancels it if m is unresponsive while the other server answers. Unlike RunOn, it leaves the error to the caller.
+func (m *Member) RunMonitored(ctx context.Context, step Step) error {
+	peer := m.GetPeer()
+	if peer == nil {
+		return step(ctx, m)
+	}
+	return reliable.Monitor{
+		Server: m.Client, Peer: peer.Client, PingPath: FormatPath,
+		IsExtended:     ctx.Value(extendedSilenceKey{}) != nil,
+		HasPeerFailed:  func() bool { return peer.GetError() != nil },
+		IsUsedByOthers: peer.newActivityCheck(),
+	}.Run(ctx, func(ctx context.Context) error { return step(ctx, m) })
+}
+
+// GetError returns why m is not usable, after its URL, or nil. It matches failure.ErrServerLost if m is out of service.
+func (m *Member) GetError() error {
+	defer m.lock()()
+	err := cmp.Or(m.failure, m.staleness)
+	if err == nil && m.finding != nil {
+		err = m.finding
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", m.URL, err)
+	}
+	return nil
+}
+
+// HasFailed reports whether a step on m has failed in this operation, for another reason than a loss of data.
+func (m *Member) HasFailed() bool {
+	defer m.lock()()
+	return m.failure != nil
+}
+
+// SetError makes m fail for the rest of the operation, unless err is nil or the result of ReportLoss. The first error is kept.
+func (m *Member) SetError(err error) {
+	if _, isLoss := errors.AsType[*finding](err); err == nil || isLoss {
+		return
+	}
+	defer m.lock()()
+	if m.failure = cmp.Or(m.failure, err); m.check != nil {
+		m.check.cancel()
+	}
+}
+
+// ClearError lets the operation try a failed server again. The next Refresh includes it.
+func (m *Member) ClearError() {
+	defer m.lock()()
+	m.failure = nil
+}
+
+// GetFailure returns the error of an operation that no server has completed. Its class is that of the most definite error, so a
+// lost server outranks an unreachable one.
+func (s *Session) GetFailure(ctx context.Context) error {
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	var decisive error
+	var messages []string
+	isEmpty := s.GetSnapshot().Generation == 0
+	for _, m := range s.Members {
+		if err := m.GetError(); err != nil {
+			isEmpty, messages = isEmpty && errors.Is(err, ErrEmpty), append(messages, err.Error())
+			if decisive == nil || errors.Is(decisive, failure.ErrUnreachable) {
+				decisive = err
+			}
+		}
+	}
+	if isEmpty {
+		return failure.Errorf(failure.ErrInvalid, "%s holds no remote; check the URL, or create one with `bkv remote init`", s.Members[0].URL)
+	}
+	return failure.Errorf(cmp.Or(decisive, failure.ErrUnreachable), "%s", strings.Join(messages, "; "))
+}
+
+// IsEveryServerUsable implements backend.Session.
+func (s *Session) IsEveryServerUsable() bool {
+	count := len(s.ListUsable())
+	return count > 0 && count == len(s.GetSnapshot().Members)
+}
+
+// IsEveryServerCompared reports whether a server is usable, and any other member has answered too, if only to show that it is stale.
+func (s *Session) IsEveryServerCompared() bool {
+	answered := slices.DeleteFunc(s.ListReachable(), func(m *Member) bool { return m.GetIndex() < 0 })
+	return len(s.ListUsable()) > 0 && len(answered) == len(s.GetSnapshot().Members)
+}
+
+// CheckReadComplete implements backend.Session.
+func (s *Session) CheckReadComplete() error {
+	usable := s.ListUsable()
+	if len(usable) == 0 || s.IsEveryServerUsable() {
+		return nil
+	}
+	if !s.Config.AllowPartial && !s.IsEveryServerCompared() {
+		return s.NewPartialError(usable[0], "read from %s only, so a saved commit may be missing (--allow-partial accepts that)", usable[0].URL)
+	}
+	if peer := usable[0].GetPeer(); peer != nil {
+		peer.Warnf("not used: %v", errors.Unwrap(peer.GetError()))
+	}
+	return nil
+}
+
+// NewPartialError returns the error of an operation that only completed has done. The message ends with the other server's error.
+func (s *Session) NewPartialError(completed *Member, format string, args ...any) *failure.PartialError {
+	partial := &failure.PartialError{Message: fmt.Sprintf(format, args...), CompletedURL: completed.URL, Causes: map[string]error{}}
+	if peer := completed.GetPeer(); peer == nil {
+		partial.Message += ": the URL of the other server was not given"
+	} else if err := peer.GetError(); err != nil {
+		partial.Message, partial.Causes[peer.URL] = partial.Message+": "+err.Error(), errors.Unwrap(err)
+	}
+	return partial
+}

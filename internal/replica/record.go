@@ -1,0 +1,325 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// Entry is an accepted entry of a ref's record.
+type Entry struct {
+	commitlog.Update
+	// Start and End are its range in the record.
+	Start, End int64
+	// ArrivalTime is that of its receipt in Unix seconds, or 0. A receipt follows the acknowledgement of its entry.
+	ArrivalTime int64
+}
+
+// GetMove returns the last move of e, or zero if e is no entry.
+func (e Entry) GetMove() commitlog.Move {
+	if len(e.Moves) == 0 {
+		return commitlog.Move{}
+	}
+	return e.GetLastMove()
+}
+
+// Record is a ref's record on one member at one moment. Its Entry is the last accepted one, and is zero if the ref does not exist there.
+type Record struct {
+	Ref commitlog.RefID
+	Entry
+	// IsOwn is set if this clone has appended the entry, and the server has acknowledged it.
+	IsOwn bool
+	// Base is set by TakeBase, and by Commit and AppendReceipt if the record permits another entry at once.
+	Base commitlog.Position
+	// ModTime is on the server's clock. It is zero for a record that ReadRefs has not had to read.
+	ModTime time.Time
+
+	view logView
+}
+
+// GetOwnEnd returns the end of this clone's last acknowledged append to r, for a witness.
+func (r Record) GetOwnEnd() commitlog.Position { return r.view.own }
+
+// decodeEntry checks that the untrusted payload of entry belongs in the record of ref.
+func decodeEntry(ref commitlog.RefID, entry commitlog.Entry, arrivalTime int64) (Entry, error) {
+	if entry.Payload == nil {
+		return Entry{}, nil
+	}
+	update, err := commitlog.DecodeUpdate(entry.Payload)
+	shortName, hasPrefix := strings.CutPrefix(update.Name, getRefDirectory(ref.IsTag)+"/")
+	if err != nil || !hasPrefix || commitlog.GetRefID(update.Name) != ref || refname.Validate(shortName) != nil {
+		return Entry{}, failure.Errorf(failure.ErrCorrupt, "the entry at offset %d of record %s is malformed, or belongs to another ref", entry.Start, ref.Digest)
+	}
+	return Entry{update, entry.Start, entry.End, arrivalTime}, nil
+}
+
+func newRecord(ref commitlog.RefID, view logView) (Record, error) {
+	entry, err := decodeEntry(ref, view.entry, view.arrivalTime)
+	return Record{Ref: ref, Entry: entry, IsOwn: view.isOwnEntry, ModTime: view.modTime, view: view}, err
+}
+
+func (m *Member) newRecordRead(ref commitlog.RefID) logRead {
+	path := m.GetRecordPath(ref)
+	defer m.lock()()
+	return logRead{path: path, known: m.records[ref].tail}
+}
+
+// finishRecordRead is finishRead for a ref. It reports the losses that the record shows, and caches the result.
+func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read logRead, replies []transport.Reply) (Record, error) {
+	view, err := m.finishRead(ctx, read, replies)
+	if err == nil && view.isAbsent {
+		err = m.CheckDirectory(ctx)
+	}
+	if err == nil {
+		err = m.checkRecord(ctx, ref, view)
+	}
+	if err != nil {
+		return Record{}, err
+	}
+	record, err := newRecord(ref, view)
+	if err == nil {
+		defer m.lock()()
+		m.records[ref] = cachedRecord{name: cmp.Or(record.Name, m.records[ref].name), tail: view.tail}
+	}
+	return record, err
+}
+
+// ReadRecord returns the current record of ref. That takes one round trip, or two if the record is absent or has grown by several entries.
+func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, error) {
+	read := m.newRecordRead(ref)
+	replies, err := m.Client.RunBatch(ctx, 0, read.listRequests()...)
+	if err != nil {
+		return Record{}, err
+	}
+	return m.finishRecordRead(ctx, ref, read, replies)
+}
+
+// TakeBase returns the current record of ref with a Base, or ErrChanged if the snapshot that follows the base is a new one.
+// It appends a barrier unless this clone's last append is still a base. That takes one round trip if the clone has guessed right.
+// A barrier also observes the server's clock, and needsClock forces one unless ObserveClock has been called.
+func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock bool) (Record, error) {
+	read := m.newRecordRead(ref)
+	unlock := m.lock()
+	mayReuse := read.known.isDurable() && (!needsClock || m.clock != nil) && !m.records[ref].isShared
+	unlock()
+	if mayReuse {
+		// The base is older than this operation's Refresh.
+		record, err := m.ReadRecord(ctx, ref)
+		if err != nil || record.view.hasOpenWindow() {
+			record.Base = record.view.own
+			return record, err
+		}
+	}
+	for retry := m.StartRetry(); ; {
+		record, err := m.appendAnchored(ctx, ref, retry, commitlog.EncodeBarrier)
+		if err != nil || !record.Base.IsZero() {
+			// The next push will probably find another writer's entry too, and saves a round trip by a barrier.
+			defer m.lock()()
+			cached := m.records[ref]
+			cached.isShared = !record.IsOwn && record.Name != "" && read.known.own.Offset > 0
+			m.records[ref] = cached
+			return record, err
+		}
+		if err := retry.WaitAfterRace(ctx); err != nil {
+			return Record{}, err
+		}
+	}
+}
+
+// Fence makes every entry for ref that is in transit void, and returns the record after that. Its Base may be zero.
+func (m *Member) Fence(ctx context.Context, ref commitlog.RefID) (Record, error) {
+	return m.appendAnchored(ctx, ref, m.StartRetry(), commitlog.EncodeFence)
+}
+
+// AppendReceipt bounds the time of the entry of record, which Commit has returned. It is for a push whose second server has failed.
+func (m *Member) AppendReceipt(ctx context.Context, record Record) (Record, error) {
+	return m.appendAnchored(ctx, record.Ref, m.StartRetry(), m.newReceiptEncoder(record))
+}
+
+func (m *Member) newReceiptEncoder(record Record) func(codec.ID) []byte {
+	_, latest := m.session.GetTimeBounds()
+	return func(nonce codec.ID) []byte { return commitlog.EncodeReceipt(nonce, record.view.entry.Nonce, latest) }
+}
+
+// appendAnchored repeats an append that is no entry until one is acknowledged.
+func (m *Member) appendAnchored(ctx context.Context, ref commitlog.RefID, retry *Retry, encode func(nonce codec.ID) []byte) (Record, error) {
+	for {
+		read := m.newRecordRead(ref)
+		read.nonce = m.GenerateID()
+		read.appended = encode(read.nonce)
+		record, err := m.sendAppend(ctx, ref, read, nil, retry.failureCount)
+		if err == nil {
+			return record, nil
+		} else if err := retry.WaitAfterFailure(ctx, err); err != nil {
+			return record, err
+		}
+	}
+}
+
+// sendAppend sends one batch: the append of read, any note, and the reads that must follow them. With ErrChanged, the record is valid.
+func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRead, note *commitlog.Note, attemptCount int) (Record, error) {
+	writes, stateRead := []transport.Request{read.newAppend(true)}, m.newStateRead()
+	var positions []knownPosition
+	if note != nil {
+		m.waitForWitness(ctx)
+		writes, positions = append(writes, m.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck()
+	}
+	requests, sentAt := slices.Concat(writes, read.listRequests(), stateRead.listRequests(), listPositionReads(positions)), m.session.now()
+	replies, err := m.runWriteBatch(ctx, attemptCount, requests...)
+	if len(replies) == 1 && note != nil && errors.Is(err, fs.ErrNotExist) {
+		// The feed is missing, or the store directory is.
+		if err = m.AppendNote(ctx, ref.GetFeed(), *note); err == nil {
+			replies, err = m.Client.RunBatch(ctx, 0, requests[len(writes):]...)
+			replies = append(make([]transport.Reply, len(writes)), replies...)
+		}
+	}
+	if err != nil {
+		return Record{}, err
+	}
+	replies = replies[len(writes):]
+	m.ObserveClock(replies[1].Info.ModTime, sentAt)
+	record, err := m.finishRecordRead(ctx, ref, read, replies)
+	if err != nil {
+		return record, err
+	}
+	if record.view.hasAppended(read) && record.view.hasOpenWindow() {
+		record.Base = record.view.own
+	}
+	if err = m.finishStateRead(ctx, stateRead, replies[2:]); err == nil && m.hasNewSnapshot() {
+		err = ErrChanged
+	}
+	if err == nil && note != nil {
+		err = m.finishCommitCheck(ctx, record, positions, replies[4:])
+	}
+	return record, err
+}
+
+// Outcome is what has become of an entry.
+type Outcome int
+
+// The outcomes of Commit.
+const (
+	// Unknown means that a reply is missing, so the entry may be accepted now or later.
+	Unknown Outcome = iota
+	// Void means that the entry will never be accepted, since other bytes have preceded it.
+	Void
+	// Accepted means that the entry is accepted and durable. Without an error, its note is durable too, and the snapshot is unchanged.
+	Accepted
+)
+
+// Commit makes one attempt to append update at base.Base, in one round trip, with its note and the checks that must follow it. On a
+// single server a second round trip has a receipt and the note. It sets update.Epoch. The result is the record afterwards, unless
+// the outcome is Unknown. Any outcome but Accepted without an error needs a new base, and another entry even if the head is there.
+func (m *Member) Commit(ctx context.Context, base Record, update commitlog.Update) (Record, Outcome, error) {
+	return m.commit(ctx, base, update, 0)
+}
+
+func (m *Member) commit(ctx context.Context, base Record, update commitlog.Update, attemptCount int) (Record, Outcome, error) {
+	if commitlog.GetRefID(update.Name) != base.Ref || (base.Name != "" && base.Name != update.Name) {
+		return base, Void, failure.Errorf(failure.ErrInvalid, "the refs %q and %q have the same digest; choose another name", update.Name, base.Name)
+	}
+	update.Epoch = m.GetMembership().Epoch
+	read := logRead{path: m.GetRecordPath(base.Ref), known: base.view.tail, nonce: m.GenerateID()}
+	var err error
+	if read.appended, err = commitlog.EncodeEntry(read.nonce, base.Base, update.Encode()); err != nil {
+		return base, Void, err
+	}
+	isSingle := len(m.session.GetSnapshot().Members) == 1
+	note := &commitlog.Note{Ref: base.Ref, BaseOffset: base.Base.Offset, IsAcknowledged: isSingle}
+	firstNote := note
+	if isSingle {
+		firstNote = nil
+	}
+	record, err := m.sendAppend(ctx, base.Ref, read, firstNote, attemptCount)
+	switch view := record.view; {
+	case view.hasAccepted(read) && view.hasAppended(read):
+	case view.hasAppended(read) && !view.contents.HasUndecided && view.extent.HasPosition(base.Base):
+		return record, Void, err
+	default:
+		return record, Unknown, err
+	}
+	if isSingle && err == nil {
+		receipt := logRead{path: read.path, known: record.view.tail, nonce: m.GenerateID()}
+		receipt.appended = m.newReceiptEncoder(record)(receipt.nonce)
+		var next Record
+		if next, err = m.sendAppend(ctx, base.Ref, receipt, note, attemptCount); err == nil {
+			record = next
+		}
+	}
+	return record, Accepted, err
+}
+
+// MoveRef repeats Commit, with new bases and delays, until the update that decide returns for the record at the base is Accepted
+// without an error, or decide returns nil or an error. record needs no Base. The outcome is Accepted once any attempt was, and
+// otherwise Unknown if any attempt was. decide may find the move of such an attempt, and must then repeat it.
+func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record) (*commitlog.Update, error)) (_ Record, outcome Outcome, err error) {
+	ref, outcome := record.Ref, Void
+	for retry := m.StartRetry(); err == nil; record.Base = (commitlog.Position{}) {
+		if record.Base.IsZero() {
+			if record, err = m.TakeBase(ctx, ref, false); err != nil {
+				break
+			}
+		}
+		var update *commitlog.Update
+		if update, err = decide(record); update == nil || err != nil {
+			break
+		}
+		var last Outcome
+		if record, last, err = m.commit(ctx, record, *update, retry.failureCount); outcome == Void || last == Accepted {
+			outcome = last
+		}
+		if err != nil {
+			err = retry.WaitAfterFailure(ctx, err)
+		} else if last == Accepted {
+			break
+		} else {
+			err = retry.WaitAfterRace(ctx)
+		}
+	}
+	return record, outcome, err
+}
+
+// NewMove returns a push to head that follows the given records of one ref, on each server that has answered. The caller adds
+// the slice, and sets LatestTime for the second server from GetTimeBounds. It is safe for concurrent use.
+func (s *Session) NewMove(head backend.Head, generation int64, records ...Record) commitlog.Move {
+	move := commitlog.Move{Kind: commitlog.MovePush, Sequence: 1, Head: head.Commit, Generation: generation, Author: s.Config.Environment.Author}
+	move.Author = strings.ToValidUTF8(move.Author[:min(len(move.Author), maxAuthorSize)], "")
+	var previous commitlog.Move
+	for _, record := range records {
+		last := record.GetMove()
+		if move.Sequence = max(move.Sequence, last.Sequence+1); last.Generation > previous.Generation || previous.Head.IsZero() {
+			previous = last
+		}
+	}
+	var latest int64
+	move.EarliestTime, latest = s.GetTimeBounds()
+	if move.Previous, move.RunStart = codec.ID(previous.Head[:]), previous.RunStart; latest+MaxClockSkew < previous.EarliestTime {
+		move.RunStart = move.Sequence
+	} else if move.EarliestTime < previous.EarliestTime {
+		move.EarliestTime = previous.EarliestTime // which also precedes this move
+	}
+	return move
+}
+
+const maxAuthorSize = 256
+
+// describeRef names the record of ref in a message.
+func (m *Member) describeRef(ref commitlog.RefID) string {
+	defer m.lock()()
+	if name := m.records[ref].name; name != "" {
+		return fmt.Sprintf("the record of %q", name)
+	}
+	return fmt.Sprintf("record %s", ref.Digest)
+}

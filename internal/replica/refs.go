@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// cachedRecord is what a clone knows of a ref's record. The cache is stored together with the feeds' cursors, so the two always agree.
+type cachedRecord struct {
+	// name is empty until an accepted entry has been read.
+	name string
+	tail
+	// isOutdated is set if a note or a listing has followed the last read.
+	isOutdated bool
+	// isShared is set if another writer had moved the ref between this clone's last two pushes.
+	isShared bool
+}
+
+// Refs has, for each member, the records of the selected refs that exist there, by full name.
+type Refs map[*Member]map[string]Record
+
+// ListNames returns the names of the refs of all members, in order.
+func (r Refs) ListNames() (names []string) {
+	for _, records := range r {
+		names = slices.AppendSeq(names, maps.Keys(records))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// ReadRefs is Refresh with a step that calls Member.ReadRefs. The result has the members that are usable afterwards.
+func (s *Session) ReadRefs(ctx context.Context, patterns backend.Patterns) (Refs, error) {
+	var mutex sync.Mutex
+	refs := Refs{}
+	err := s.Refresh(ctx, func(ctx context.Context, m *Member) error {
+		records, err := m.ReadRefs(ctx, patterns)
+		mutex.Lock()
+		defer mutex.Unlock()
+		refs[m] = records
+		return err
+	})
+	maps.DeleteFunc(refs, func(m *Member, _ map[string]Record) bool { return m.GetError() != nil })
+	return refs, err
+}
+
+// ReadRefs returns the records of the selected refs that exist on m, with every push that had exited 0 before the call. It reads the
+// record of each exact name. For globs it reads the feeds, and then only the records that have moved. Calls must not overlap.
+func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[string]Record, error) {
+	var mutex sync.Mutex
+	records, matches := map[string]Record{}, patterns.NewMatcher()
+	readRecord := func(ctx context.Context, ref commitlog.RefID) error {
+		record, err := m.ReadRecord(ctx, ref)
+		if mutex.Lock(); record.Name != "" && matches(record.Name) {
+			records[record.Name] = record
+		}
+		mutex.Unlock()
+		return err
+	}
+	// A ref that a glob also selects needs no read of its own.
+	globs := slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return !refname.IsPattern(pattern) })
+	var named []commitlog.RefID
+	matchesGlob := globs.NewMatcher()
+	for _, name := range patterns {
+		if !refname.IsPattern(name) && !matchesGlob(name) {
+			named = append(named, commitlog.GetRefID(name))
+		}
+	}
+	kinds := listSelectedKinds(globs)
+	err := RunParallel(ctx, []bool{false, true}, func(ctx context.Context, isGlob bool) error {
+		if !isGlob {
+			return RunParallel(ctx, named, readRecord)
+		} else if len(kinds) == 0 {
+			return nil
+		} else if err := m.markOutdated(ctx, kinds); err != nil {
+			return err
+		}
+		var outdated []commitlog.RefID
+		unlock := m.lock()
+		cache := maps.Clone(m.records)
+		unlock()
+		for ref, cached := range cache {
+			if !slices.Contains(kinds, ref.IsTag) || (cached.name != "" && !matchesGlob(cached.name)) {
+				continue
+			}
+			if record, err := newRecord(ref, logView{tail: cached.tail}); cached.isOutdated || err != nil {
+				outdated = append(outdated, ref)
+			} else if record.Name != "" {
+				mutex.Lock()
+				records[record.Name] = record
+				mutex.Unlock()
+			}
+		}
+		slices.SortFunc(outdated, commitlog.RefID.Compare)
+		return RunParallel(ctx, outdated, readRecord)
+	})
+	return records, err
+}
+
+// listSelectedKinds returns the values of RefID.IsTag that globs may select.
+func listSelectedKinds(globs backend.Patterns) (kinds []bool) {
+	for _, isTag := range []bool{false, true} {
+		if slices.ContainsFunc(globs, func(pattern string) bool { return !strings.HasPrefix(pattern, getRefDirectory(!isTag)+"/") }) {
+			kinds = append(kinds, isTag)
+		}
+	}
+	return kinds
+}
+
+// markOutdated advances the cursors. Afterwards the cache has each record of kinds, and knows whether that may have grown.
+func (m *Member) markOutdated(ctx context.Context, kinds []bool) error {
+	unlock := m.lock()
+	cursors, listedKinds, knownCount := m.cursors, m.listedKinds, len(m.records)
+	unlock()
+	// An entry of a listing is as long as four notes, and each of 256 directories costs as much as three entries.
+	noted, next, isComplete, err := m.ReadFeeds(ctx, cursors, 4*knownCount+12*min(knownCount, 256)+1024)
+	if err != nil {
+		return err
+	} else if !isComplete {
+		listedKinds = nil
+	}
+	unlisted := slices.DeleteFunc(slices.Clone(kinds), func(isTag bool) bool { return slices.Contains(listedKinds, isTag) })
+	var listings [2]map[commitlog.RefID]transport.FileInfo
+	if err := RunParallel(ctx, unlisted, func(ctx context.Context, isTag bool) (err error) {
+		listings[slices.Index(unlisted, isTag)], err = m.ListRecords(ctx, isTag)
+		return err
+	}); err != nil {
+		return err
+	}
+	defer m.lock()()
+	markRef := func(ref commitlog.RefID) {
+		cached := m.records[ref]
+		cached.isOutdated = true
+		m.records[ref] = cached
+	}
+	for _, ref := range noted {
+		if slices.Contains(listedKinds, ref.IsTag) {
+			markRef(ref)
+		}
+	}
+	for index, isTag := range unlisted {
+		for ref := range m.records {
+			if _, isListed := listings[index][ref]; ref.IsTag == isTag && !isListed {
+				markRef(ref)
+			}
+		}
+		for ref, info := range listings[index] {
+			if !m.hasCachedHead(ref, info.Size) {
+				markRef(ref)
+			}
+		}
+	}
+	m.cursors, m.listedKinds = next, slices.Concat(listedKinds, unlisted)
+	return nil
+}
+
+// hasCachedHead reports whether a record of size bytes must have the cached head. After a power loss, a saved entry can have the size
+// of a provisional one. That one is not saved, and so at least one member would show a difference.
+func (m *Member) hasCachedHead(ref commitlog.RefID, size int64) bool {
+	cached := m.records[ref]
+	entry, err := decodeEntry(ref, cached.entry, cached.arrivalTime)
+	if err != nil || entry.Name == "" || entry.IsRepeat || size < entry.End || size >= entry.End+commitlog.WindowSize {
+		return false
+	}
+	if cached.isOwnEntry || cached.arrivalTime != 0 {
+		return true
+	}
+	other, _ := decodeEntry(ref, cmp.Or(m.GetPeer(), &Member{}).records[ref].entry, 0)
+	return other.GetMove().Head == entry.GetMove().Head && other.IsOnPeer != entry.IsOnPeer
+}

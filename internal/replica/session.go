@@ -1,0 +1,288 @@
+// Package replica is the client's session with the servers of a remote of format 3. It knows which servers are members
+// in service, reads and moves refs on each, and notices a server that has lost data. It knows no commit: packages above it
+// decide what a ref may move to, and upload the slices first. docs/format/remote-3.md gives the rules.
+//
+// Every use is an operation. A push takes three round trips:
+//
+//	s.RunOperation(ctx, func(ctx context.Context) error {
+//		s.Refresh(ctx, step)      // 1: step calls TakeBase, and uploads concurrently
+//		s.RunOn(ctx, first, step) // 2: step calls Commit
+//		s.RunOn(ctx, second, step) // 3: step calls Commit
+//		s.CheckLosses(ctx)
+//		s.SendWitness(ref, positions)
+//	})
+//
+// A read of heads is ReadRefs, any downloads, CheckLosses, and after the operation CheckReadComplete.
+//
+// The methods of a Member are safe for concurrent use, and belong into a step, where the server's failure is detected.
+// Those of a Session are for the operation's goroutine, unless their comment says otherwise.
+package replica
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+// Session runs operations on one remote, one at a time.
+type Session struct {
+	// Config has an Environment with defaults.
+	Config backend.Config
+	// Members are in the order of Config.URLs.
+	Members []*Member
+	// State is stored with the members' state.
+	State State
+	*Random
+
+	counters *counters
+	// stored is the content of the state file, and storedServers are its servers, also those of other URLs.
+	stored         []byte
+	storedServers  []serverState
+	storedTagCount int
+	forbidsFlags   bool
+	// attempt has the background requests of the current attempt at an operation, and writes those that outlive it.
+	attempt, writes *taskGroup
+
+	// mutex guards the fields below, and the unexported fields of each Member.
+	mutex sync.Mutex
+	// snapshot is the newest one that counts.
+	snapshot commitlog.Snapshot
+}
+
+// Member is the server at one URL. It may be out of service, or no member of the snapshot.
+type Member struct {
+	URL    string
+	Client *reliable.Client
+	// Random is separate for each member, so that a simulation does not depend on the order of their goroutines.
+	*Random
+
+	session    *Session
+	probeMutex sync.Mutex
+	serverState
+	// failure excludes the server from the rest of the operation, and staleness says why the snapshots exclude it.
+	failure, staleness error
+	// finding is a loss that this clone has found in the member's epoch.
+	finding *finding
+	// isRefreshed is set once the current operation has read the member's snapshot.
+	isRefreshed bool
+	// hasRolledBack is set if a stale member has lost an append of this session's repair.
+	hasRolledBack bool
+	// packDirectory is the store directory that RunOnPacks has found.
+	packDirectory string
+	clock         *clockOffset
+	check         *lossCheck
+}
+
+// Open returns a session. It reads config.Files, and contacts no server.
+func Open(config backend.Config) (_ *Session, err error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	config.Environment = config.Environment.WithDefaults()
+	s, err := loadSession(config)
+	if err != nil {
+		return nil, err
+	}
+	s.counters, s.writes = &counters{}, newTaskGroup(context.Background())
+	if s.Random, err = newRandom(config.Environment.Random); err != nil {
+		return nil, err
+	}
+	for index, m := range s.Members {
+		if m.Random, err = newRandom(config.Environment.Random); err == nil {
+			m.Client, err = config.Environment.NewClient(m.URL, m.latency, m.DrawDuration)
+		}
+		if err != nil {
+			s.Members = s.Members[:index]
+			s.Close()
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// Fork returns a session on the connections and counters of s, for operations that run beside those of s. It starts with what s
+// knows of the servers, has an empty State, stores nothing, and must not be closed. Fork is safe for concurrent use.
+func (s *Session) Fork() *Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	fork := &Session{Config: s.Config, State: newState(), Random: s.Random, counters: s.counters, writes: s.writes, snapshot: s.snapshot}
+	fork.Config.IsExclusive = false
+	for _, m := range s.Members {
+		fork.Members = append(fork.Members, &Member{
+			URL: m.URL, Client: m.Client, Random: m.Random, session: fork,
+			serverState: m.clone(), failure: m.failure, staleness: m.staleness, finding: m.finding,
+		})
+	}
+	return fork
+}
+
+// Close implements backend.Session.
+func (s *Session) Close() {
+	s.finishWrites()
+	for _, m := range s.Members {
+		_ = m.Client.Close() // no result depends on it
+	}
+}
+
+// GetURLs implements backend.Session.
+func (s *Session) GetURLs() []string { return s.Config.URLs }
+
+// GetSnapshot returns the newest snapshot, which is read-only. It is zero while no server is known. It changes only when an
+// operation begins or restarts, or updates it. GetSnapshot is safe for concurrent use.
+func (s *Session) GetSnapshot() commitlog.Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.snapshot
+}
+
+// ListUsable returns the members without an error, in commit order. It is safe for concurrent use.
+func (s *Session) ListUsable() []*Member {
+	usable := slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return m.GetError() != nil })
+	slices.SortStableFunc(usable, func(a, b *Member) int { return a.GetIndex() - b.GetIndex() })
+	return usable
+}
+
+// ListReachable returns the members that have not failed and have a store directory, including those that are out of service.
+func (s *Session) ListReachable() []*Member {
+	return slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return m.HasFailed() || m.GetDirectory() == "" })
+}
+
+// GetPeer returns the other member, or nil if only one URL was given.
+func (m *Member) GetPeer() *Member {
+	if index := slices.IndexFunc(m.session.Members, func(other *Member) bool { return other != m }); index >= 0 {
+		return m.session.Members[index]
+	}
+	return nil
+}
+
+// GetIndex returns the position of m in commit order, or -1 if the snapshot does not name it.
+func (m *Member) GetIndex() int { return m.session.GetSnapshot().FindMember(m.GetDirectory()) }
+
+// GetMembership returns what the snapshot says about m, or zero.
+func (m *Member) GetMembership() commitlog.Membership {
+	defer m.lock()()
+	return m.getMembership()
+}
+
+func (m *Member) getMembership() commitlog.Membership {
+	if index := m.session.snapshot.FindMember(m.directory); index >= 0 {
+		return m.session.snapshot.Members[index]
+	}
+	return commitlog.Membership{}
+}
+
+// GetDirectory returns the name of the store directory. It is empty until an operation of this clone has found one.
+func (m *Member) GetDirectory() string {
+	defer m.lock()()
+	return m.directory
+}
+
+// GetPath returns the path of a file in the store directory.
+func (m *Member) GetPath(name string) string { return path.Join(m.GetDirectory(), name) }
+
+// GetPacks returns the packs in the store directory.
+func (m *Member) GetPacks() packstore.Store {
+	return packstore.Store{Client: m.Client, Directory: m.GetDirectory()}
+}
+
+// Warnf reports a problem of m that does not make the operation fail.
+func (m *Member) Warnf(format string, args ...any) {
+	m.session.Config.Environment.OnWarning(m.URL + ": " + fmt.Sprintf(format, args...))
+}
+
+func (m *Member) lock() (unlock func()) {
+	m.session.mutex.Lock()
+	return m.session.mutex.Unlock
+}
+
+type counters struct{ objectCount, dataBytes, excludedBytes atomic.Int64 }
+
+// RecordSent adds uploaded records to the counters. Like the other methods of the counters, it is safe for concurrent use.
+func (s *Session) RecordSent(objectCount int, byteCount int64) {
+	s.counters.objectCount.Add(int64(objectCount))
+	s.counters.dataBytes.Add(byteCount)
+}
+
+// RecordReceived adds downloaded records to the counters. Every other byte that is read counts as an index byte.
+func (s *Session) RecordReceived(objectCount int, byteCount int64) {
+	s.RecordSent(objectCount, byteCount)
+	s.RecordHashed(byteCount)
+}
+
+// RecordHashed excludes bytes that were read only to be hashed from the index bytes.
+func (s *Session) RecordHashed(byteCount int64) { s.counters.excludedBytes.Add(byteCount) }
+
+// GetCounters implements backend.Session.
+func (s *Session) GetCounters() backend.Counters {
+	total := backend.Counters{
+		ObjectCount: s.counters.objectCount.Load(), DataBytes: s.counters.dataBytes.Load(), IndexBytes: -s.counters.excludedBytes.Load(),
+	}
+	for _, m := range s.Members {
+		counters := m.Client.GetCounters()
+		total.Add(backend.Counters{IndexBytes: counters.ReceivedBytes, RequestCount: counters.Requests, RetryCount: counters.Retries})
+	}
+	return total
+}
+
+// Random is a generator that Environment.Random has seeded. It is safe for concurrent use.
+type Random struct {
+	mutex  sync.Mutex
+	source *rand.ChaCha8
+}
+
+func newRandom(seeds io.Reader) (*Random, error) {
+	var seed [32]byte
+	if _, err := io.ReadFull(seeds, seed[:]); err != nil {
+		return nil, fmt.Errorf("read a random seed: %w", err)
+	}
+	return &Random{source: rand.NewChaCha8(seed)}, nil
+}
+
+func (r *Random) fill(data []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, _ = r.source.Read(data) // it cannot fail
+}
+
+// GenerateID returns a random ID or nonce.
+func (r *Random) GenerateID() (id codec.ID) {
+	r.fill(id[:])
+	return id
+}
+
+// DrawDuration returns a random duration in [0, limit).
+func (r *Random) DrawDuration(limit time.Duration) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Duration(r.source.Uint64() % uint64(max(limit, 1)))
+}
+
+// taskGroup is a set of goroutines with a common context.
+type taskGroup struct {
+	sync.WaitGroup
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newTaskGroup(ctx context.Context) *taskGroup {
+	group := &taskGroup{}
+	group.ctx, group.cancel = context.WithCancel(ctx)
+	return group
+}
+
+func (g *taskGroup) stop() {
+	g.cancel()
+	g.Wait()
+}

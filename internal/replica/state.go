@@ -1,0 +1,343 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// State is what the packages above this one remember of a remote as a whole. They maintain it, from the operation's goroutine.
+// Its maps are never nil, and their keys are full names.
+type State struct {
+	// SavedHeads has the newest commit of each ref that is known to be saved.
+	SavedHeads map[string]object.Hash
+	// CommonHeads has the newest commit of each ref that every server has shown, if that is newer than the saved one.
+	CommonHeads map[string]object.Hash
+	// DeferredAncestors, SavedAt and SentCommits are those of backend.SavedState and backend.SeenState.
+	DeferredAncestors map[object.Hash]object.Hash
+	SavedAt           time.Time
+	SentCommits       []object.Hash
+}
+
+func newState() State {
+	return State{SavedHeads: map[string]object.Hash{}, CommonHeads: map[string]object.Hash{}, DeferredAncestors: map[object.Hash]object.Hash{}}
+}
+
+// SeenMove is the last move of a ref that a member has shown, and whose closure the clone has.
+type SeenMove struct {
+	commitlog.Move
+	// Epoch and CollectionCount were current before the move was read.
+	Epoch           codec.ID
+	CollectionCount int64
+}
+
+// serverState is what a clone remembers of the server at one URL.
+type serverState struct {
+	url      string
+	latency  time.Duration
+	isProbed bool
+
+	directory      string
+	needsDiscovery bool
+	// snapshot is the payload of state. evaluatedID is its ID when the session last decided who is in service.
+	state       tail
+	snapshot    commitlog.Snapshot
+	evaluatedID codec.ID
+	seen        map[string]SeenMove
+
+	// epochs are the last few that the clone has seen. The fields below belong to the last of them.
+	epochs []codec.ID
+	// latest is this clone's last entry.
+	latest  knownPosition
+	records map[commitlog.RefID]cachedRecord
+	cursors Cursors
+	// listedKinds are the values of RefID.IsTag of which records has every ref that was noted before cursors.
+	listedKinds []bool
+}
+
+const maxEpochCount = 8
+
+func newServerState(url string) serverState {
+	return serverState{url: url, seen: map[string]SeenMove{}, records: map[commitlog.RefID]cachedRecord{}}
+}
+
+func (s serverState) clone() serverState {
+	s.seen, s.records = maps.Clone(s.seen), maps.Clone(s.records)
+	return s
+}
+
+// hasCountingSnapshot reports whether the server's own snapshot names its directory.
+func (s *serverState) hasCountingSnapshot() bool { return s.snapshot.FindMember(s.directory) >= 0 }
+
+func (s *serverState) hasSeenEpoch(epoch codec.ID) bool { return slices.Contains(s.epochs, epoch) }
+
+func (s *serverState) setEpoch(epoch codec.ID) {
+	if count := len(s.epochs); !epoch.IsZero() && (count == 0 || s.epochs[count-1] != epoch) {
+		s.epochs = slices.Concat(s.epochs[max(0, count+1-maxEpochCount):], []codec.ID{epoch})
+		s.forgetPositions()
+	}
+}
+
+func (s *serverState) forgetPositions() {
+	s.latest, s.cursors, s.listedKinds = knownPosition{}, Cursors{}, nil
+	for ref, cached := range s.records {
+		s.records[ref] = cachedRecord{name: cached.name, isOutdated: true}
+	}
+}
+
+// SetSeenMove records move as the last one of the ref name on m, under the current snapshot. A zero move deletes the ref.
+func (m *Member) SetSeenMove(name string, move commitlog.Move) {
+	defer m.lock()()
+	if m.seen[name] = (SeenMove{move, m.getMembership().Epoch, m.session.snapshot.CollectionCount}); move.Head.IsZero() {
+		delete(m.seen, name)
+	}
+}
+
+// GetSeenMove returns the seen move of the ref name, or zero. It stays when the server is restored or replaced.
+func (m *Member) GetSeenMove(name string) SeenMove {
+	defer m.lock()()
+	return m.seen[name]
+}
+
+// ListSeenMoves returns a copy of the seen moves, by full name.
+func (m *Member) ListSeenMoves() map[string]SeenMove {
+	defer m.lock()()
+	return maps.Clone(m.seen)
+}
+
+// IsEvidence reports whether seen still proves that m has the closure of its slice.
+func (m *Member) IsEvidence(seen SeenMove) bool {
+	defer m.lock()()
+	return !seen.Epoch.IsZero() && seen.Epoch == m.getMembership().Epoch && seen.CollectionCount == m.session.snapshot.CollectionCount
+}
+
+// The suffixes of a remote's files in the repository.
+const (
+	stateSuffix = ""
+	// syncedSuffix is a copy of the state that was last written durably. A power loss can tear the other during any write.
+	syncedSuffix = "-synced"
+	lossSuffix   = "-losses"
+)
+
+func getFileName(config backend.Config, suffix string) string {
+	return fmt.Sprintf("replica-%s%s", codec.ComputeDigest([]byte(config.Name)), suffix)
+}
+
+// readFile returns nil for a missing or corrupt file.
+func readFile(config backend.Config, suffix string) ([]byte, error) {
+	if config.Files == nil {
+		return nil, nil
+	}
+	data, err := config.Files.ReadFile(getFileName(config, suffix))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, failure.ErrCorrupt) {
+		return nil, nil
+	}
+	return data, err
+}
+
+func readLossFile(config backend.Config) (file lossFile) {
+	if data, _ := readFile(config, lossSuffix); json.Unmarshal(data, &file) != nil {
+		return lossFile{}
+	}
+	return file
+}
+
+// loadSession returns a session that has the stored state, and no connections.
+func loadSession(config backend.Config) (*Session, error) {
+	s := &Session{Config: config, State: newState()}
+	for _, suffix := range []string{stateSuffix, syncedSuffix} {
+		data, err := readFile(config, suffix)
+		if err != nil {
+			return nil, err
+		}
+		if stored, err := decodeStoredState(data); err == nil {
+			s.State, s.snapshot, s.storedServers, s.stored = stored.State, stored.snapshot, stored.servers, data
+			break
+		}
+	}
+	findings := readLossFile(config).Findings
+	for _, url := range config.URLs {
+		m := &Member{URL: url, session: s, serverState: newServerState(url)}
+		if index := slices.IndexFunc(s.storedServers, func(server serverState) bool { return server.url == url }); index >= 0 {
+			m.serverState = s.storedServers[index].clone()
+		}
+		if index := slices.IndexFunc(findings, func(f finding) bool { return f.Directory == m.directory }); index >= 0 {
+			m.finding = &findings[index]
+		}
+		s.Members = append(s.Members, m)
+	}
+	s.storedTagCount = s.countSeenTags()
+	return s, nil
+}
+
+func (s *Session) countSeenTags() (count int) {
+	for _, m := range s.Members {
+		for name := range m.seen {
+			if backend.IsTag(name) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// SaveState stores State and what the session knows of its servers, unless the session is not exclusive. The end of each operation
+// calls it. The write is durable with isDurable, and if the seen tags have changed, of which the clone has no other record.
+func (s *Session) SaveState(isDurable bool) error {
+	if !s.Config.IsExclusive || s.Config.Files == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	stored, tagCount := storedState{State: s.State, snapshot: s.snapshot}, s.countSeenTags()
+	for _, m := range s.Members {
+		timing := m.Client.GetTiming()
+		if latency := timing.MinLatency; errors.Is(m.failure, failure.ErrUnreachable) {
+			m.latency = max(m.latency, timing.RaisedLatency)
+		} else if latency > 0 && (latency > m.latency*3/2 || latency < m.latency/2) {
+			m.latency = latency
+		}
+	}
+	for _, m := range s.Members {
+		if peer := m.GetPeer(); m.latency == 0 && peer != nil {
+			m.latency = peer.latency
+		}
+		stored.servers = append(stored.servers, m.serverState)
+	}
+	encoded := stored.encode()
+	s.mutex.Unlock()
+	if isDurable = isDurable || tagCount != s.storedTagCount; !isDurable && bytes.Equal(encoded, s.stored) {
+		return nil
+	}
+	if err := writeState(s.Config, encoded, isDurable); err != nil {
+		return err
+	}
+	s.stored, s.storedTagCount = encoded, tagCount
+	return nil
+}
+
+func writeState(config backend.Config, encoded []byte, isDurable bool) (err error) {
+	if isDurable {
+		err = config.Files.WriteFile(getFileName(config, syncedSuffix), encoded, true)
+	}
+	if err = errors.Join(err, config.Files.WriteFile(getFileName(config, stateSuffix), encoded, isDurable)); err != nil {
+		return fmt.Errorf("store the state of remote %q: %w", config.Name, err)
+	}
+	return nil
+}
+
+// HasState reports whether an earlier session with config.Name has found a remote of format 3.
+func HasState(config backend.Config) bool {
+	s, err := loadSession(config)
+	return err == nil && s.snapshot.Generation > 0
+}
+
+// GetSeenState implements backend.Session.
+func (s *Session) GetSeenState() backend.SeenState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	seen := backend.SeenState{ServerCount: len(s.snapshot.Members), SentCommits: slices.Clone(s.State.SentCommits)}
+	seen.HasSeenLoss = slices.ContainsFunc(s.snapshot.Members, func(member commitlog.Membership) bool { return member.EpochCount > 1 })
+	for _, m := range s.Members {
+		heads := make(map[string]object.Hash, len(m.seen))
+		for name, move := range m.seen {
+			heads[name] = move.Head
+		}
+		seen.Servers = append(seen.Servers, heads)
+	}
+	return seen
+}
+
+// ReadSeenState implements backend.Protocol.
+func ReadSeenState(config backend.Config) (backend.SeenState, error) {
+	s, err := loadSession(config)
+	if err != nil {
+		return backend.SeenState{}, err
+	}
+	return s.GetSeenState(), nil
+}
+
+// ReadSavedState implements backend.Protocol.
+func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedState, error) {
+	s, err := loadSession(config)
+	if err != nil {
+		return backend.SavedState{}, err
+	}
+	saved := backend.SavedState{Heads: map[string]object.Hash{}, DeferredAncestors: s.State.DeferredAncestors, SavedAt: s.State.SavedAt}
+	heads := maps.Clone(s.State.SavedHeads)
+	for name, head := range heads {
+		if branch, isBranch := strings.CutPrefix(name, backend.BranchPrefix); isBranch {
+			saved.Heads[branch] = head
+		}
+	}
+	maps.Copy(heads, s.State.CommonHeads)
+	for _, name := range slices.Sorted(maps.Keys(heads)) {
+		saved.SeenHeads = append(saved.SeenHeads, heads[name])
+	}
+	saved.LostServers = slices.DeleteFunc(readLossFile(config).LostURLs, func(url string) bool { return !slices.Contains(config.URLs, url) })
+	return saved, nil
+}
+
+// ChangeURLs implements backend.Protocol. A new URL inherits the state of a removed one. If it leads to another store directory,
+// the next operation finds that, and keeps only the seen heads.
+func ChangeURLs(_ context.Context, config backend.Config, next []string) (change backend.URLChange, _ error) {
+	s, err := loadSession(config)
+	if err != nil {
+		return change, err
+	}
+	change.Previous = s.GetSeenState()
+	stored := storedState{State: newState()}
+	if len(config.URLs) > 0 && len(next) > 0 {
+		stored = storedState{State: s.State, snapshot: s.snapshot}
+		var removed []serverState
+		for _, m := range s.Members {
+			if stored.servers = append(stored.servers, m.serverState); !slices.Contains(next, m.URL) {
+				removed = append(removed, m.serverState)
+			}
+		}
+		hasRemoved := len(removed) > 0
+		for _, url := range next {
+			if index := slices.Index(config.URLs, url); index < 0 && len(removed) > 0 {
+				inherited := removed[0]
+				inherited.url, inherited.isProbed, inherited.needsDiscovery = url, false, true
+				stored.servers, removed = append(stored.servers, inherited), removed[1:]
+			} else if index >= 0 && hasRemoved && len(config.URLs) == 2 {
+				change.SavedHeads = listSavedAncestors(s.Members[index].seen, s.Members[1-index].seen)
+			}
+		}
+	} else if s.stored != nil {
+		if err := config.Files.WriteFile(getFileName(config, lossSuffix), []byte("{}"), true); err != nil {
+			return change, err
+		}
+	}
+	if s.stored != nil {
+		if err := writeState(config, stored.encode(), true); err != nil {
+			return change, err
+		}
+	}
+	config.URLs = next
+	change.Next, err = ReadSeenState(config)
+	return change, err
+}
+
+// listSavedAncestors returns the heads of the server that stays on which the removed server has built.
+func listSavedAncestors(staying, removed map[string]SeenMove) (saved []backend.Head) {
+	for _, name := range slices.Sorted(maps.Keys(staying)) {
+		if own, other := staying[name], removed[name]; other.Sequence > own.Sequence && other.Generation > own.Generation && own.IsMirrored {
+			saved = append(saved, backend.Head{Name: name, Commit: own.Head})
+		}
+	}
+	return saved
+}

@@ -1,0 +1,300 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// appendToState makes one attempt at an append to "state", and reads the record back.
+func (m *Member) appendToState(ctx context.Context, retry *Retry, read logRead) (view logView, err error) {
+	var replies []transport.Reply
+	err = m.UseReserve(ctx, func() (err error) {
+		replies, err = m.runWriteBatch(ctx, retry.failureCount, append([]transport.Request{read.newAppend(false)}, read.listRequests()...)...)
+		return err
+	})
+	if err != nil {
+		return view, err
+	}
+	return m.finishStateView(ctx, read, replies[1:])
+}
+
+// takeStateBase returns the record "state" after a new barrier.
+func (m *Member) takeStateBase(ctx context.Context) (logView, error) {
+	for retry := m.StartRetry(); ; {
+		read := m.newStateRead()
+		read.nonce = m.GenerateID()
+		read.appended = commitlog.EncodeBarrier(read.nonce)
+		view, err := m.appendToState(ctx, retry, read)
+		if err != nil {
+			err = retry.WaitAfterFailure(ctx, err)
+		} else if view.hasAppended(read) && view.hasOpenWindow() {
+			return view, nil
+		} else {
+			err = retry.WaitAfterRace(ctx)
+		}
+		if err != nil {
+			return view, err
+		}
+	}
+}
+
+// writeSnapshot makes next the durable snapshot of m. It returns ErrChanged if the server has a snapshot that is not older, or that
+// mayReplace rejects. base is the result of takeStateBase, or zero.
+func (m *Member) writeSnapshot(ctx context.Context, base logView, next commitlog.Snapshot, mayReplace func(commitlog.Snapshot) bool) (err error) {
+	for retry := m.StartRetry(); err == nil; base = (logView{}) {
+		if base.own.IsZero() {
+			if base, err = m.takeStateBase(ctx); err != nil {
+				return err
+			}
+		}
+		current, _ := decodeSnapshot(base.entry) // takeStateBase has decoded it
+		if current.ID == next.ID {
+			return nil // the barrier has made it durable
+		} else if current.Compare(next) >= 0 || !mayReplace(current) {
+			return ErrChanged
+		}
+		read := logRead{path: m.GetPath(StatePath), known: base.tail, nonce: m.GenerateID()}
+		if read.appended, err = commitlog.EncodeEntry(read.nonce, base.own, next.Encode()); err != nil {
+			return err
+		}
+		var view logView
+		if view, err = m.appendToState(ctx, retry, read); err != nil {
+			err = retry.WaitAfterFailure(ctx, err)
+		} else if view.lacksOwn {
+			return ErrChanged
+		} else if view.hasAccepted(read) {
+			return nil
+		} else {
+			err = retry.WaitAfterRace(ctx)
+		}
+	}
+	return err
+}
+
+// UpdateSnapshot replaces the snapshot of GetSnapshot, by a compare-and-swap, with a new version that change has edited. It writes
+// to each reachable server that the new version names, and to those that stay in service first. It fails unless one has the
+// new version, and each other is unreachable. Another client's update causes ErrChanged.
+func (s *Session) UpdateSnapshot(ctx context.Context, change func(next *commitlog.Snapshot) error) error {
+	next := s.GetSnapshot().NewVersion(s.GenerateID())
+	if err := change(&next); err != nil {
+		return err
+	}
+	return s.publishSnapshot(ctx, next, nil)
+}
+
+// publishSnapshot is the write of UpdateSnapshot. check, if not nil, runs between the bases and the entries.
+func (s *Session) publishSnapshot(ctx context.Context, next commitlog.Snapshot, check func() error) error {
+	targets := slices.DeleteFunc(s.ListReachable(), func(m *Member) bool { return next.FindMember(m.GetDirectory()) < 0 })
+	isStale := func(m *Member) bool {
+		return m.GetError() != nil || next.Members[next.FindMember(m.GetDirectory())].StaleReasons != 0
+	}
+	slices.SortStableFunc(targets, func(a, b *Member) int {
+		return cmp.Or(compareBools(isStale(a), isStale(b)), next.FindMember(a.GetDirectory())-next.FindMember(b.GetDirectory()))
+	})
+	var bases sync.Map
+	if err := s.RunOn(ctx, targets, func(ctx context.Context, m *Member) error {
+		base, err := m.takeStateBase(ctx)
+		if bases.Store(m, base); err == nil && m.hasNewSnapshot() {
+			return ErrChanged
+		}
+		return err
+	}); ctx.Err() != nil || errors.Is(err, ErrChanged) {
+		return err
+	}
+	if check != nil {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	writtenCount := 0
+	for _, m := range targets {
+		unlock := m.lock()
+		previousID, isOverwritable := m.snapshot.ID, m.snapshot.Generation == 0 || next.MayOverwrite(m.snapshot)
+		unlock()
+		// An older snapshot is the evidence of a restore, until a reason replaces it.
+		isEvidence := !isOverwritable && previousID != s.GetSnapshot().ID && next.Members[next.FindMember(m.GetDirectory())].StaleReasons == 0
+		if m.HasFailed() || (isEvidence && m.GetError() != nil) {
+			continue
+		}
+		base, _ := bases.Load(m)
+		if err := s.RunOn(ctx, []*Member{m}, func(ctx context.Context, m *Member) error {
+			return m.writeSnapshot(ctx, base.(logView), next, func(current commitlog.Snapshot) bool { return current.ID == previousID })
+		}); ctx.Err() != nil || errors.Is(err, ErrChanged) {
+			return err
+		}
+		if !m.HasFailed() {
+			writtenCount++
+		}
+	}
+	if writtenCount == 0 {
+		return s.GetFailure(ctx)
+	}
+	return s.evaluate()
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+// requireAllWritten fails unless every member has answered, and has the newest snapshot.
+func (s *Session) requireAllWritten(ctx context.Context) error {
+	snapshot := s.GetSnapshot()
+	written := slices.DeleteFunc(s.ListReachable(), func(m *Member) bool {
+		defer m.lock()()
+		return m.snapshot.ID != snapshot.ID || m.getMembership().Directory == ""
+	})
+	switch len(written) {
+	case len(snapshot.Members):
+		return nil
+	case 0:
+		return s.GetFailure(ctx)
+	}
+	return s.NewPartialError(written[0], "only %s has the current membership", written[0].URL)
+}
+
+// BeginRepair is step 1 of a return to service, and follows a Refresh that may have found no usable member. It needs every member.
+// It records each of targets as stale on both servers, for reason unless it has one, and returns that snapshot. Concurrent repairs get
+// the same one. From then on the methods of a target report no loss, and read its records again.
+func (s *Session) BeginRepair(ctx context.Context, reason commitlog.StaleReasons, targets ...*Member) (commitlog.Snapshot, error) {
+	current := s.GetSnapshot()
+	next := current.NewVersion(s.GenerateID())
+	for _, m := range targets {
+		index := m.GetIndex()
+		if index < 0 || m.HasFailed() {
+			return current, m.GetError()
+		}
+		unlock := m.lock()
+		if m.finding != nil && m.finding.Reason == commitlog.StaleSyncFailure {
+			next.Members[index].StaleReasons |= m.finding.Reason
+		}
+		next.Members[index].StaleReasons = cmp.Or(next.Members[index].StaleReasons, reason)
+		m.forgetPositions()
+		unlock()
+	}
+	if slices.Equal(next.Members, current.Members) && s.requireAllWritten(ctx) == nil {
+		next = current // only the barriers are new
+	}
+	if err := s.publishSnapshot(ctx, next, nil); err != nil {
+		return current, err
+	}
+	for _, m := range targets {
+		unlock := m.lock()
+		m.hasRolledBack = false
+		unlock()
+	}
+	return next, s.requireAllWritten(ctx)
+}
+
+// FinishRepair is the last step of a return to service. It clears the reasons of targets and starts their new epochs. It returns
+// ErrChanged if the snapshot is no longer begun, the result of BeginRepair, or if a server has lost an append of this session since.
+func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, targets ...*Member) error {
+	next := begun.NewVersion(s.GenerateID())
+	for _, m := range targets {
+		index := begun.FindMember(m.GetDirectory())
+		if index < 0 {
+			return ErrChanged
+		}
+		member := &next.Members[index]
+		member.Epoch, member.EpochCount, member.StaleReasons = s.GenerateID(), member.EpochCount+1, 0
+	}
+	err := s.publishSnapshot(ctx, next, func() error {
+		// The bases follow the copy, so a disk snapshot from before this check lacks them, and makes the entries void.
+		if err := s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *Member) error {
+			positions := m.listPositionsToCheck()
+			replies, err := m.Client.RunBatch(ctx, 0, listPositionReads(positions)...)
+			if err != nil {
+				return err
+			}
+			return m.checkPositions(ctx, positions, replies)
+		}); ctx.Err() != nil || errors.Is(err, ErrChanged) {
+			return err
+		}
+		if err := s.requireAllWritten(ctx); err != nil {
+			return err
+		}
+		for _, m := range s.Members {
+			unlock := m.lock()
+			isVoid := m.hasRolledBack || (m.finding != nil && m.getMembership().StaleReasons == 0)
+			m.hasRolledBack = false
+			if unlock(); isVoid || s.GetSnapshot().ID != begun.ID {
+				return ErrChanged
+			}
+		}
+		return nil
+	})
+	return cmp.Or(err, s.requireAllWritten(ctx))
+}
+
+// Admit follows a Refresh, and makes each server that is empty, restored or seeded a stale member, in place of the one that is
+// gone. It needs the URLs of all members, and returns the servers that it has admitted, which may be none. Unless
+// hasNoBetterCopy is set, it refuses to replace one server of a pair while the other is not in service.
+func (s *Session) Admit(ctx context.Context, hasNoBetterCopy bool) (admitted []*Member, _ error) {
+	next := s.GetSnapshot()
+	for _, m := range s.Members {
+		if err := m.GetError(); m.HasFailed() || errors.Is(err, ErrRetired) {
+			return nil, err
+		} else if m.GetIndex() < 0 {
+			admitted = append(admitted, m)
+		}
+		if unlock := m.lock(); s.snapshot.Generation == 0 && m.snapshot.Compare(next) > 0 {
+			next = m.snapshot // every directory has been restored
+			unlock()
+		} else {
+			unlock()
+		}
+	}
+	switch {
+	case len(admitted) == 0:
+		return nil, nil
+	case next.Generation == 0:
+		return nil, s.GetFailure(ctx)
+	case len(next.Members) != len(s.Members):
+		return nil, failure.Errorf(failure.ErrInvalid, "the remote has %d servers, and an admission needs the URL of each", len(next.Members))
+	case len(s.Members) == 2 && len(admitted) == 1 && len(s.ListUsable()) == 0 && !hasNoBetterCopy:
+		return nil, failure.Errorf(failure.ErrServerLost, "the server that %s would replace may have the only copy of saved commits, since %v",
+			admitted[0].URL, admitted[0].GetPeer().GetError())
+	}
+	next = next.NewVersion(s.GenerateID())
+	generation := next.Generation
+	for _, m := range s.Members {
+		unlock := m.lock()
+		generation = max(generation, m.snapshot.Generation)
+		unlock()
+	}
+	next.Generation = generation + 1
+	for _, m := range admitted {
+		if m.GetDirectory() == "" {
+			if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error { return m.createDirectory(ctx, true) }); err != nil {
+				m.SetError(err)
+				return nil, m.GetError()
+			}
+		}
+	}
+	if len(s.Members) == 2 && s.Members[0].GetDirectory() == s.Members[1].GetDirectory() {
+		return nil, failure.Errorf(failure.ErrInvalid, "both servers have the store directory %q; rename one", s.Members[0].GetDirectory())
+	}
+	for _, m := range admitted {
+		vacant := &next.Members[slices.IndexFunc(next.Members, func(member commitlog.Membership) bool {
+			return !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.GetDirectory() == member.Directory })
+		})]
+		*vacant = commitlog.Membership{Directory: m.GetDirectory(), Epoch: s.GenerateID(), EpochCount: vacant.EpochCount, StaleReasons: commitlog.StaleAdmission}
+	}
+	if err := s.publishSnapshot(ctx, next, nil); err != nil {
+		return nil, err
+	}
+	_ = s.RunOn(ctx, admitted, func(ctx context.Context, m *Member) error { return cmp.Or(m.RestoreLayout(ctx), m.RestoreFormat(ctx)) })
+	return admitted, cmp.Or(context.Cause(ctx), s.requireAllWritten(ctx))
+}

@@ -1,0 +1,282 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+const (
+	// witnessReadSize is the end of the witness file that an operation reads, or witnessSearchSize if that has no current witness.
+	witnessReadSize   = 2 * commitlog.WitnessSize
+	witnessSearchSize = 1 << 10
+	// optionalWriteTimeout bounds a write whose failure does not change the result.
+	optionalWriteTimeout = 5 * time.Second
+)
+
+// knownPosition is an acknowledged append to a ref's record, which the server must still have.
+type knownPosition struct {
+	ref commitlog.RefID
+	commitlog.Position
+	path string
+}
+
+// lossCheck is the background work of one member in an attempt at an operation.
+type lossCheck struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	// read ends once witness is the newest one in this member's file that concerns the other member, or a single server itself.
+	read    *task
+	witness *commitlog.Witness
+	// verification is the latest check of this member's positions.
+	verification *task
+}
+
+type task struct {
+	done chan struct{}
+	err  error
+}
+
+func (s *Session) startTask(run func() error) *task {
+	t := &task{done: make(chan struct{})}
+	s.attempt.Go(func() {
+		defer close(t.done)
+		t.err = run()
+	})
+	return t
+}
+
+func (t *task) wait(ctx context.Context) error {
+	if t == nil {
+		return nil
+	}
+	select {
+	case <-t.done:
+		return t.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (t *task) isDone() bool {
+	select {
+	case <-t.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Session) startLossChecks() {
+	members := s.ListReachable()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, m := range members {
+		if m.check != nil && m.check.ctx.Err() == nil {
+			continue // an earlier Refresh of this attempt has started it
+		}
+		check := &lossCheck{}
+		check.ctx, check.cancel = context.WithCancel(s.attempt.ctx)
+		check.read = s.startTask(func() (err error) {
+			check.witness, err = m.readNewestWitness(check.ctx)
+			return err
+		})
+		m.check = check
+		m.startVerification()
+	}
+}
+
+// startVerification needs the session's mutex.
+func (m *Member) startVerification() {
+	check := m.check
+	check.verification = m.session.startTask(func() error {
+		if source := m.getWitnessSource(); source != nil {
+			_ = source.read.wait(check.ctx) // that failure is the other member's
+		}
+		if m.GetError() != nil {
+			return nil
+		}
+		positions := m.listPositionsToCheck()
+		replies, err := m.Client.RunBatch(check.ctx, 0, listPositionReads(positions)...)
+		if err != nil {
+			return err
+		}
+		return m.checkPositions(check.ctx, positions, replies)
+	})
+}
+
+// getWitnessSource returns the check that reads the witness for m, or nil.
+func (m *Member) getWitnessSource() *lossCheck {
+	defer m.lock()()
+	if len(m.session.snapshot.Members) == 1 {
+		return m.check
+	} else if peer := m.GetPeer(); peer != nil {
+		return peer.check
+	}
+	return nil
+}
+
+func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witness, _ error) {
+	snapshot, index := m.session.GetSnapshot(), m.GetIndex()
+	if index < 0 || (len(snapshot.Members) == 2 && m.GetPeer() == nil) {
+		return nil, nil
+	}
+	subject := len(snapshot.Members) - 1 - index
+	replies, err := m.Client.RunBatch(ctx, 0, newOptionalStat(m.GetWitnessPath()))
+	if err != nil {
+		return nil, err
+	}
+	size := replies[0].Info.Size
+	for _, length := range []int64{min(size, witnessReadSize), min(size, witnessSearchSize)} {
+		if length == 0 {
+			break
+		}
+		extent, err := m.ReadExtent(ctx, m.GetWitnessPath(), size-length, length)
+		for _, witness := range commitlog.IterateWitnesses(extent.Data) {
+			if witness.Epochs[subject] == snapshot.Members[subject].Epoch {
+				newest = &witness
+			}
+		}
+		if err != nil || newest != nil || length == size {
+			return newest, err
+		}
+	}
+	return nil, nil
+}
+
+// waitForWitness precedes the batch of an entry. In the last round trip of a push, the witness is due, and saves another one.
+func (m *Member) waitForWitness(ctx context.Context) {
+	if source := m.getWitnessSource(); source != nil && m.GetIndex() == len(m.session.GetSnapshot().Members)-1 {
+		ctx, cancel := context.WithTimeout(ctx, m.Client.GetTiming().GetRoundTripTime()/4)
+		defer cancel()
+		_ = source.read.wait(ctx)
+	}
+}
+
+// listPositionsToCheck returns this clone's latest entry on m, and the position of the witness if that has been read.
+func (m *Member) listPositionsToCheck() (positions []knownPosition) {
+	unlock := m.lock()
+	latest := m.latest
+	unlock()
+	if !latest.IsZero() {
+		positions = append(positions, latest)
+	}
+	if source, index := m.getWitnessSource(), m.GetIndex(); source != nil && source.read.isDone() && source.witness != nil && index >= 0 && m.GetError() == nil {
+		positions = append(positions, knownPosition{ref: source.witness.Ref, Position: source.witness.Positions[index]})
+	}
+	for index := range positions {
+		positions[index].path = m.GetRecordPath(positions[index].ref)
+	}
+	return positions
+}
+
+func listPositionReads(positions []knownPosition) (requests []transport.Request) {
+	for _, position := range positions {
+		requests = append(requests, newPositionRead(position.path, position.Position))
+	}
+	return requests
+}
+
+func (m *Member) checkPositions(ctx context.Context, positions []knownPosition, replies []transport.Reply) error {
+	for index, position := range positions {
+		if !position.Anchor.Matches(replies[index].Data) {
+			if err := m.CheckPosition(ctx, position.ref, position.Position); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// CheckPosition reports a loss unless the record of ref has position, which m has acknowledged in its current epoch.
+func (m *Member) CheckPosition(ctx context.Context, ref commitlog.RefID, position commitlog.Position) error {
+	hasPosition, err := m.hasPosition(ctx, m.GetRecordPath(ref), position)
+	if err == nil && !hasPosition {
+		err = m.reportLostAppend(m.describeRef(ref), position.Offset)
+	}
+	return err
+}
+
+// finishCommitCheck follows the batch of an entry, which has read positions. The witness must be checked after the entry: a restore
+// between the two would otherwise go unnoticed, and the witness of this push would hide it from everyone.
+func (m *Member) finishCommitCheck(ctx context.Context, record Record, positions []knownPosition, replies []transport.Reply) error {
+	if err := m.checkPositions(ctx, positions, replies); err != nil {
+		return err
+	}
+	source := m.getWitnessSource()
+	hasCheckedWitness := source == nil || (source.read.isDone() && (source.witness == nil || slices.ContainsFunc(positions,
+		func(position knownPosition) bool {
+			return slices.Contains(source.witness.Positions[:], position.Position)
+		})))
+	defer m.lock()()
+	if !record.view.own.IsZero() {
+		m.latest = knownPosition{ref: record.Ref, Position: record.view.own}
+	}
+	if m.check != nil && !hasCheckedWitness {
+		m.startVerification()
+	}
+	return nil
+}
+
+// CheckLosses waits until each usable member has been checked against this clone's latest entry and the newest witness, which takes
+// three round trips from the start of Refresh. A member that fails the check is no longer usable. Its error is that of RunOn.
+func (s *Session) CheckLosses(ctx context.Context) error {
+	waitFor := func(selectTask func(*lossCheck) *task) Step {
+		return func(ctx context.Context, m *Member) error {
+			unlock := m.lock()
+			if m.check == nil {
+				unlock()
+				return errors.New("the operation has not read the server's state")
+			}
+			selected := selectTask(m.check)
+			unlock()
+			return selected.wait(ctx)
+		}
+	}
+	if err := s.RunOn(ctx, s.ListReachable(), waitFor(func(check *lossCheck) *task { return check.read })); err != nil {
+		return err
+	}
+	return s.RunAll(ctx, waitFor(func(check *lossCheck) *task { return check.verification }))
+}
+
+// SendWitness follows CheckLosses in a saved push. records are the results of Commit for one ref, on every member in commit order. It
+// does not wait for a reply.
+func (s *Session) SendWitness(records ...Record) {
+	witness := commitlog.Witness{Ref: records[0].Ref}
+	for index, member := range s.GetSnapshot().Members {
+		witness.Epochs[index], witness.Positions[index] = member.Epoch, records[index].view.own
+	}
+	for _, m := range s.ListUsable() {
+		m.AppendUnsynced(m.GetWitnessPath(), witness.Encode())
+	}
+}
+
+// AppendUnsynced sends one append in the background, which may outlive the operation. It gets no fsync and no retry.
+func (m *Member) AppendUnsynced(path string, data []byte) {
+	m.session.writes.Go(func() {
+		ctx, cancel := context.WithTimeout(m.session.writes.ctx, optionalWriteTimeout)
+		defer cancel()
+		_, _ = m.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationAppend, Path: path, Data: data, IsUnsynced: true})
+	})
+}
+
+func (s *Session) finishWrites() {
+	s.writes.Wait()
+	s.writes.stop()
+}
+
+// newActivityCheck returns a function that reports whether, since its previous call, a push has been saved on both m and its peer.
+func (m *Member) newActivityCheck() func(context.Context) (bool, error) {
+	checkedSize := int64(math.MaxInt64)
+	return func(ctx context.Context) (bool, error) {
+		info, err := m.Client.Stat(ctx, m.GetWitnessPath())
+		hasGrown := info.Size > checkedSize
+		checkedSize = info.Size
+		return hasGrown, err
+	}
+}
