@@ -27,6 +27,10 @@ type fixture struct {
 	contents      map[object.Hash]contents
 	ancestors     map[object.Hash]map[object.Hash]bool
 	conflictCount int
+	// isVersion2 selects the model of version 2 for the bases of a merge.
+	isVersion2 bool
+	// isResolved has, for that model, the keys of the resolutions that some head lacks.
+	isResolved map[string]bool
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -147,7 +151,7 @@ func (f *fixture) findBases(head object.Hash, others []object.Hash) []object.Has
 func (f *fixture) mergeByBruteForce(heads []object.Hash, set rules.Set) contents {
 	result, ordered := contents{}, f.orderHeads(heads)
 	for index, head := range ordered {
-		base, side := f.mergeByBruteForce(f.findBases(head, ordered[:index]), set), f.contents[head]
+		base, side := f.mergeBasesByBruteForce(f.findBases(head, ordered[:index]), set), f.contents[head]
 		for _, key := range slices.Concat(slices.Collect(maps.Keys(base)), slices.Collect(maps.Keys(side))) {
 			if side[key] != base[key] {
 				result[key] = f.mergeKey(set.Find(key), base[key], result[key], side[key])
@@ -178,7 +182,7 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 	keys, bases := contents{}, make([]contents, len(ordered))
 	for index, head := range ordered {
 		maps.Copy(keys, f.contents[head])
-		bases[index] = f.mergeByBruteForce(f.findBases(head, ordered[:index]), set)
+		bases[index] = f.mergeBasesByBruteForce(f.findBases(head, ordered[:index]), set)
 	}
 	for key := range keys {
 		current, changeCount, isReplaced, isContended := "", 0, false, false
@@ -195,7 +199,7 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 				break
 			}
 			if changeCount > 1 && slices.ContainsFunc(ordered[:index], func(earlier object.Hash) bool {
-				return f.contents[earlier][key] == current && f.mergeByBruteForce(f.findBases(head, []object.Hash{earlier}), set)[key] != current
+				return f.contents[earlier][key] == current && f.mergeBasesByBruteForce(f.findBases(head, []object.Hash{earlier}), set)[key] != current
 			}) {
 				isReplaced = true
 			}
@@ -207,6 +211,14 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 		}
 		if isReplaced {
 			result[key] = "!replaced"
+		}
+		if f.isVersion2 && (isReplaced && (set.Find(key) == nil || !isContended) || f.hasBaseConflict(ordered, bases, key)) {
+			if result[key] = f.findCurrentText(ordered, key); set.Find(key) != nil {
+				result[key] = f.replayByBruteForce(ordered, key)
+			}
+			if result[key] == "" {
+				delete(result, key)
+			}
 		}
 	}
 	return result
@@ -226,7 +238,7 @@ func (f *fixture) hasReplacedField(ordered []object.Hash, bases []contents, set 
 		for index := 1; index < len(ordered); index++ {
 			base, side := getField(bases[index][key]), getField(f.contents[ordered[index]][key])
 			if base != side && wasSet[base] && slices.ContainsFunc(ordered[:index], func(earlier object.Hash) bool {
-				shared := f.mergeByBruteForce(f.findBases(ordered[index], []object.Hash{earlier}), set)[key]
+				shared := f.mergeBasesByBruteForce(f.findBases(ordered[index], []object.Hash{earlier}), set)[key]
 				return isConflict(shared) || getField(f.contents[earlier][key]) == base && getField(shared) != base
 			}) {
 				return true

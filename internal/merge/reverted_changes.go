@@ -37,13 +37,9 @@ func (m *merger) visitCoincidentalBases(
 	// restored differs from the head in the keys that it changes from a value which the first of sharedRoots lacks.
 	for changes, err := range pipeline.Group(tree.Diff(ctx, m.objects, restored, pair.Side, nil), lookupBatchSize, pipeline.CountOne) {
 		for index, root := range append([]object.Hash{m.getTree(folded.steps[earlier].head)}, sharedRoots[1:]...) {
-			var keys []string
-			for _, change := range changes {
-				keys = append(keys, string(change.Key))
-			}
 			var values map[string]value.Ref
 			if err == nil {
-				values, err = tree.GetMany(ctx, m.objects, root, keys)
+				values, err = tree.GetMany(ctx, m.objects, root, listChangedKeys(changes))
 			}
 			changes = slices.DeleteFunc(changes, func(change tree.Change) bool { return (values[string(change.Key)] == change.Old) != (index == 0) })
 		}

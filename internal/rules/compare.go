@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"cmp"
+	"fmt"
 	"path"
 	"strings"
 )
@@ -53,4 +55,40 @@ func (r *Rule) Compare(oldData, newData []byte) ([]Difference, error) {
 	default:
 		return compareLines(oldText, newText)
 	}
+}
+
+// FindEditedElements maps a name for each cell, field, record or setting that differs between two versions to its old
+// content, which is empty only if it was absent. The result is nil only if r cannot read a version.
+func (r *Rule) FindEditedElements(oldData, newData []byte) map[string]string {
+	elements := map[string]string{}
+	if r.IsText() {
+		changes, err := r.countRecordChanges(oldData, newData)
+		if err != nil {
+			return nil
+		}
+		for record, change := range changes {
+			name := strings.Clone(cmp.Or(record.name, record.text)) // a substring would keep the value in memory
+			if change < 0 {
+				elements[name] = "=" + record.text
+			} else if elements[name] == "" {
+				elements[name] = ""
+			}
+		}
+		return elements
+	}
+	differences, err := r.Compare(oldData, newData)
+	if err != nil {
+		return nil
+	}
+	for _, difference := range differences {
+		row := difference.Row
+		if r.IsNumeric {
+			row = mapSlice(row, getFingerprint)
+		}
+		name := fmt.Sprintf("%q %d %q %s", row, difference.Occurrence, difference.Column, newContent(difference.Field).text)
+		if elements[name] = ""; difference.Old != nil {
+			elements[name] = "=" + *difference.Old
+		}
+	}
+	return elements
 }

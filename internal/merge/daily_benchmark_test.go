@@ -1,0 +1,153 @@
+package merge
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+var (
+	growthDayCount = flag.Int("daily-days", 30, "length of the histories of BenchmarkDailyMerge in days")
+	growthKeyCount = flag.Int("daily-keys", 1000, "number of keys that a commit adds in the histories of BenchmarkDailyMerge without a table")
+	growthVersion  = flag.Int("daily-version", 2, "version of the algorithm in BenchmarkDailyMerge")
+)
+
+const growthLabCount = 40
+
+var growthRules = rules.Set{{Pattern: "*.csv", Strategy: rules.CSV, KeyColumns: []string{"lab"}}}
+
+// growthHistory writes merge commits from vector clocks, so that building a year does not run a year of merges. Each
+// commit of a lab adds keyCount keys and, if hasTable, edits the lab's row of one shared table.
+type growthHistory struct {
+	*fixture
+	keyCount int
+	hasTable bool
+	clocks   map[object.Hash][growthLabCount]int
+}
+
+func (h *growthHistory) writeCommit(clock [growthLabCount]int, parents ...object.Hash) object.Hash {
+	commit := object.Commit{Tree: tree.EmptyRoot, Generation: 1, Parents: parents, Message: "run"}
+	var previous [growthLabCount]int
+	for _, parent := range parents {
+		stored := h.readCommit(parent)
+		commit.Tree, commit.Generation, previous = stored.Tree, max(commit.Generation, stored.Generation+1), h.clocks[parent]
+	}
+	var entries []tree.Entry
+	if h.hasTable {
+		table := "lab,gain\n"
+		for lab, count := range clock {
+			table += fmt.Sprintf("L%02d,%d.%04d\n", lab, lab, count)
+		}
+		entries = append(entries, tree.Entry{Key: []byte("gains.csv"), Value: h.writeValue(table)})
+	}
+	result := h.writeValue("result")
+	for lab, count := range clock {
+		for index := previous[lab] * h.keyCount; index < count*h.keyCount; index++ {
+			entries = append(entries, tree.Entry{Key: fmt.Appendf(nil, "lab/%02d/%08d", lab, index), Value: result})
+		}
+		if count > previous[lab] {
+			entries = append(entries, tree.Entry{Key: fmt.Appendf(nil, "lab/%02d/latest", lab), Value: h.writeValue(strconv.Itoa(count))})
+		}
+	}
+	var err error
+	commit.Tree, err = applyEntries(h.Context(), h.objects, commit.Tree, entries)
+	h.check(err)
+	if len(parents) > 1 {
+		commit.Message, commit.MergeRecord = fmt.Sprintf("Merge %d heads", len(parents)), (&merger{}).encodeRecord(nil, resolutionList{})
+		if h.hasTable {
+			commit.MergeRecord = (&merger{}).encodeRecord(growthRules, resolutionList{})
+		}
+	}
+	hash, err := h.objects.Write(object.KindCommit, commit.Encode())
+	h.check(err)
+	h.check(h.graph.Add(h.Context(), hash))
+	h.clocks[hash] = clock
+	return hash
+}
+
+func (h *growthHistory) commitLab(head object.Hash, lab int) object.Hash {
+	clock := h.clocks[head]
+	clock[lab]++
+	return h.writeCommit(clock, head)
+}
+
+func (h *growthHistory) writeMerge(heads ...object.Hash) object.Hash {
+	heads = slices.Compact(slices.SortedFunc(slices.Values(heads), object.Hash.Compare))
+	var parents []object.Hash
+	var clock [growthLabCount]int
+	for index, head := range heads {
+		isAncestor, err := h.graph.IsAncestorOfAny(h.Context(), head, slices.Concat(heads[:index], heads[index+1:]))
+		if h.check(err); !isAncestor {
+			parents = append(parents, head)
+		}
+		for lab, count := range h.clocks[head] {
+			clock[lab] = max(clock[lab], count)
+		}
+	}
+	if len(parents) == 1 {
+		return parents[0]
+	}
+	return h.writeCommit(clock, parents...)
+}
+
+// writeDays returns the first merge of the last day. With isMesh, each lab merges three others daily. Otherwise three
+// analysts each merge 24 labs into their own branch, and each lab commits again and pulls one of those.
+func (h *growthHistory) writeDays(isMesh bool) object.Hash {
+	random, root := rand.New(rand.NewPCG(1, 2)), h.writeCommit([growthLabCount]int{})
+	labs, analysts := slices.Repeat([]object.Hash{root}, growthLabCount), []object.Hash{root, root, root}
+	mergeLabs := func(ours object.Hash, count int) object.Hash {
+		heads := []object.Hash{ours}
+		for _, lab := range random.Perm(growthLabCount)[:count] {
+			heads = append(heads, labs[lab])
+		}
+		return h.writeMerge(heads...)
+	}
+	for day := 1; ; day++ {
+		for lab := range labs {
+			labs[lab] = h.commitLab(labs[lab], lab)
+		}
+		merged, count := analysts, 24
+		if isMesh {
+			merged, count = slices.Clone(labs), 3
+		}
+		for index := range merged {
+			if merged[index] = mergeLabs(merged[index], count); day == *growthDayCount {
+				return merged[index]
+			}
+		}
+		for lab := range labs {
+			if isMesh {
+				labs[lab] = merged[lab]
+			} else {
+				labs[lab] = h.writeMerge(h.commitLab(labs[lab], lab), analysts[lab%3])
+			}
+		}
+	}
+}
+
+func BenchmarkDailyMerge(b *testing.B) {
+	for _, topology := range []string{"analysts", "mesh"} {
+		for _, data := range []string{"table", "keys"} {
+			b.Run(topology+"/"+data, func(b *testing.B) {
+				h := &growthHistory{newFixture(b), *growthKeyCount, data == "table", map[object.Hash][growthLabCount]int{}}
+				if h.hasTable {
+					h.keyCount = 5
+				}
+				expected := h.readCommit(h.writeDays(topology == "mesh"))
+				options := Options{Rules: growthRules, AllowsVersion2: *growthVersion == nestedVersion, DryRun: true}
+				for b.Loop() {
+					if result, err := h.runMerge(options, expected.Parents[0], expected.Parents[1:]...); err != nil || result.Tree != expected.Tree {
+						b.Fatalf("merge = %+v, %v; expected the tree %s", result, err, expected.Tree)
+					}
+				}
+			})
+		}
+	}
+}

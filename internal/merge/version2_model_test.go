@@ -1,0 +1,306 @@
+package merge
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
+)
+
+// This file is a model of version 2. It follows docs/format/merge.md on whole maps and the whole history. It reads no
+// merge record, tree or commit graph, and merges the three fields of a document without a rule.
+
+func (f *fixture) readCommit(hash object.Hash) *object.Commit {
+	commit, err := object.ReadCommit(f.Context(), f.objects, hash)
+	f.check(err)
+	return commit
+}
+
+// listAllWrites returns the writes of key in the history of members, by generation and hash.
+func (f *fixture) listAllWrites(members []object.Hash, key string) []object.Hash {
+	writes := slices.DeleteFunc(slices.SortedFunc(maps.Keys(f.getAncestors(members)), object.Hash.Compare), func(commit object.Hash) bool {
+		parents := f.readCommit(commit).Parents
+		if len(parents) == 0 {
+			parents = []object.Hash{{}}
+		}
+		return slices.ContainsFunc(parents, func(parent object.Hash) bool { return f.contents[parent][key] == f.contents[commit][key] })
+	})
+	slices.SortStableFunc(writes, func(a, b object.Hash) int { return int(f.readCommit(a).Generation) - int(f.readCommit(b).Generation) })
+	return writes
+}
+
+func (f *fixture) isLackedByAny(members []object.Hash, commit object.Hash) bool {
+	return slices.ContainsFunc(members, func(member object.Hash) bool { return !f.ancestors[member][commit] })
+}
+
+func (f *fixture) haveOtherValues(members []object.Hash, key string) bool {
+	return slices.ContainsFunc(members, func(member object.Hash) bool { return f.contents[member][key] != f.contents[members[0]][key] })
+}
+
+func (f *fixture) findCurrentText(members []object.Hash, key string) string {
+	isValue := map[string]bool{}
+	for _, member := range members {
+		isValue[f.contents[member][key]] = true
+	}
+	if len(isValue) > 1 {
+		clear(isValue)
+		writes := f.listAllWrites(members, key)
+		for _, write := range writes {
+			text := f.contents[write][key]
+			if !slices.ContainsFunc(members, func(member object.Hash) bool { return f.ancestors[member][write] && f.contents[member][key] != text }) &&
+				!slices.ContainsFunc(writes, func(other object.Hash) bool { return other != write && f.ancestors[other][write] }) {
+				isValue[text] = true
+			}
+		}
+		for _, member := range members {
+			if text := f.contents[member][key]; !isValue[text] && !slices.ContainsFunc(writes, func(write object.Hash) bool {
+				hasText := func(commit object.Hash) bool { return f.contents[commit][key] == text }
+				return !f.ancestors[member][write] && slices.ContainsFunc(f.readCommit(write).Parents, hasText)
+			}) {
+				clear(isValue)
+			}
+		}
+	}
+	if len(isValue) != 1 {
+		f.conflictCount++
+		return fmt.Sprint("!", f.conflictCount)
+	}
+	return slices.Collect(maps.Keys(isValue))[0]
+}
+
+// fieldOffsets locates the values in a document of addRandomCommit.
+var fieldOffsets = []int{5, 11, 17}
+
+func mergeFields(base, left, right string) string {
+	switch {
+	case right == base || right == left:
+		return left
+	case left == base:
+		return right
+	case base == "" || left == "" || right == "" || isConflict(base) || isConflict(left):
+		return "!fields"
+	}
+	merged := []byte(left)
+	for _, offset := range fieldOffsets {
+		if left[offset] == base[offset] {
+			merged[offset] = right[offset]
+		} else if right[offset] != base[offset] && right[offset] != left[offset] {
+			return "!fields"
+		}
+	}
+	return string(merged)
+}
+
+// replayByBruteForce returns the document with every edit. That is a conflict unless the edits of the whole document, or
+// of each field, form a chain, and each member has that part in its final version, or as before the first edit that it lacks.
+func (f *fixture) replayByBruteForce(members []object.Hash, key string) string {
+	edits := slices.DeleteFunc(f.listAllWrites(members, key), func(write object.Hash) bool {
+		return len(f.readCommit(write).Parents) > 1 || !f.isLackedByAny(members, write)
+	})
+	readBefore := func(edit object.Hash) string { return f.contents[f.readCommit(edit).Parents[0]][key] }
+	countLacking := func(member object.Hash) int {
+		return len(slices.DeleteFunc(slices.Clone(edits), func(edit object.Hash) bool { return f.ancestors[member][edit] }))
+	}
+	start := slices.MinFunc(members, func(a, b object.Hash) int { return countLacking(a) - countLacking(b) })
+	merged := f.contents[start][key]
+	for _, edit := range edits {
+		if !f.ancestors[start][edit] && !isConflict(merged) {
+			merged = mergeFields(readBefore(edit), merged, f.contents[edit][key])
+		}
+	}
+	followsChain := func(start, end int) bool {
+		getPart := func(document string) string { return document[start:end] }
+		chain := slices.DeleteFunc(slices.Clone(edits), func(edit object.Hash) bool { return getPart(readBefore(edit)) == getPart(f.contents[edit][key]) })
+		for index := 1; index < len(chain); index++ {
+			if !f.ancestors[chain[index]][chain[index-1]] {
+				return false
+			}
+		}
+		return !slices.ContainsFunc(members, func(member object.Hash) bool {
+			part, next := getPart(f.contents[member][key]), slices.IndexFunc(chain, func(edit object.Hash) bool { return !f.ancestors[member][edit] })
+			return part != getPart(merged) && (next < 0 || part != getPart(readBefore(chain[next])))
+		})
+	}
+	if isConflict(merged) || !followsChain(0, len(merged)) && slices.ContainsFunc(fieldOffsets, func(offset int) bool { return !followsChain(offset, offset+1) }) {
+		return "!not replayed"
+	}
+	return merged
+}
+
+func (f *fixture) mergeBaseKeyByBruteForce(members []object.Hash, key string, hasRule bool) string {
+	if len(members) == 0 {
+		return ""
+	}
+	if !hasRule || !f.haveOtherValues(members, key) {
+		return f.findCurrentText(members, key)
+	}
+	merged := f.replayByBruteForce(members, key)
+	if !isConflict(merged) {
+		return merged
+	}
+	ordered := f.orderHeads(members)
+	merged = f.contents[ordered[0]][key]
+	for index := 1; index < len(ordered) && !isConflict(merged); index++ {
+		base := f.mergeBaseKeyByBruteForce(f.findBases(ordered[index], ordered[:index]), key, hasRule)
+		merged = mergeFields(base, merged, f.contents[ordered[index]][key])
+	}
+	return merged
+}
+
+func (f *fixture) mergeBasesByBruteForce(bases []object.Hash, set rules.Set) contents {
+	if !f.isVersion2 {
+		return f.mergeByBruteForce(bases, set)
+	}
+	merged := contents{}
+	for _, base := range bases {
+		maps.Copy(merged, f.contents[base])
+	}
+	for key := range merged {
+		merged[key] = f.mergeBaseKeyByBruteForce(bases, key, set.Find(key) != nil)
+		if set.Find(key) == nil && f.isResolved[key] && f.haveOtherValues(bases, key) {
+			f.conflictCount++
+			merged[key] = fmt.Sprint("!", f.conflictCount)
+		}
+	}
+	return merged
+}
+
+// hasBaseConflict reports whether a step that changes key has a conflict as its base.
+func (f *fixture) hasBaseConflict(ordered []object.Hash, bases []contents, key string) bool {
+	current, isContended := f.contents[ordered[0]][key], false
+	for index := 1; index < len(ordered); index++ {
+		switch base, side := bases[index][key], f.contents[ordered[index]][key]; {
+		case side == base || !isContended && side == current:
+		case isConflict(base):
+			return true
+		default:
+			current, isContended = side, isContended || base != current
+		}
+	}
+	return false
+}
+
+func (f *fixture) hasNestedBases(heads []object.Hash) bool {
+	listBases := func(heads []object.Hash) (baseSets [][]object.Hash) {
+		ordered := f.orderHeads(heads)
+		for index, head := range ordered {
+			if bases := f.findBases(head, ordered[:index]); len(bases) > 1 {
+				baseSets = append(baseSets, bases)
+			}
+		}
+		return baseSets
+	}
+	return slices.ContainsFunc(listBases(heads), func(bases []object.Hash) bool { return len(listBases(bases)) > 0 })
+}
+
+// Labs commit and merge each other, and settle each conflict with the value of any head, or with a new one. Few values
+// recur in few keys. The history has real merge records of both versions.
+func TestVersion2MatchesItsModel(t *testing.T) {
+	defer func(count int) { maxProjectedKeyCount = count }(maxProjectedKeyCount)
+	counts := map[string]int{}
+	for seed := range *historyCount / 2 {
+		random, f := rand.New(rand.NewPCG(seed, 3)), newFixture(t)
+		maxProjectedKeyCount = []int{100, 100, 0}[seed%3] // with 0, no commit's writes are indexed
+		version1 := Options{Rules: rules.Set{{Pattern: "json*", Strategy: rules.JSON}}}
+		version2 := Options{Rules: version1.Rules, AllowsVersion2: true}
+		labs := slices.Repeat([]object.Hash{f.addRandomCommit(random, nil)}, 3+random.IntN(2))
+		resolvedKeys := map[object.Hash][]string{}
+		for range 6 {
+			for index := range labs {
+				for range 1 + random.IntN(2) {
+					labs[index] = f.addRandomCommit(random, nil, labs[index])
+				}
+			}
+			previous := slices.Clone(labs)
+			for index := range labs {
+				heads := []object.Hash{previous[index], previous[random.IntN(len(labs))], previous[random.IntN(len(labs))]}
+				counts[f.checkVersion2(seed, heads, resolvedKeys, version1, version2)]++
+				options := []Options{version1, version2, version2}[random.IntN(3)]
+				result, err := f.runMerge(options, heads[0], heads[1:]...)
+				f.check(err)
+				options.Resolutions, options.DiscardCleanEdits = map[string]Resolution{}, true
+				for _, conflict := range result.Conflicts {
+					source := append(heads, f.hashes[0])[random.IntN(len(heads)+1)]
+					options.Resolutions[conflict.Key] = Resolution{Value: f.writeValue(f.contents[source][conflict.Key])}
+				}
+				labs[index] = f.mustMerge(options, heads[0], heads[1:]...)
+				resolvedKeys[labs[index]] = append(resolvedKeys[labs[index]], listKeys(result.Conflicts)...)
+			}
+		}
+	}
+	if t.Log(counts); counts["not nested"] < 500 || counts["same tree"] < 200 || counts["conflict"] < 200 || counts["no longer a conflict"] < 20 {
+		t.Errorf("the histories cover too little: %v", counts)
+	}
+}
+
+// checkVersion2 compares a merge with the model, and returns how it differs from that of version 1.
+func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, resolvedKeys map[object.Hash][]string, version1, version2 Options) string {
+	released, err := f.runMerge(version1, heads[0], heads[1:]...)
+	f.check(err)
+	result, err := f.runMerge(version2, heads[0], heads[1:]...)
+	f.check(err)
+	if f.isVersion2 = f.hasNestedBases(heads); !f.isVersion2 {
+		if result.Commit != released.Commit || !slices.Equal(listKeys(result.Conflicts), listKeys(released.Conflicts)) {
+			f.Fatalf("seed %d: a merge without nested bases is %s, and in version 1 %s", seed, result.Commit, released.Commit)
+		}
+		return "not nested"
+	}
+	f.isResolved = map[string]bool{}
+	for commit, keys := range resolvedKeys {
+		for _, key := range keys {
+			f.isResolved[key] = f.isResolved[key] || f.getAncestors(heads)[commit] && f.isLackedByAny(f.dropAncestors(heads), commit)
+		}
+	}
+	expected := f.mergeHeadsByBruteForce(heads, version2.Rules)
+	// The model of the check of replaced fields also refuses some right merges, under one in 1,000. The check is no part of version 2.
+	if isConflict(expected["json0"]) && !slices.Contains(listKeys(result.Conflicts), "json0") {
+		expected["json0"] = f.mergeByBruteForce(heads, version2.Rules)["json0"]
+	}
+	expectedConflicts := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !isConflict(expected[key]) })
+	if conflicts := listKeys(result.Conflicts); !slices.Equal(conflicts, expectedConflicts) {
+		f.Fatalf("seed %d: conflicts %+v, expected %v", seed, result.Conflicts, expected)
+	}
+
+	// Neither the direction nor the index of the commit graph may change the outcome.
+	f.check(f.graph.Add(f.Context(), heads...))
+	reversed, err := Merge(f.Context(), f.objects, graph.New(f.objects), heads[2], []Head{{Commit: heads[1]}, {Commit: heads[0]}}, version2)
+	switch {
+	case err != nil || reversed.Commit != result.Commit:
+		f.Fatalf("seed %d: another order gives %s, %v; expected %s", seed, reversed.Commit, err, result.Commit)
+	case result.Status == StatusConflict && released.Status == StatusConflict:
+		return "conflict"
+	case result.Status == StatusConflict:
+		return "new conflict"
+	case result.Tree != f.writeTree(expected) || f.readCommit(result.Commit).MergeRecord[0] != nestedVersion:
+		f.Fatalf("seed %d: merged to %v, expected %v and version 2", seed, f.readTree(result.Tree), expected)
+	case released.Status == StatusConflict:
+		return "no longer a conflict"
+	case released.Tree != result.Tree:
+		return "other tree"
+	}
+	return "same tree"
+}
+
+// Two analysts settle one conflict in opposite ways, and one of them then edits another field.
+func TestOppositeResolutionsConflictInVersion2(t *testing.T) {
+	for _, set := range []rules.Set{nil, {{Pattern: "k", Strategy: rules.JSON}}} {
+		f, options := newFixture(t), Options{Rules: set, AllowsVersion2: true}
+		root := f.addCommit(contents{"k": `{"a":0,"b":0}`})
+		left, right := f.addCommit(nil, root), f.addCommit(nil, root)
+		for _, texts := range [][2]string{{`{"a":0,"b":0}`, `{"a":0,"b":0}`}, {`{"a":1,"b":0}`, `{"a":2,"b":0}`}} {
+			left, right = f.addCommit(contents{"k": texts[0]}, f.addCommit(nil, left, right)), f.addCommit(contents{"k": texts[1]}, f.addCommit(nil, right, left))
+		}
+		left, right = f.addCommit(nil, left, right), f.addCommit(nil, right, left)
+		if !f.hasNestedBases([]object.Hash{left, right}) {
+			t.Fatal("the bases are not nested")
+		}
+		f.expectConflict(options, "k", "common ancestors conflict", left, right)
+		edited := f.addCommit(contents{"k": `{"a":1,"b":5}`}, left)
+		f.expectConflict(options, "k", "common ancestors conflict", edited, right)
+	}
+}
