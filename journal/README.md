@@ -65,6 +65,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 ### Merging
 
 - [merge.md](merge.md): Merging many heads, deterministically
+- [nested-bases.md](nested-bases.md): Version 2 of the merge algorithm, for nested bases
 - [resolutions.md](resolutions.md): Conflicts among many heads
 - [commit-ownership.md](commit-ownership.md): Whose commit is it? `--exclude` and `revert A..B`
 - [globs-and-reset.md](globs-and-reset.md): One glob grammar, `reset REV`, and a lab's pull of `main`
