@@ -158,7 +158,7 @@ func TestRecordOfAFeatureThatIsAddedDuringALazyReadIsNoCorruption(t *testing.T) 
 }
 
 func TestInitRefusesAnUnknownFormat(t *testing.T) {
-	for _, version := range []int{0, bkv.LatestFormat + 1} {
+	for _, version := range []int{0, 4} {
 		if err := bkv.InitRemoteWithFormat(t.Context(), []string{t.TempDir()}, version, bkv.RemoteOptions{}); !errors.Is(err, bkv.ErrInvalid) {
 			t.Errorf("version %d gave %v, expected ErrInvalid", version, err)
 		}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/backend/format3"
 	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/failure"
 )
@@ -20,8 +21,9 @@ import (
 // DefaultVersion is the format of a new remote. Only tests change it.
 var DefaultVersion = legacy.LatestVersion
 
-// protocols has the protocol of each format version.
-var protocols = map[int]backend.Protocol{1: legacy.Protocol{}, 2: legacy.Protocol{}}
+// protocols has the protocol of each format version. Format 3 is unreleased, so no help text or message names it. It becomes
+// the default once every fault test passes on it (journal/format-3-tests.md).
+var protocols = map[int]backend.Protocol{1: legacy.Protocol{}, 2: legacy.Protocol{}, format3.Version: format3.Protocol{}}
 
 // initialVersion selects the protocol that is tried first. Releases up to 0.4 have stored no version.
 const initialVersion = legacy.LatestVersion

@@ -1,0 +1,51 @@
+// Package format3 implements package backend for remote format 3. It only assembles a session from the packages that do each job,
+// which all work on one replica.Session.
+package format3
+
+import (
+	"context"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/replica"
+)
+
+// Version is the format version.
+const Version = replica.FormatVersion
+
+// Protocol is the backend.Protocol of format 3.
+type Protocol struct{}
+
+var _ backend.Protocol = Protocol{}
+
+// ReadSeenState implements backend.Protocol.
+func (Protocol) ReadSeenState(config backend.Config) (backend.SeenState, error) {
+	return replica.ReadSeenState(config)
+}
+
+// ReadSavedState implements backend.Protocol.
+func (Protocol) ReadSavedState(ctx context.Context, config backend.Config) (backend.SavedState, error) {
+	return replica.ReadSavedState(ctx, config)
+}
+
+// ChangeURLs implements backend.Protocol.
+func (Protocol) ChangeURLs(ctx context.Context, config backend.Config, next []string) (backend.URLChange, error) {
+	return replica.ChangeURLs(ctx, config, next)
+}
+
+// Session implements backend.Session.
+type Session struct {
+	*replica.Session
+	unfinished
+}
+
+// Open implements backend.Protocol.
+func (Protocol) Open(config backend.Config) (backend.Session, error) {
+	servers, err := replica.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Session{Session: servers}, nil
+}
+
+// Create implements backend.Session.
+func (s *Session) Create(ctx context.Context, _ int) error { return s.Session.Create(ctx) }

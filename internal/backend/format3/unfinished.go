@@ -1,0 +1,98 @@
+package format3
+
+import (
+	"context"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/loss"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// unfinished refuses the operations that format 3 lacks so far. Its methods are one level of embedding deeper than those of any other
+// field of Session, which therefore take precedence.
+type unfinished struct{ refusals }
+
+type refusals struct{}
+
+func refuse(operation string) error {
+	return failure.Errorf(failure.ErrInvalid, "format 3 is under construction, and lacks %s", operation)
+}
+
+func (refusals) ListRefs(context.Context, backend.Patterns) ([]backend.Ref, error) {
+	return nil, refuse("listings")
+}
+
+func (refusals) Fetch(context.Context, backend.Patterns, []backend.Head) (backend.FetchResult, error) {
+	return backend.FetchResult{}, refuse("fetch")
+}
+
+func (refusals) ForgetMissingHeads([]backend.Head) {}
+
+func (refusals) RestoreLostHeads(context.Context, []backend.Head, bool, func([]backend.Head) error) error {
+	return refuse("the search for lost heads")
+}
+
+func (refusals) Push(context.Context, backend.PushRequest) (backend.PushResult, error) {
+	return backend.PushResult{}, refuse("push")
+}
+
+func (r refusals) NewDownloader(backend.Cache) backend.Downloader { return r }
+
+func (refusals) Prefetch(context.Context, []object.Hash) error { return refuse("downloads by hash") }
+
+func (refusals) PrefetchHistory(context.Context, []object.Hash, int64) {}
+
+func (refusals) CompleteHistory(context.Context, []object.Hash) error {
+	return refuse("deferred history")
+}
+
+func (r refusals) NewCommitLocator() backend.CommitLocator { return r }
+
+func (refusals) LocateCommits(context.Context, []object.Hash) ([]backend.CommitLocation, error) {
+	return nil, refuse("the search for unsaved commits")
+}
+
+func (refusals) ListMoves(context.Context, backend.Patterns) ([]backend.Move, error) {
+	return nil, refuse("the reflog")
+}
+
+func (refusals) ListServerMoves(context.Context) ([]backend.ServerMoves, error) {
+	return nil, refuse("the reflog")
+}
+
+func (refusals) FindHeadAtDate(context.Context, string, backend.Date) (object.Hash, error) {
+	return object.Hash{}, refuse("dates")
+}
+
+func (refusals) ReadStatus(context.Context, []backend.Head) ([]backend.ServerStatus, error) {
+	return nil, refuse("the status of servers")
+}
+
+func (refusals) Verify(context.Context, backend.VerifyRequest) (backend.VerifyResult, error) {
+	return backend.VerifyResult{}, refuse("verification")
+}
+
+func (refusals) Repair(context.Context, backend.RepairRequest) (backend.RepairResult, error) {
+	return backend.RepairResult{}, refuse("repair")
+}
+
+func (refusals) AdoptRepair(context.Context, backend.Session) error { return nil }
+
+func (refusals) ReadLosses(context.Context) ([]loss.Entry, error) {
+	return nil, refuse("accepted losses")
+}
+
+func (refusals) DownloadRestored(context.Context) error { return refuse("accepted losses") }
+
+func (refusals) FinishTransfer(context.Context) backend.MaintenanceNeed {
+	return backend.MaintenanceNeed{}
+}
+
+func (refusals) SelectWork(context.Context) (runsUrgentStep, runsBoundedStep bool) {
+	return false, true
+}
+
+func (refusals) RunStep(context.Context, backend.Step) (bool, error) {
+	return false, refuse("maintenance")
+}
