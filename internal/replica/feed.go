@@ -49,6 +49,17 @@ type Cursors struct {
 // ReadFeeds returns the refs that have notes after cursors, and the next cursors. Unless isComplete is set, a note may be lost or the
 // notes exceed maxNoteCount, and the caller must then call ListRecords. It stores next only after the heads that it reads.
 func (m *Member) ReadFeeds(ctx context.Context, cursors Cursors, maxNoteCount int) (refs []commitlog.RefID, next Cursors, isComplete bool, _ error) {
+	notes, next, isComplete, err := m.ReadNotes(ctx, cursors, maxNoteCount)
+	noted := map[commitlog.RefID]bool{}
+	for _, note := range notes {
+		noted[note.Ref] = true
+	}
+	delete(noted, commitlog.RefID{})
+	return slices.SortedFunc(maps.Keys(noted), commitlog.RefID.Compare), next, isComplete, err
+}
+
+// ReadNotes is ReadFeeds, and returns the notes themselves. Some may have a zero Ref.
+func (m *Member) ReadNotes(ctx context.Context, cursors Cursors, maxNoteCount int) (_ []commitlog.Note, next Cursors, isComplete bool, _ error) {
 	next = Cursors{Epoch: m.GetMembership().Epoch, Generation: m.session.GetSnapshot().FeedGeneration}
 	if cursors.Epoch != next.Epoch || cursors.Generation != next.Generation {
 		cursors = Cursors{}
@@ -66,12 +77,7 @@ func (m *Member) ReadFeeds(ctx context.Context, cursors Cursors, maxNoteCount in
 	if err := group.Wait(); err != nil {
 		return nil, cursors, false, err
 	}
-	noted := map[commitlog.RefID]bool{}
-	for _, note := range slices.Concat(notes[:]...) {
-		noted[note.Ref] = true
-	}
-	delete(noted, commitlog.RefID{})
-	return slices.SortedFunc(maps.Keys(noted), commitlog.RefID.Compare), next, !slices.Contains(areComplete[:], false), nil
+	return slices.Concat(notes[:]...), next, !slices.Contains(areComplete[:], false), nil
 }
 
 func (m *Member) readFeed(ctx context.Context, index int, cursor commitlog.Cursor, maxLength int64) (

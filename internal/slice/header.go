@@ -26,6 +26,17 @@ type Link struct {
 // IsPart reports whether l names a part of the same upload.
 func (l Link) IsPart() bool { return l.Commit.IsZero() }
 
+// AppendLink appends the encoding of link.
+func AppendLink(buffer []byte, link Link) []byte {
+	buffer = append(append(AppendAddress(buffer, link.Address), link.Commit[:]...), link.Ref[:]...)
+	return codec.AppendInt(codec.AppendBool(buffer, link.IsTag), link.Sequence)
+}
+
+// ReadLink decodes the result of AppendLink.
+func ReadLink(decoder *codec.Decoder) Link {
+	return Link{ReadAddress(decoder), decoder.ReadID(), decoder.ReadID(), decoder.ReadBool(), decoder.ReadInt()}
+}
+
 // Header describes a slice.
 type Header struct {
 	// Nonce is random, so that a writer cannot take another writer's equal but unsynced bytes for its own.
@@ -48,8 +59,7 @@ func (h *Header) encode() []byte {
 	}
 	buffer = codec.AppendInt(buffer, len(h.Links))
 	for _, link := range h.Links {
-		buffer = append(append(AppendAddress(buffer, link.Address), link.Commit[:]...), link.Ref[:]...)
-		buffer = codec.AppendInt(codec.AppendBool(buffer, link.IsTag), link.Sequence)
+		buffer = AppendLink(buffer, link)
 	}
 	buffer = codec.AppendInt(buffer, len(h.ReusePaths))
 	for _, commit := range slices.SortedFunc(maps.Keys(h.ReusePaths), func(a, b codec.ID) int { return bytes.Compare(a[:], b[:]) }) {
@@ -74,7 +84,7 @@ func DecodeHeader(address Address, data []byte) (*Header, error) {
 		CommitLength: decoder.ReadInt(), NodeLength: decoder.ReadInt(), BlobLength: decoder.ReadInt(), TableLength: decoder.ReadInt(),
 	}
 	for range decoder.ReadCount(2 * codec.IDSize) {
-		h.Links = append(h.Links, Link{ReadAddress(decoder), decoder.ReadID(), decoder.ReadID(), decoder.ReadBool(), decoder.ReadInt()})
+		h.Links = append(h.Links, ReadLink(decoder))
 	}
 	h.ReusePaths = readReusePaths(decoder)
 	if h.CommitLength != address.CommitLength || end+h.GetRecordsLength()+h.TableLength+TrailerSize != address.Length {

@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/replica"
+)
+
+// Path is that of the catalog in the store directory.
+const Path = replica.BucketDirectory + "/catalog"
+
+// readSize holds most batches.
+const readSize = 2 << 10
+
+// ErrCorrupt means that the catalog lacks a batch that the index has relied on. Both must then be built again.
+var ErrCorrupt = failure.Errorf(failure.ErrCorrupt, "the catalog of the object index is corrupt")
+
+// OpenIndex returns the object index of m. Only a writer checks that its cursors are in the catalog: the entries of any run are
+// valid for a reader, which verifies each object.
+func OpenIndex(ctx context.Context, m *replica.Member, isWriter bool) (*objectindex.Index, error) {
+	return objectindex.OpenWithSlices(ctx, m.Client, m.GetPath(objectindex.Directory), func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
+		if !isWriter {
+			return true, nil
+		}
+		extent, err := m.ReadExtent(ctx, m.GetPath(Path), max(cursor.Offset-8, 0), 8)
+		return bytes.Equal(extent.Data, binary.BigEndian.AppendUint64(nil, cursor.Token)), err
+	})
+}
+
+// ReadProgress returns the progress of the batch that ends at cursor, or ErrCorrupt.
+func ReadProgress(ctx context.Context, m *replica.Member, cursor objectindex.Cursor) (Progress, error) {
+	if cursor.Offset == 0 {
+		return Progress{}, nil
+	}
+	// The second read has the length that the first has found.
+	for size, readCount := min(readSize, cursor.Offset), 0; size >= frameTrailerSize && size <= cursor.Offset && readCount < 2; readCount++ {
+		extent, err := m.ReadExtent(ctx, m.GetPath(Path), cursor.Offset-size, size)
+		if err != nil {
+			return Progress{}, err
+		} else if extent.GetEnd() != cursor.Offset {
+			break
+		}
+		size = int64(frameHeaderSize+frameTrailerSize) + int64(min(binary.BigEndian.Uint32(extent.Data[size-frameTrailerSize:]), maxBodySize))
+		if batch, isValid := decodeBatch(extent.Data[max(int64(len(extent.Data))-size, 0):], cursor.Offset); isValid && batch.End == cursor {
+			return batch.Progress, nil
+		}
+	}
+	return Progress{}, ErrCorrupt
+}
+
+// ReadNext returns the batch that follows base. It skips torn appends, and batches that have lost a race.
+func ReadNext(ctx context.Context, m *replica.Member, base objectindex.Cursor) (next Batch, found bool, err error) {
+	offset, data, isAtEnd := base.Offset, []byte(nil), false
+	for {
+		size := getFrameSize(data)
+		if neededSize := max(size, int64(frameHeaderSize)); int64(len(data)) < neededSize && !isAtEnd {
+			length := neededSize - int64(len(data)) + max(readSize, min(offset-base.Offset, 1<<20))
+			extent, err := m.ReadExtent(ctx, m.GetPath(Path), offset+int64(len(data)), length)
+			if err != nil {
+				return Batch{}, false, err
+			}
+			data, isAtEnd = append(data, extent.Data...), int64(len(extent.Data)) < length
+			continue
+		} else if len(data) < frameHeaderSize {
+			return Batch{}, false, nil
+		}
+		batch, isValid := decodeBatch(data[:min(size, int64(len(data)))], offset+size)
+		if !isValid {
+			size = 1
+		} else if batch.Base == base {
+			return batch, true, nil
+		}
+		offset, data = offset+size, data[size:]
+	}
+}

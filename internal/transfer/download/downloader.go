@@ -1,0 +1,251 @@
+package download
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/loss"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/sliceutil"
+)
+
+// absentPath is that of the accepted losses in the store directory.
+const absentPath = "absent"
+
+// maxAbsentSize bounds the bytes that are read of that file.
+const maxAbsentSize = 256 << 20
+
+// Options select what a Downloader reads.
+type Options struct {
+	// Members are asked in their order. The default is all, in commit order.
+	Members []*replica.Member
+	// IsOperation makes the downloads a part of the session's current operation. They then skip a server that has failed in it, and
+	// make one fail for it.
+	IsOperation bool
+	// Heads are searched before the seen ones.
+	Heads []Target
+	// IsStrict restricts lookups to slices that Heads, or an accepted move on one of Members, reach. A pack's index file may list others.
+	IsStrict bool
+	// IsQuiet suppresses the warnings of corruption.
+	IsQuiet bool
+}
+
+// Downloader is a graph.RemoteReader that downloads into a cache what the cache lacks. It is safe for concurrent use. Without
+// Options.IsOperation, it may also run beside the operations of its session.
+type Downloader struct {
+	objectcache.Reader
+	session *replica.Session
+	options Options
+
+	// connectSlot guards the operations of fork, which find the store directories.
+	connectSlot *semaphore.Weighted
+
+	mutex   sync.Mutex
+	servers []*server
+	finder  *finder
+	// isWarned has the URLs whose corruption has been reported.
+	isWarned map[string]bool
+}
+
+var (
+	_ backend.Downloader = (*Downloader)(nil)
+	_ graph.RemoteReader = (*Downloader)(nil)
+)
+
+// NewDownloader returns a Downloader into cache. It performs no I/O.
+func NewDownloader(session *replica.Session, cache backend.Cache, options Options) *Downloader {
+	d := &Downloader{session: session, options: options, connectSlot: semaphore.NewWeighted(1), isWarned: map[string]bool{}}
+	d.Reader = objectcache.Reader{Cache: cache, Losses: cmp.Or(session.Config.Local.Graph.GetLosses(), loss.NewSet()), Source: d}
+	d.finder = d.newFinder()
+	return d
+}
+
+func (d *Downloader) newFinder() *finder {
+	listHeads := func() []Target {
+		if d.options.IsStrict {
+			return d.options.Heads
+		}
+		return append(slices.Clone(d.options.Heads), ListSeenHeads(d.session.Members...)...)
+	}
+	f := newFinder(listHeads, d.session.Config.Local.Store, d.options.IsStrict)
+	f.addCommitLinks(d.options.Heads)
+	return f
+}
+
+// NewGraph returns a commit graph in memory that reads from d, and starts with the clone's.
+func (d *Downloader) NewGraph() *graph.Graph {
+	if local := d.session.Config.Local.Graph; local != nil {
+		return local.Fork(d)
+	}
+	return graph.New(d).WithLosses(d.Losses)
+}
+
+// start returns the state for one task. It finds the store directories if no server has one.
+func (d *Downloader) start(ctx context.Context) (*Reader, *finder, error) {
+	d.mutex.Lock()
+	if d.servers == nil && d.options.IsOperation {
+		d.servers = d.selectServers(d.session)
+	} else if d.servers == nil {
+		d.servers = d.selectServers(d.session.Fork())
+	}
+	servers := d.servers
+	d.mutex.Unlock()
+	if !slices.ContainsFunc(servers, func(s *server) bool { return s.GetDirectory() != "" }) {
+		if _, err := d.refreshServers(ctx, servers); err != nil {
+			return nil, nil, err
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.finder.isFull.Load() {
+		d.finder = d.newFinder()
+	}
+	r := newReader(d.session, d.servers)
+	r.isOperation = d.options.IsOperation
+	return r, d.finder, nil
+}
+
+// selectServers returns the members of session, which is d.session or a fork, that correspond to Options.Members.
+func (d *Downloader) selectServers(session *replica.Session) []*server {
+	members := slices.SortedStableFunc(slices.Values(session.Members), func(a, b *replica.Member) int { return a.GetIndex() - b.GetIndex() })
+	if d.options.Members != nil {
+		members = sliceutil.Map(d.options.Members, func(m *replica.Member) *replica.Member {
+			return session.Members[slices.Index(session.GetURLs(), m.URL)]
+		})
+	}
+	return newServers(members)
+}
+
+// refreshServers replaces previous if a store directory has changed, as after a restore, and reports whether d has other servers now.
+func (d *Downloader) refreshServers(ctx context.Context, previous []*server) (hasChanged bool, err error) {
+	if err := d.connectSlot.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer d.connectSlot.Release(1)
+	if !slices.Contains(previous, d.servers[0]) {
+		return true, nil
+	}
+	fork := d.session.Fork()
+	run := fork.RunOperation
+	if d.options.IsOperation {
+		run = fork.ContinueOperation
+	}
+	err = run(ctx, func(ctx context.Context) error { return fork.Refresh(ctx, nil) })
+	for _, s := range d.servers {
+		m := fork.Members[slices.Index(fork.GetURLs(), s.URL)]
+		hasChanged = hasChanged || (m.GetDirectory() != s.GetDirectory() && !m.HasFailed())
+	}
+	if !hasChanged {
+		return false, err
+	} else if d.options.IsOperation {
+		return false, replica.ErrChanged
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.servers, d.finder = d.selectServers(fork), d.newFinder()
+	return true, nil
+}
+
+// runLookup returns a result of newLookup that it has run. The objects that it leaves missing have no copy on a server that has answered.
+func (d *Downloader) runLookup(ctx context.Context, hashes []object.Hash, newLookup func() *lookup) (*lookup, error) {
+	for isRetry := false; ; isRetry = true {
+		l := newLookup()
+		var err error
+		if l.reader, l.finder, err = d.start(ctx); err != nil {
+			return nil, err
+		}
+		if isRetry {
+			l.finder = d.newFinder()
+		}
+		if err = l.run(ctx, hashes); isRetry || len(l.missing) == 0 || (err != nil && !errors.Is(err, replica.ErrChanged)) {
+			return l, err
+		}
+		// A full finder has dropped the tables that a concurrent lookup has read.
+		needsRetry := l.isFull.Load()
+		if failed := l.reader.GetFailure(); failed == nil || errors.Is(failed, replica.ErrChanged) {
+			hasChanged, err := d.refreshServers(ctx, l.reader.servers)
+			if needsRetry = needsRetry || hasChanged; errors.Is(err, replica.ErrChanged) {
+				return l, err
+			}
+		}
+		if hashes = l.missing; !needsRetry {
+			return l, cmp.Or(context.Cause(ctx), err)
+		}
+	}
+}
+
+// DownloadRecords implements objectcache.Source.
+func (d *Downloader) DownloadRecords(ctx context.Context, hashes []object.Hash) error {
+	l, err := d.runLookup(ctx, hashes, func() *lookup { return &lookup{cache: d.Cache, store: d.Cache.WriteRecord} })
+	if _, isLocal := errors.AsType[localError](err); isLocal || (err != nil && ctx.Err() != nil) {
+		return err
+	} else if err == nil && len(l.missing) == 0 {
+		d.reportFindings(l.reader)
+		return nil
+	} else if err == nil {
+		if d.readLosses(ctx, l.reader); len(d.Losses.SelectUnaccepted(l.missing)) == 0 {
+			return objectcache.NewAcceptedLossError(l.missing[0])
+		}
+		d.reportFindings(l.reader)
+		err = l.reader.GetFailure()
+	}
+	if err != nil {
+		return fmt.Errorf("cannot download data that this clone does not hold: %w", err)
+	}
+	hash := d.Losses.SelectUnaccepted(l.missing)[0]
+	if finding := l.reader.getFinding(); finding != nil {
+		return failure.Errorf(failure.ErrNoIntactCopy, "object %s has no intact copy: %w", hash, finding)
+	} else if l.hasCorruptCopy {
+		return failure.Errorf(failure.ErrNoIntactCopy, "%w: a pack of %s is incomplete; run `bkv repair`", object.NewMissingError(hash), l.reader.servers[0].URL)
+	}
+	return fmt.Errorf("%w on %s; run `bkv verify` on the remote", object.NewMissingError(hash), l.reader.servers[0].URL)
+}
+
+// ListCopyDownloaders implements objectcache.Source. A slice has the same bytes on both servers, so one function serves both.
+func (d *Downloader) ListCopyDownloaders() []objectcache.CopyDownloader {
+	return []objectcache.CopyDownloader{func(ctx context.Context, hashes []object.Hash, store objectcache.StoreFunc) ([]object.Hash, error) {
+		l, err := d.runLookup(ctx, hashes, func() *lookup { return &lookup{store: store, needsEveryCopy: true} })
+		if err != nil || len(l.missing) == 0 {
+			return nil, err
+		}
+		return l.missing, l.reader.GetFailure()
+	}}
+}
+
+// readLosses adds the accepted losses of the servers that answer. Without them, a download fails as if none had been accepted.
+func (d *Downloader) readLosses(ctx context.Context, r *Reader) {
+	for _, s := range r.servers {
+		_ = r.run(ctx, s, func(ctx context.Context) error {
+			extent, err := s.ReadExtent(ctx, s.GetPath(absentPath), 0, maxAbsentSize)
+			if err == nil {
+				_ = d.Losses.Add(loss.DecodeEntries(extent.Data)...)
+			}
+			return err
+		})
+	}
+}
+
+// reportFindings warns once of each server on which r has read corrupt bytes.
+func (d *Downloader) reportFindings(r *Reader) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, s := range r.servers {
+		if r.findings[s] != nil && !d.isWarned[s.URL] && !d.options.IsQuiet {
+			d.isWarned[s.URL] = true
+			s.Warnf("%v; run `bkv repair`", r.findings[s])
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package download
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cuvela/bkv/internal/catalog"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+const (
+	// maxLocationCount and maxCommitLinkCount bound the memory of a finder to about 64 MiB.
+	maxLocationCount   = 400_000
+	maxCommitLinkCount = 1 << 16
+	// maxLinkedCommitsSize bounds the commits of a slice that are read because one of them is needed.
+	maxLinkedCommitsSize = 16 << 10
+)
+
+// finder is what the lookups of one Downloader have learned. It is replaced once it is full.
+type finder struct {
+	// listHeads returns the seen heads, newest first.
+	listHeads func() []Target
+	// local, if not nil, has the commits of the seen heads.
+	local object.Reader
+	// isStrict restricts lookups to slices that an accepted move reaches.
+	isStrict bool
+	// isFull is set once a table has not been kept.
+	isFull atomic.Bool
+
+	mutex     sync.Mutex
+	locations map[codec.ID][]objectindex.Location
+	// commitLinks has a slice for some commits, by their abbreviations.
+	commitLinks map[codec.ID]Target
+	packs       map[codec.ID]packUsage
+
+	// searchSlot guards the search, which all lookups continue in turn.
+	searchSlot *semaphore.Weighted
+	search
+}
+
+func newFinder(listHeads func() []Target, local object.Reader, isStrict bool) *finder {
+	return &finder{
+		listHeads: listHeads, local: local, isStrict: isStrict, searchSlot: semaphore.NewWeighted(1), search: search{isVisited: map[sliceID]bool{}},
+		locations: map[codec.ID][]objectindex.Location{}, commitLinks: map[codec.ID]Target{}, packs: map[codec.ID]packUsage{},
+	}
+}
+
+// getLocations returns the known locations of hash, which are read-only.
+func (f *finder) getLocations(hash object.Hash) []objectindex.Location {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.locations[slice.Abbreviate(hash)]
+}
+
+// addTables keeps the entries of tables. If the finder is full, only l gets those that it needs.
+func (l *lookup) addTables(tables []*Table) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var isMissing map[object.Hash]bool
+	for _, t := range tables {
+		if isMissing == nil && len(l.locations)+len(t.Entries) > maxLocationCount {
+			l.isFull.Store(true)
+			isMissing = map[object.Hash]bool{}
+			for _, hash := range l.missing {
+				isMissing[hash.Abbreviate()] = true
+			}
+		}
+		for _, entry := range t.Entries {
+			key, location := slice.Abbreviate(entry.Hash), catalog.GetLocation(t.Address, entry)
+			if isMissing == nil && !slices.Contains(l.locations[key], location) {
+				l.locations[key] = append(l.locations[key], location)
+			} else if isMissing[entry.Hash.Abbreviate()] {
+				l.addCandidate(entry.Hash, location)
+			}
+		}
+	}
+}
+
+func (f *finder) addCommitLinks(targets []Target) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.commitLinks) > maxCommitLinkCount {
+		clear(f.commitLinks)
+	}
+	for _, target := range targets {
+		if !target.IsPart() && !target.Address.IsZero() {
+			f.commitLinks[target.Commit] = target
+		}
+	}
+}
+
+// takeCommitLinks returns and forgets the links to commits among hashes that isSelected accepts.
+func (f *finder) takeCommitLinks(hashes []object.Hash, isSelected func(Target) bool) (targets []Target) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, hash := range hashes {
+		if target, found := f.commitLinks[slice.Abbreviate(hash)]; found && isSelected(target) {
+			delete(f.commitLinks, target.Commit)
+			target.Head = hash
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+// readLinkedCommits reads those of l.missing that are commits with a known link. A walk of the history thus takes one request for a
+// commit, and no table.
+func (l *lookup) readLinkedCommits(ctx context.Context) error {
+	if l.cache == nil {
+		return nil
+	}
+	targets := l.takeCommitLinks(l.missing, func(t Target) bool { return t.Address.CommitLength <= maxLinkedCommitsSize })
+	if len(targets) == 0 {
+		return nil
+	}
+	links, err := readCommits(ctx, l.reader, l.cache, targets)
+	l.addCommitLinks(links)
+	l.totalCount -= len(l.missing)
+	l.missing = slices.DeleteFunc(l.missing, func(hash object.Hash) bool {
+		found, _ := l.cache.Has(hash)
+		return found
+	})
+	l.totalCount += len(l.missing)
+	return err
+}

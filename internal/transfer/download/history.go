@@ -1,0 +1,166 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/catalog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/objectwalk"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// maxGapCount is the number of gaps between cached commits that FetchHistory fills one after another. It then reads those commits again.
+const maxGapCount = 3
+
+// PrefetchHistory implements backend.Downloader.
+func (d *Downloader) PrefetchHistory(ctx context.Context, commits []object.Hash, minGeneration int64) {
+	_ = d.fetchAncestors(ctx, commits, CommitLimits{MinGeneration: minGeneration})
+}
+
+// fetchAncestors is FetchCommits for the slices of those of commits that are absent.
+func (d *Downloader) fetchAncestors(ctx context.Context, commits []object.Hash, limits CommitLimits) error {
+	absent, err := objectwalk.ListAbsent(d.Cache, commits)
+	if err != nil || len(absent) == 0 {
+		return err
+	}
+	r, f, err := d.start(ctx)
+	if err != nil {
+		return err
+	}
+	roots := f.takeCommitLinks(absent, func(Target) bool { return true })
+	isLinked := map[object.Hash]bool{}
+	for _, root := range roots {
+		isLinked[root.Head] = true
+	}
+	locations, err := d.Locate(ctx, slices.DeleteFunc(absent, func(hash object.Hash) bool { return isLinked[hash] }))
+	if err != nil && len(locations) == 0 {
+		return err
+	}
+	var extents []*Extent
+	located := make([]Target, 0, len(locations))
+	for hash, location := range locations {
+		located = append(located, Target{Link: slice.Link{Commit: slice.Abbreviate(hash)}, Head: hash})
+		target, partial := &located[len(located)-1], catalog.GetPartialAddress(location)
+		extents = append(extents, &Extent{Address: partial, Length: slice.MarkerSize, Consume: func(marker []byte) error {
+			address, isValid := slice.DecodeMarker(marker)
+			if !isValid || catalog.GetPartialAddress(catalog.GetMarkerLocation(address)) != partial {
+				return failure.Errorf(failure.ErrCorrupt, "the marker of a slice is invalid")
+			}
+			target.Address = address
+			return nil
+		}})
+	}
+	if err := r.Read(ctx, extents); err != nil {
+		return err
+	}
+	slices.SortFunc(located, func(a, b Target) int { return a.Head.Compare(b.Head) })
+	_, err = d.FetchCommits(ctx, append(roots, located...), limits)
+	return err
+}
+
+// Locate returns the location of an intact record of those of hashes that have one. It stores nothing. With an error, a server that has
+// not answered may have others.
+func (d *Downloader) Locate(ctx context.Context, hashes []object.Hash) (map[object.Hash]objectindex.Location, error) {
+	var mutex sync.Mutex
+	locations := map[object.Hash]objectindex.Location{}
+	if len(hashes) == 0 {
+		return locations, nil
+	}
+	l, err := d.runLookup(ctx, hashes, func() *lookup {
+		return &lookup{store: func(object.Hash, []byte) error { return nil }, onFound: func(hash object.Hash, location objectindex.Location) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			locations[hash] = location
+		}}
+	})
+	if err == nil && len(l.missing) > 0 {
+		err = l.reader.GetFailure()
+	}
+	return locations, err
+}
+
+// FetchHistory downloads in bulk the ancestors of commits that the cache lacks. It skips those without an intact copy. It needs no
+// stored progress to resume, since it starts at the absent parents of the cached commits.
+func (d *Downloader) FetchHistory(ctx context.Context, commits []object.Hash) error {
+	isVisited, isRequested := map[object.Hash]bool{}, map[object.Hash]bool{}
+	for gapCount := 0; ; gapCount++ {
+		absent, err := d.listAbsentAncestors(ctx, commits, isVisited, false)
+		if absent = slices.DeleteFunc(absent, func(hash object.Hash) bool { return isRequested[hash] }); err != nil || len(absent) == 0 {
+			return err
+		}
+		for _, hash := range absent {
+			isRequested[hash], isVisited[hash] = true, false
+		}
+		if err := d.fetchAncestors(ctx, absent, CommitLimits{passesCached: gapCount >= maxGapCount}); err != nil {
+			return err
+		}
+		commits = absent
+	}
+}
+
+// HasHistory reports whether the cache has all ancestors of commits.
+func (d *Downloader) HasHistory(ctx context.Context, commits []object.Hash) (bool, error) {
+	absent, err := d.listAbsentAncestors(ctx, commits, map[object.Hash]bool{}, true)
+	return len(absent) == 0, err
+}
+
+// listAbsentAncestors walks the cached commits that the graph lacks, and returns their absent parents, except for accepted losses.
+func (d *Downloader) listAbsentAncestors(ctx context.Context, commits []object.Hash, isVisited map[object.Hash]bool, isOneEnough bool) (absent []object.Hash, _ error) {
+	for stack := slices.Clone(commits); len(stack) > 0 && (len(absent) == 0 || !isOneEnough); {
+		hash := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; isVisited[hash] || objectcache.HasClosure(d.session.Config.Local.Graph, hash) {
+			continue
+		}
+		isVisited[hash] = true
+		if gap, isGap := d.Losses.FindGap(hash); isGap {
+			stack = append(stack, gap.Ancestors...)
+		} else if commit, err := object.ReadCommit(ctx, d.Cache, hash); errors.Is(err, object.ErrMissing) {
+			absent = append(absent, hash)
+		} else if err != nil {
+			return nil, err
+		} else {
+			stack = append(stack, commit.Parents...)
+		}
+	}
+	return absent, context.Cause(ctx)
+}
+
+// readBackCount is the number of objects that usually fit in the memory of an overlay, with the bases of their deltas.
+const readBackCount = 512
+
+// ListUnreadable returns those of hashes that m alone cannot return and decode, from slices that its accepted moves reach. heads are
+// moves that the current operation has read on m. The seen ones are added. It belongs into a step on m.
+func ListUnreadable(ctx context.Context, session *replica.Session, m *replica.Member, heads []Target, hashes []object.Hash) (unreadable []object.Hash, _ error) {
+	d := NewDownloader(session, nil, Options{
+		Members: []*replica.Member{m}, Heads: append(slices.Clone(heads), ListEvidence(m)...), IsOperation: true, IsStrict: true, IsQuiet: true,
+	})
+	for batch := range slices.Chunk(hashes, readBackCount) {
+		overlay := objectcache.NewOverlay(nil)
+		d.Cache = overlay
+		err := d.Prefetch(ctx, batch)
+		if err == nil || failure.IsUnavailable(err) {
+			batch, err = objectwalk.ListAbsent(overlay, batch)
+		}
+		if overlay.Close(); err != nil {
+			return nil, err
+		}
+		unreadable = append(unreadable, batch...)
+	}
+	return unreadable, nil
+}
+
+// ListEvidence returns those of the seen heads of m that it has shown in its current epoch, and since the last collection.
+func ListEvidence(m *replica.Member) []Target {
+	isEvidence := map[slice.Address]bool{}
+	for _, seen := range m.ListSeenMoves() {
+		isEvidence[seen.Slice] = isEvidence[seen.Slice] || m.IsEvidence(seen)
+	}
+	return slices.DeleteFunc(ListSeenHeads(m), func(head Target) bool { return !isEvidence[head.Address] })
+}

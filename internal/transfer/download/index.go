@@ -1,0 +1,172 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cuvela/bkv/internal/catalog"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/packstore"
+)
+
+const (
+	// firstSampleCount is the number of objects of a large batch that are looked up first, to find the packs that have many.
+	firstSampleCount = 16
+	// runSearchCost is the bytes of the search of one run for one key: a bucket, and the overhead of two requests.
+	runSearchCost = 1400
+	// minHitCount is the number of objects of a pack that the index must have located before the pack's index file is considered.
+	minHitCount = 3
+	// maxPackIndexSize bounds the index file of a pack that is read, and maxPackIndexCount those that are read at once.
+	maxPackIndexSize  = 16 << 20
+	maxPackIndexCount = 8
+)
+
+// serverIndex is the object index of a server, which is opened at its first use.
+type serverIndex struct {
+	// slot guards opened.
+	slot   *semaphore.Weighted
+	opened *objectindex.Index
+}
+
+// packUsage decides when the index file of a pack is read: once the lookups of its objects would cost as much.
+type packUsage struct {
+	hitCount int64
+	// indexSize is 0 until it is known. isDone is set once the file has been read, or cannot be.
+	indexSize int64
+	isDone    bool
+}
+
+func (s *server) openIndex(ctx context.Context) (_ *objectindex.Index, err error) {
+	if err := s.index.slot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.index.slot.Release(1)
+	if s.index.opened == nil {
+		s.index.opened, err = catalog.OpenIndex(ctx, s.Member, false)
+	}
+	return s.index.opened, err
+}
+
+// boundary is an index that a lookup has searched. The search of slices skips those that it has.
+type boundary struct {
+	server *server
+	// index is nil if it has a gap or is corrupt. No slice is skipped then.
+	index  *objectindex.Index
+	cursor objectindex.Cursor
+}
+
+// searchIndex adds the locations of l.missing in the index of s to the candidates.
+//
+// Hashes have no locality, so a lookup costs several KB for each. But the objects of a batch are often from a few packs, whose
+// index files list them at 40 bytes each. So samples of growing size are looked up, for as long as they lead to such packs.
+func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary, err error) {
+	index, err := s.openIndex(ctx)
+	if errors.Is(err, failure.ErrCorrupt) {
+		return boundary{server: s}, nil
+	} else if err != nil {
+		return boundary{}, err
+	}
+	searched = boundary{s, index, index.GetCursor()}
+	// The order of the hashes is random, so each prefix is a sample.
+	pending := slices.SortedFunc(slices.Values(l.missing), object.Hash.Compare)
+	for sampleCount := firstSampleCount; len(pending) > 0; sampleCount *= 4 {
+		if len(pending) <= 2*sampleCount || l.isStrict || l.needsEveryCopy {
+			sampleCount = len(pending)
+		}
+		sample := pending[:sampleCount]
+		pending = pending[sampleCount:]
+		locations, err := l.lookUpHashes(ctx, &searched, index, sample)
+		if err != nil {
+			return boundary{}, err
+		}
+		if !l.isStrict {
+			if err := l.readPackIndexes(ctx, s, index, locations, len(pending)); err != nil {
+				return boundary{}, err
+			}
+		}
+		pending = slices.DeleteFunc(pending, func(hash object.Hash) bool {
+			_, found := l.findUntried(hash)
+			return found
+		})
+	}
+	return searched, nil
+}
+
+// lookUpHashes adds candidates, and removes the index from searched if it may lack some.
+func (l *lookup) lookUpHashes(ctx context.Context, searched *boundary, index *objectindex.Index, hashes []object.Hash) (locations [][]objectindex.Location, err error) {
+	if l.needsEveryCopy {
+		locations, err = index.Lookup(ctx, searched.cursor, hashes)
+	} else {
+		locations, err = index.LookupAny(ctx, searched.cursor, hashes, nil)
+	}
+	if _, hasGap := errors.AsType[*objectindex.IncompleteError](err); hasGap || errors.Is(err, failure.ErrCorrupt) {
+		searched.index, err = nil, nil
+	}
+	for position, found := range locations {
+		l.addCandidate(hashes[position], found...)
+	}
+	return locations, err
+}
+
+// readPackIndexes reads the index file of each pack in sample for which that is cheaper than lookups. pendingCount objects of the batch
+// remain. The hits of earlier batches count too, since a scan of a tree requests few nodes at a time.
+func (l *lookup) readPackIndexes(ctx context.Context, s *server, index *objectindex.Index, sample [][]objectindex.Location, pendingCount int) error {
+	hitCounts := map[codec.ID]int64{}
+	var packs []codec.ID
+	for _, locations := range sample {
+		if len(locations) > 0 {
+			if hitCounts[locations[0].Pack]++; hitCounts[locations[0].Pack] == 1 {
+				packs = append(packs, locations[0].Pack)
+			}
+		}
+	}
+	lookupCost := min(int64(index.GetStats().MaxRunsPerHash)*runSearchCost, index.GetUncachedBytes()/int64(max(pendingCount, 1)))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxPackIndexCount)
+	for _, packID := range packs {
+		usage := l.updateUsage(packID, func(usage *packUsage) { usage.hitCount += hitCounts[packID] })
+		// A single hit may be chance.
+		savedBytes := lookupCost * (usage.hitCount + (hitCounts[packID]-1)*int64(pendingCount)/int64(len(sample)))
+		if !usage.isDone && usage.hitCount >= minHitCount && savedBytes > max(usage.indexSize, firstSampleCount*runSearchCost) {
+			group.Go(func() error { return l.readPackIndex(ctx, s, packID, min(savedBytes, maxPackIndexSize)) })
+		}
+	}
+	return group.Wait()
+}
+
+// readPackIndex adds the tables in the index file of a pack, if that has at most maxSize bytes.
+func (l *lookup) readPackIndex(ctx context.Context, s *server, packID codec.ID, maxSize int64) error {
+	indexPath := s.GetPacks().GetPackPath(packID, packstore.IndexSuffix)
+	info, err := s.Client.Stat(ctx, indexPath)
+	isClaimed := false
+	l.updateUsage(packID, func(usage *packUsage) {
+		isClaimed = err == nil && info.Size <= maxSize && !usage.isDone
+		usage.indexSize, usage.isDone = info.Size, usage.isDone || isClaimed || err != nil
+	})
+	if isClaimed {
+		var data []byte
+		data, err = s.Client.ReadImmutable(ctx, indexPath, 0, info.Size)
+		l.addTables(decodePackIndex(data))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (f *finder) updateUsage(packID codec.ID, update func(*packUsage)) packUsage {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	usage := f.packs[packID]
+	update(&usage)
+	f.packs[packID] = usage
+	return usage
+}

@@ -1,0 +1,298 @@
+// Package download reads the slices and objects of a remote of format 3, from either server.
+//
+// A slice has one address on both servers, so each read fails over by itself. A Reader reads ranges of slices, a Walk
+// follows their links, and a Downloader finds objects by hash. Every byte is verified against a digest or a hash. Records,
+// links and indexes only decide what is read, so a wrong one costs time: the closure check of package objectcache decides
+// whether a head is complete.
+package download
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+const (
+	// Extents that are at most maxGapSize apart share a request of up to maxBatchSize bytes.
+	maxGapSize   = 2 << 10
+	maxBatchSize = 2 << 20
+	// maxRequestCount and maxActiveBytes bound the requests in flight to one server.
+	maxRequestCount = 256
+	maxActiveBytes  = 16 << 20
+	// A read of minSplitCount requests, or of minSplitSize bytes, uses both servers.
+	minSplitCount = 2 * maxRequestCount
+	minSplitSize  = maxActiveBytes
+)
+
+// server is what the Readers of one Downloader know of a member.
+type server struct {
+	*replica.Member
+	ranges packstore.RangeCache
+	budget *semaphore.Weighted
+	// hasFailed puts the server last until it answers again.
+	hasFailed atomic.Bool
+	index     serverIndex
+}
+
+func newServers(members []*replica.Member) (servers []*server) {
+	for _, m := range members {
+		next := &server{Member: m, budget: semaphore.NewWeighted(maxActiveBytes), index: serverIndex{slot: semaphore.NewWeighted(1)}}
+		next.hasFailed.Store(m.GetError() != nil)
+		servers = append(servers, next)
+	}
+	return servers
+}
+
+// Reader reads slices for one task. It sends no further request to a server that has failed, so the task waits for at most one
+// timeout of each. It is safe for concurrent use.
+type Reader struct {
+	session *replica.Session
+	// servers are in the order in which they are asked.
+	servers []*server
+	// isOperation shares the failures with the session's current operation.
+	isOperation bool
+
+	mutex              sync.Mutex
+	failures, findings map[*server]error
+}
+
+// NewReader returns a Reader that asks members in their order, and an unusable one last. It performs no I/O.
+func NewReader(session *replica.Session, members ...*replica.Member) *Reader {
+	return newReader(session, newServers(members))
+}
+
+func newReader(session *replica.Session, servers []*server) *Reader {
+	if len(servers) == 2 && servers[0].hasFailed.Load() && !servers[1].hasFailed.Load() {
+		servers = []*server{servers[1], servers[0]}
+	}
+	return &Reader{session: session, servers: servers, failures: map[*server]error{}, findings: map[*server]error{}}
+}
+
+// localError is a failure of the clone, which no other server can avoid.
+type localError struct{ error }
+
+func (e localError) Unwrap() error { return e.error }
+
+// run calls step unless s has failed. It returns an error only if no server is left, or for a localError.
+func (r *Reader) run(ctx context.Context, s *server, step func(context.Context) error) error {
+	if r.getFailure(s) == nil {
+		err := s.GetError()
+		if s.GetDirectory() != "" {
+			err = s.RunMonitored(ctx, func(ctx context.Context, _ *replica.Member) error { return step(ctx) })
+		}
+		if local, isLocal := errors.AsType[localError](err); isLocal || ctx.Err() != nil {
+			return cmp.Or(context.Cause(ctx), error(local))
+		}
+		// An empty disk has answered, and has no object.
+		if s.hasFailed.Store(err != nil || s.GetError() != nil); err != nil && !errors.Is(err, failure.ErrServerLost) {
+			r.mutex.Lock()
+			r.failures[s] = fmt.Errorf("%s: %w", s.URL, err)
+			r.mutex.Unlock()
+			if r.isOperation && !errors.Is(err, replica.ErrChanged) {
+				s.SetError(err)
+			}
+		}
+	}
+	if slices.ContainsFunc(r.servers, func(s *server) bool { return r.getFailure(s) == nil }) {
+		return nil
+	}
+	return r.GetFailure()
+}
+
+func (r *Reader) getFailure(s *server) error {
+	if r.isOperation && s.HasFailed() {
+		return s.GetError()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.failures[s]
+}
+
+// GetFailure returns the error of a server that has not answered, or nil. That server may have what the other lacks.
+func (r *Reader) GetFailure() (err error) {
+	for _, s := range r.servers {
+		err = cmp.Or(err, r.getFailure(s))
+	}
+	return err
+}
+
+// getFinding returns an error that describes corrupt bytes which r has read, or nil.
+func (r *Reader) getFinding() (err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.servers {
+		if r.findings[s] != nil && err == nil {
+			err = fmt.Errorf("%s: %w; run `bkv repair`", s.URL, r.findings[s])
+		}
+	}
+	return err
+}
+
+// Extent is a range of a slice that is to be read.
+type Extent struct {
+	// Address needs only its pack, its offset and 4 bytes of its digest.
+	Address        slice.Address
+	Offset, Length int64
+	// Consume verifies and uses the bytes. After failure.ErrCorrupt it gets another copy; any other error ends the read.
+	// The extents of one read are consumed concurrently.
+	Consume func(data []byte) error
+	// IsRead is set once Consume has returned nil.
+	IsRead bool
+
+	// attempts has an element for each server.
+	attempts [2]struct {
+		// isExhausted is set if every file that could hold the extent has been read.
+		isExhausted bool
+		corruption  error
+	}
+}
+
+func (e *Extent) getStart() int64 { return e.Address.Offset + e.Offset }
+
+// The stages of a read, in which a request covers less and less: one that fails may still have intact parts, in several files.
+const (
+	stageAcrossSlices = iota
+	stageWithinSlice
+	stageSingle
+)
+
+// Read passes an intact copy of each of extents to its Consume, and leaves the others without IsRead. It fails only if no server
+// has answered, or with the error of a Consume.
+func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
+	pending := slices.SortedFunc(slices.Values(extents), func(a, b *Extent) int {
+		return cmp.Or(slices.Compare(a.Address.Pack[:], b.Address.Pack[:]), cmp.Compare(a.getStart(), b.getStart()))
+	})
+	var totalSize int64
+	for _, extent := range extents {
+		totalSize += extent.Length
+	}
+	r.session.Config.Environment.OnProgress(0, totalSize)
+	steps := [][2]int{{0, stageAcrossSlices}, {0, stageWithinSlice}, {0, stageSingle}, {1, stageAcrossSlices}, {1, stageWithinSlice}, {1, stageSingle}}
+	if len(r.servers) == 1 {
+		steps = steps[:3]
+	} else if !r.servers[1].hasFailed.Load() {
+		slices.SortStableFunc(steps, func(a, b [2]int) int { return a[1] - b[1] })
+		if batches := coalesceExtents(pending, stageAcrossSlices); len(batches) >= minSplitCount || totalSize >= minSplitSize {
+			// Each server takes the next batch when it has room, so a slow one gets few.
+			var next atomic.Int64
+			group, ctx := errgroup.WithContext(ctx)
+			for index := range r.servers {
+				group.Go(func() error { return r.readBatches(ctx, index, stageAcrossSlices, batches, &next) })
+			}
+			if err := group.Wait(); err != nil {
+				return err
+			}
+		}
+	}
+	for _, step := range steps {
+		index, stage := step[0], step[1]
+		selected := slices.DeleteFunc(slices.Clone(pending), func(e *Extent) bool { return e.IsRead || e.attempts[index].isExhausted })
+		if len(selected) > 0 {
+			if err := r.readBatches(ctx, index, stage, coalesceExtents(selected, stage), &atomic.Int64{}); err != nil {
+				return err
+			}
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, extent := range pending {
+		for index, s := range r.servers {
+			if err := extent.attempts[index].corruption; err != nil && r.findings[s] == nil {
+				r.findings[s] = fmt.Errorf("pack %s is corrupt near offset %d: %w", extent.Address.Pack, extent.getStart(), err)
+			}
+		}
+	}
+	return nil
+}
+
+// batch is the extents of one request, which covers the range from start to end of their pack.
+type batch struct {
+	extents    []*Extent
+	start, end int64
+}
+
+// coalesceExtents groups extents, which are sorted by their location.
+func coalesceExtents(extents []*Extent, stage int) (batches []batch) {
+	for index, extent := range extents {
+		start, end := extent.getStart(), extent.getStart()+extent.Length
+		if index > 0 && stage != stageSingle {
+			last, previous := &batches[len(batches)-1], extents[index-1].Address
+			isSameSlice := previous.Offset == extent.Address.Offset && [4]byte(previous.Digest[:]) == [4]byte(extent.Address.Digest[:])
+			if previous.Pack == extent.Address.Pack && (isSameSlice || stage == stageAcrossSlices) && start-last.end <= maxGapSize && end-last.start <= maxBatchSize {
+				last.extents, last.end = last.extents[:len(last.extents)+1], max(last.end, end)
+				continue
+			}
+		}
+		batches = append(batches, batch{extents[index : index+1], start, end})
+	}
+	return batches
+}
+
+// readBatches reads from the server at index, until next has passed the last of batches.
+func (r *Reader) readBatches(ctx context.Context, index, stage int, batches []batch, next *atomic.Int64) error {
+	s := r.servers[index]
+	return r.run(ctx, s, func(ctx context.Context) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(maxRequestCount)
+		var err error
+		for position := next.Add(1) - 1; err == nil && position < int64(len(batches)); position = next.Add(1) - 1 {
+			weight := min(batches[position].end-batches[position].start, maxActiveBytes)
+			if err = s.budget.Acquire(ctx, weight); err == nil {
+				group.Go(func() error {
+					defer s.budget.Release(weight)
+					return r.readBatch(ctx, index, stage, batches[position])
+				})
+			}
+		}
+		return cmp.Or(group.Wait(), err)
+	})
+}
+
+func (r *Reader) readBatch(ctx context.Context, index, stage int, b batch) error {
+	s, first := r.servers[index], b.extents[0]
+	var consumeErr error
+	// The listing of a directory is long, and the slice is more likely to be on the other server.
+	options := packstore.ReadOptions{Cache: &s.ranges, SkipsListing: stage != stageWithinSlice}
+	_, err := s.GetPacks().ReadRangeWithOptions(ctx, first.Address, first.Offset, b.end-b.start, options, func(data []byte) (corruption error) {
+		for _, extent := range b.extents {
+			if extent.IsRead {
+				continue
+			}
+			err := extent.Consume(data[extent.getStart()-b.start:][:extent.Length:extent.Length])
+			if _, isLocal := errors.AsType[localError](err); isLocal || (err != nil && !errors.Is(err, failure.ErrCorrupt)) {
+				consumeErr = localError{err}
+				return nil
+			}
+			extent.IsRead, extent.attempts[index].corruption, corruption = err == nil, err, cmp.Or(corruption, err)
+			if extent.IsRead {
+				r.session.Config.Environment.OnProgress(extent.Length, 0)
+			}
+		}
+		return corruption
+	})
+	if errors.Is(err, failure.ErrCorrupt) {
+		first.attempts[index].isExhausted, err = len(b.extents) == 1 && stage != stageAcrossSlices, nil
+	}
+	if err = cmp.Or(consumeErr, err); stage == stageAcrossSlices {
+		// The bytes of a torn or displaced append are no corruption, if another file of the server has the slice.
+		suspects := slices.DeleteFunc(slices.Clone(b.extents), func(e *Extent) bool { return e.attempts[index].corruption == nil })
+		for _, part := range coalesceExtents(suspects, stageWithinSlice) {
+			if err == nil {
+				err = r.readBatch(ctx, index, stageWithinSlice, part)
+			}
+		}
+	}
+	return err
+}

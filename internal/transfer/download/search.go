@@ -1,0 +1,262 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/catalog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+)
+
+const (
+	// firstRoundCount is the number of slices in the first round of a search. Each further one has four times as many.
+	firstRoundCount = 8
+	// With up to fewHeadCount seen branches, their slices are searched before the index, whatever the hashes are.
+	fewHeadCount = 4
+	// A table above largeTableSize is searched by range reads, each of about tableSearchCost bytes, until they have cost as much as the whole.
+	largeTableSize  = 16 << 10
+	tableSearchCost = 4 << 10
+)
+
+// search is the state of the walk through the slices that the index lacks.
+type search struct {
+	walk      Walk
+	isVisited map[sliceID]bool
+	// skipped are the slices that skippedBy has, and unreadable those without an intact copy.
+	skipped, unreadable []Target
+	skippedBy           boundary
+	large               []*largeTable
+	// headsByReference has the seen heads by the trees and the parents of their commits.
+	headsByReference map[object.Hash]Target
+	isReferenced     map[object.Hash]bool
+}
+
+type largeTable struct {
+	*Table
+	target     Target
+	spentBytes int64
+}
+
+// searchSuggestedHeads searches the slice of each seen head of which l needs the commit, its tree or a parent.
+func (l *lookup) searchSuggestedHeads(ctx context.Context) error {
+	if len(l.missing) == 0 {
+		return nil
+	} else if !l.searchSlot.TryAcquire(1) {
+		return nil // The index answers sooner than a long search ends.
+	}
+	defer l.searchSlot.Release(1)
+	heads := l.listHeads()
+	suggested := slices.DeleteFunc(slices.Clone(heads), func(t Target) bool { return t.IsTag })
+	if len(suggested) > fewHeadCount {
+		suggested = nil
+	}
+	l.addReferences(ctx, heads)
+	for _, hash := range l.missing {
+		if head, found := l.headsByReference[hash]; found {
+			suggested = append(suggested, head)
+		}
+	}
+	return l.visitSlices(ctx, suggested)
+}
+
+func (f *finder) addReferences(ctx context.Context, heads []Target) {
+	if f.headsByReference == nil {
+		f.headsByReference, f.isReferenced = map[object.Hash]Target{}, map[object.Hash]bool{}
+	}
+	for _, head := range heads {
+		if f.isReferenced[head.Head] {
+			continue
+		}
+		f.headsByReference[head.Head], f.isReferenced[head.Head] = head, true
+		if f.local == nil {
+			continue
+		}
+		if commit, err := object.ReadCommit(ctx, f.local, head.Head); err == nil {
+			for _, hash := range append(commit.Parents, commit.Tree) {
+				if _, found := f.headsByReference[hash]; !found {
+					f.headsByReference[hash] = head
+				}
+			}
+		}
+	}
+}
+
+// visitSlices reads the tables of those of targets that are new, adds their links to the walk, and reads the objects that l needs.
+func (l *lookup) visitSlices(ctx context.Context, targets []Target) error {
+	targets = slices.DeleteFunc(slices.Clone(targets), func(t Target) bool {
+		wasVisited := l.isVisited[getSliceID(t.Address)] || t.Address.IsZero()
+		l.isVisited[getSliceID(t.Address)] = true
+		return wasVisited
+	})
+	if len(targets) == 0 {
+		return nil
+	}
+	tables, err := l.reader.ReadHeaders(ctx, sliceutil.Map(targets, func(t Target) slice.Address { return t.Address }))
+	isLarge := func(t *Table) bool { return t.Header != nil && t.Header.TableLength > largeTableSize }
+	var links []Target
+	for index, t := range tables {
+		if t.Header != nil {
+			links = append(links, sliceutil.Map(t.Header.Links, targets[index].Follow)...)
+		}
+	}
+	l.addCommitLinks(links)
+	if err == nil {
+		err = l.reader.ReadEntries(ctx, slices.DeleteFunc(slices.Clone(tables), isLarge))
+	}
+	l.walk.Add(links...)
+	l.addTables(tables)
+	largeCount := len(l.large)
+	for index, t := range tables {
+		if isLarge(t) {
+			l.large = append(l.large, &largeTable{Table: t, target: targets[index]})
+		} else if !t.HasEntries {
+			l.unreadable = append(l.unreadable, targets[index])
+		}
+	}
+	if err == nil {
+		err = l.readLinkedCommits(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return l.searchLargeTables(ctx, l.large[largeCount:])
+}
+
+// searchLargeTables reads the known copies of the objects that l needs, and then those in tables.
+func (l *lookup) searchLargeTables(ctx context.Context, tables []*largeTable) error {
+	if err := l.readCandidates(ctx); err != nil || len(l.missing) == 0 {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxPackIndexCount)
+	for _, t := range tables {
+		if t.spentBytes += int64(len(l.missing)) * tableSearchCost; t.spentBytes < t.Header.TableLength {
+			group.Go(func() error {
+				entries, err := l.reader.searchEntries(groupContext, &Table{Address: t.Address, Header: t.Header}, l.missing)
+				for _, entry := range entries {
+					l.addCandidate(entry.Hash, catalog.GetLocation(t.Address, entry))
+				}
+				return err
+			})
+			continue
+		}
+		group.Go(func() error {
+			whole := []*Table{{Address: t.Address, Header: t.Header}}
+			err := l.reader.ReadEntries(groupContext, whole)
+			l.addTables(whole)
+			t.HasEntries = whole[0].HasEntries
+			return err
+		})
+	}
+	err := group.Wait()
+	if l.large = slices.DeleteFunc(l.large, func(t *largeTable) bool { return t.HasEntries }); err != nil {
+		return err
+	}
+	return l.readCandidates(ctx)
+}
+
+// searchUnindexed searches the slices that searched lacks, until l needs no object.
+func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
+	if err := l.searchSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.searchSlot.Release(1)
+	if err := l.searchLargeTables(ctx, l.large); err != nil {
+		return err
+	}
+	// The links of the slices that have been visited stay ahead of the heads.
+	near := l.walk.TakeRound(maxRoundCount)
+	l.walk.Add(l.listHeads()...)
+	l.walk.Restore(near)
+	if err := l.runWalk(ctx, searched); err != nil || len(l.missing) == 0 {
+		return err
+	}
+	var others []Target
+	err := l.reader.run(ctx, searched.server, func(ctx context.Context) (err error) {
+		others, err = listUnindexed(ctx, searched)
+		if errors.Is(err, catalog.ErrCorrupt) {
+			searched = boundary{server: searched.server}
+			others, err = listUnindexed(ctx, searched)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if !l.isStrict {
+		l.walk.Add(listUnreferenced(l.reader.session)...)
+	}
+	l.walk.Add(others...)
+	for _, target := range l.unreadable {
+		delete(l.isVisited, getSliceID(target.Address))
+	}
+	l.walk.Restore(l.unreadable)
+	l.unreadable = nil
+	err = l.runWalk(ctx, searched)
+	l.hasCorruptCopy = l.hasCorruptCopy || len(l.unreadable) > 0
+	return err
+}
+
+// listUnindexed returns slices from which every one that searched lacks is reachable.
+func listUnindexed(ctx context.Context, searched boundary) (targets []Target, err error) {
+	var progress catalog.Progress
+	if searched.index != nil {
+		if progress, err = catalog.ReadProgress(ctx, searched.server.Member, searched.cursor); err != nil {
+			return nil, err
+		}
+	}
+	if err := progress.ReadFeeds(ctx, searched.server.Member, false); err != nil {
+		return nil, err
+	}
+	moves, err := catalog.ReadMoves(ctx, searched.server.Member, progress.Refs)
+	for _, move := range moves {
+		targets = append(targets, NewTarget(move.Ref, move.Move))
+	}
+	for _, link := range slices.Concat(progress.Links, progress.Unreadable) {
+		targets = append(targets, Target{Link: link})
+	}
+	return targets, err
+}
+
+func (l *lookup) runWalk(ctx context.Context, searched boundary) error {
+	if l.skippedBy != searched {
+		near := l.walk.TakeRound(maxRoundCount)
+		l.walk.Restore(l.skipped)
+		l.walk.Restore(near)
+		l.skipped, l.skippedBy = nil, searched
+	}
+	for count := firstRoundCount; len(l.missing) > 0 && !l.walk.IsDone(); count = min(4*count, maxRoundCount) {
+		round := slices.DeleteFunc(l.walk.TakeRound(count), func(t Target) bool { return l.isVisited[getSliceID(t.Address)] })
+		isIndexed := make([]bool, len(round))
+		var err error
+		if searched.index != nil && len(round) > 0 {
+			err = l.reader.run(ctx, searched.server, func(ctx context.Context) error {
+				found, err := catalog.FindIndexed(ctx, searched.index, sliceutil.Map(round, func(t Target) slice.Address { return t.Address }))
+				copy(isIndexed, found)
+				return err
+			})
+		}
+		if err != nil || l.reader.getFailure(searched.server) != nil { // The other server's index takes over.
+			l.walk.Restore(round)
+			return err
+		}
+		for index, target := range round {
+			if isIndexed[index] {
+				l.skipped = append(l.skipped, target)
+			}
+		}
+		round = deleteFlagged(round, isIndexed)
+		if err := l.visitSlices(ctx, round); err != nil || len(l.missing) == 0 {
+			return err
+		}
+		if err := l.walk.AddEarlierMoves(ctx, l.reader, round, 2*count); err != nil {
+			return err
+		}
+	}
+	return nil
+}

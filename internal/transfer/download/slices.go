@@ -1,0 +1,202 @@
+package download
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+const (
+	// A slice of up to smallSliceSize bytes is read whole, although its table is not needed, since that saves a round trip. In a
+	// round of more than manySliceCount, so is one of up to mediumSliceSize, since neighbours then share requests.
+	smallSliceSize  = 4 << 10
+	mediumSliceSize = 256 << 10
+	manySliceCount  = 32
+	// maxMoveCount bounds the moves that one round of a bulk download reads ahead.
+	maxMoveCount = 1 << 16
+	// A killed fetch repeats at most flushSize bytes, or those of flushInterval, and the requests that were in flight.
+	flushSize     = 32 << 20
+	flushInterval = 5 * time.Second
+	// sampleCount is the number of entries of a part's table that decide whether an earlier fetch has stored the part.
+	sampleCount    = 4
+	tableEntrySize = object.HashSize + pack.RangeSize
+)
+
+// sliceFetch is one call of FetchSlices.
+type sliceFetch struct {
+	*Reader
+	store backend.Store
+
+	flushMutex     sync.Mutex
+	unflushedBytes int64
+	lastFlush      time.Time
+}
+
+// FetchSlices stores the objects of roots and of the slices that they link to, up to the commits of the clone's graph. It reads no
+// table of a large slice, since a record gives its own hash. It skips a slice without an intact copy, so the closure check follows.
+//
+// It needs no stored progress to resume: the commits of a slice are stored last, and so show that the slice is.
+func (d *Downloader) FetchSlices(ctx context.Context, roots []Target) error {
+	r, _, err := d.start(ctx)
+	if err != nil {
+		return err
+	}
+	defer d.reportFindings(r)
+	local := d.session.Config.Local
+	f := &sliceFetch{Reader: r, store: local.Store, lastFlush: r.session.Config.Environment.Now()}
+	walk := Walk{IsNeeded: func(t Target) bool { return t.IsPart() || !local.Graph.ContainsPrefix(t.Commit[:]) }}
+	walk.Add(roots...)
+	// The records of one round are read beside the headers of the next.
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(2)
+	for err == nil && !walk.IsDone() {
+		var round []Target
+		var bodies []*Extent
+		if round, err = walk.takeWithEarlierMoves(groupContext, r, maxMoveCount); err == nil {
+			bodies, err = f.readRound(groupContext, &walk, round)
+		}
+		if err == nil {
+			group.Go(func() error { return r.Read(groupContext, bodies) })
+		}
+	}
+	if err = cmp.Or(group.Wait(), err); err != nil {
+		_ = local.Store.Flush() // This only saves work for the next fetch.
+	}
+	return err
+}
+
+// readRound stores the small slices of round, adds its links to walk, and returns the extents of the other slices' records.
+func (f *sliceFetch) readRound(ctx context.Context, walk *Walk, round []Target) (bodies []*Extent, err error) {
+	wholeSize := int64(smallSliceSize)
+	if len(round) > manySliceCount {
+		wholeSize = mediumSliceSize
+	}
+	prefixes, extents := make([]*prefix, len(round)), make([]*Extent, len(round))
+	for index := range round {
+		target := &round[index]
+		if !target.Head.IsZero() {
+			if target.isResumed, err = f.store.Has(target.Head); err != nil {
+				return nil, err
+			}
+		}
+		isWhole := target.Address.Length <= wholeSize && !target.isResumed
+		extents[index] = &Extent{Address: target.Address, Length: getPrefixLength(target.Address), Consume: func(data []byte) (err error) {
+			next, err := decodePrefix(target.Address, data)
+			if next != nil {
+				prefixes[index] = next
+			}
+			if err == nil && isWhole {
+				return f.storeSlice(next, data[getPrefixLength(target.Address):][:next.NodeLength+next.BlobLength])
+			}
+			return err
+		}}
+		if isWhole {
+			extents[index].Length = target.Address.Length
+		}
+	}
+	if err := f.Read(ctx, extents); err != nil {
+		return nil, err
+	}
+	var samples []*Extent
+	isStored := make([]bool, len(round))
+	for index, target := range round {
+		isStored[index] = prefixes[index] == nil || extents[index].Length == target.Address.Length || (target.isResumed && !target.IsPart())
+		if !isStored[index] && target.isResumed && prefixes[index].TableLength > tableEntrySize {
+			samples = append(samples, f.newSample(target.Address, prefixes[index].Header, &isStored[index]))
+		}
+	}
+	if err := f.Read(ctx, samples); err != nil {
+		return nil, err
+	}
+	for index, target := range round {
+		next := prefixes[index]
+		if next != nil {
+			walk.Add(next.listLinks(target)...)
+		}
+		if isStored[index] {
+			continue
+		}
+		if length := next.NodeLength + next.BlobLength; length > 0 {
+			consume := func(data []byte) error { return f.storeSlice(next, data) }
+			bodies = append(bodies, &Extent{Address: target.Address, Offset: getPrefixLength(target.Address), Length: length, Consume: consume})
+		} else if err := f.storeSlice(next, nil); err != nil {
+			return nil, err
+		}
+	}
+	return bodies, nil
+}
+
+// newSample returns an extent that sets isStored if the store has the first objects of a table. The table is in hash order, so
+// those are random ones. A wrong result only makes the closure check download the others.
+func (f *sliceFetch) newSample(address slice.Address, header *slice.Header, isStored *bool) *Extent {
+	length := min(sampleCount, header.TableLength/tableEntrySize) * tableEntrySize
+	return &Extent{Address: address, Offset: address.GetRecordsOffset() + header.GetRecordsLength(), Length: length, Consume: func(data []byte) error {
+		*isStored = true
+		for entry := range slices.Chunk(data, tableEntrySize) {
+			found, _ := f.store.Has(object.Hash(entry))
+			_, recordLength := pack.DecodeRange(entry[object.HashSize:])
+			*isStored = *isStored && (found || recordLength == 0 || f.store.ReadDelta(object.Hash(entry)) != nil)
+		}
+		return nil
+	}}
+}
+
+// storeSlice stores body, the records of nodes and blobs, and then the commits.
+func (f *sliceFetch) storeSlice(next *prefix, body []byte) error {
+	records, corruption := splitRecords(body)
+	if corruption == nil {
+		records = append(records, next.commits...)
+	}
+	if err := cmp.Or(storeRecords(records, f.store.WriteRecord), corruption); err != nil {
+		return err
+	}
+	f.session.RecordReceived(len(records), next.GetRecordsLength())
+	f.flushMutex.Lock()
+	now := f.session.Config.Environment.Now()
+	f.unflushedBytes += next.GetRecordsLength()
+	isDue := f.unflushedBytes >= flushSize || now.Sub(f.lastFlush) >= flushInterval
+	if isDue {
+		f.unflushedBytes, f.lastFlush = 0, now
+	}
+	f.flushMutex.Unlock()
+	if isDue {
+		if err := f.store.Flush(); err != nil {
+			return localError{err}
+		}
+	}
+	return nil
+}
+
+// splitRecords returns those records of data that decode. Each is identified by the hash of its content, so an altered one that
+// still decodes is an object to which nothing refers.
+func splitRecords(data []byte) (records []slice.Record, corruption error) {
+	size := 0
+	for entry := range pack.ScanRecords(data) {
+		if !entry.Hash.IsZero() {
+			records, size = append(records, slice.Record{Hash: entry.Hash, Data: data[entry.Offset:][:entry.Length]}), size+entry.Length
+		}
+	}
+	if size != len(data) {
+		return records, failure.Errorf(failure.ErrCorrupt, "%d bytes of records cannot be decoded", len(data)-size)
+	}
+	return records, nil
+}
+
+func storeRecords(records []slice.Record, store func(object.Hash, []byte) error) error {
+	for _, record := range records {
+		if err := store(record.Hash, record.Data); err != nil {
+			return localError{err}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package download
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// Table is the header and the object table of a slice.
+type Table struct {
+	Address slice.Address
+	// Header is nil if it has no intact copy.
+	Header *slice.Header
+	// Entries are valid if HasEntries is set.
+	Entries    []pack.Entry
+	HasEntries bool
+}
+
+func (t *Table) getOffset() int64 { return t.Address.GetRecordsOffset() + t.Header.GetRecordsLength() }
+
+func (t *Table) decodeEntries(data []byte) (err error) {
+	t.Entries, err = t.Header.DecodeTable(data)
+	t.HasEntries = err == nil
+	return err
+}
+
+// ReadHeaders returns a Table for each of addresses. Only that of a small slice has its entries.
+func (r *Reader) ReadHeaders(ctx context.Context, addresses []slice.Address) ([]*Table, error) {
+	tables, extents := make([]*Table, len(addresses)), make([]*Extent, len(addresses))
+	for index, address := range addresses {
+		t := &Table{Address: address}
+		tables[index], extents[index] = t, &Extent{Address: address, Length: address.GetRecordsOffset(), Consume: func(data []byte) error {
+			header, err := slice.DecodeHeader(address, data)
+			if err != nil {
+				return err
+			}
+			if t.Header = header; int64(len(data)) == address.Length {
+				_ = t.decodeEntries(data[t.getOffset():][:header.TableLength]) // ReadEntries tries the other copies.
+			}
+			return nil
+		}}
+		if address.Length <= smallSliceSize {
+			extents[index].Length = address.Length
+		}
+	}
+	return tables, r.Read(ctx, extents)
+}
+
+// ReadEntries completes those of tables that have a header. Where no copy of a table is intact, the records give the entries.
+func (r *Reader) ReadEntries(ctx context.Context, tables []*Table) error {
+	var extents []*Extent
+	for _, t := range tables {
+		if t.Header != nil && !t.HasEntries {
+			extents = append(extents, &Extent{Address: t.Address, Offset: t.getOffset(), Length: t.Header.TableLength, Consume: t.decodeEntries})
+		}
+	}
+	if err := r.Read(ctx, extents); err != nil {
+		return err
+	}
+	extents = nil
+	for _, t := range tables {
+		if t.Header != nil && !t.HasEntries {
+			extents = append(extents, &Extent{Address: t.Address, Offset: t.Address.GetRecordsOffset(), Length: t.Header.GetRecordsLength(), Consume: t.scanRecords})
+		}
+	}
+	return r.Read(ctx, extents)
+}
+
+// scanRecords adds the records that decode to t.Entries, which may have some from another copy.
+func (t *Table) scanRecords(data []byte) error {
+	var size int
+	for entry := range pack.ScanRecords(data) {
+		if !entry.Hash.IsZero() {
+			t.Entries, t.HasEntries, size = append(t.Entries, entry), true, size+entry.Length
+		}
+	}
+	if size != len(data) {
+		return failure.Errorf(failure.ErrCorrupt, "%d bytes of records cannot be decoded", len(data)-size)
+	}
+	return nil
+}
+
+// searchEntries returns the entries of hashes by range reads of t, whose header is known. It reads all of t if that fails.
+func (r *Reader) searchEntries(ctx context.Context, t *Table, hashes []object.Hash) ([]pack.Entry, error) {
+	read := func(ctx context.Context, offset, length int64) (result []byte, _ error) {
+		err := r.Read(ctx, []*Extent{{Address: t.Address, Offset: t.getOffset() + offset, Length: min(length, t.Header.TableLength-offset), Consume: func(data []byte) error {
+			result = data
+			return nil
+		}}})
+		return result, err
+	}
+	entries, err := pack.SearchTable(ctx, t.Header.TableLength, read, hashes)
+	if errors.Is(err, failure.ErrCorrupt) {
+		err = r.ReadEntries(ctx, []*Table{t})
+		entries = t.Entries
+	}
+	return entries, err
+}
+
+// decodePackIndex returns the intact tables in the index file of a pack, which may have torn or missing appends.
+func decodePackIndex(data []byte) (tables []*Table) {
+	magic := slice.EncodeMarker(slice.Address{})[:4]
+	for start := bytes.Index(data, magic); start >= 0; start = bytes.Index(data, magic) {
+		data = data[start:]
+		address, isValid := slice.DecodeMarker(data)
+		t, length := &Table{Address: address}, int64(1)
+		if isValid {
+			if header, err := slice.DecodeHeader(address, data); err == nil {
+				t.Header = header
+				if end := address.GetRecordsOffset() + header.TableLength; end <= int64(len(data)) && t.decodeEntries(data[address.GetRecordsOffset():end]) == nil {
+					tables, length = append(tables, t), end
+				}
+			}
+		}
+		data = data[length:]
+	}
+	return tables
+}

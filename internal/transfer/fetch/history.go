@@ -1,0 +1,84 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// maxBlindMoveCount bounds the moves that are searched for a commit whose generation is unknown.
+const maxBlindMoveCount = 64
+
+// History answers ancestry queries about the heads of a remote, within an operation. It downloads the commits that it needs, and
+// stores none. It is safe for concurrent use.
+type History struct {
+	overlay *objectcache.Overlay
+	// getGraphs returns a graph that never downloads, and one that does.
+	getGraphs func() (local, remote *graph.Graph)
+}
+
+// NewHistory returns a History that the caller must close. heads are moves that the operation has read. It performs no I/O.
+func NewHistory(session *replica.Session, heads []download.Target) *History {
+	h := &History{overlay: objectcache.NewOverlay(session.Config.Local.Store)}
+	h.getGraphs = sync.OnceValues(func() (*graph.Graph, *graph.Graph) {
+		d := download.NewDownloader(session, h.overlay, download.Options{Heads: heads, IsOperation: true})
+		if indexed := session.Config.Local.Graph; indexed != nil {
+			return indexed.Fork(h.overlay), d.NewGraph()
+		}
+		return graph.New(h.overlay), d.NewGraph()
+	})
+	return h
+}
+
+// Close deletes the downloaded commits.
+func (h *History) Close() { h.overlay.Close() }
+
+// Contains reports whether the head of record, which is on m, is commit or descends from it. generation is that of commit, or 0.
+// A tag contains only its own commit.
+func (h *History) Contains(ctx context.Context, m *replica.Member, record replica.Record, commit object.Hash, generation int64) (bool, error) {
+	head := record.GetMove()
+	if head.Head == commit || head.Head.IsZero() || record.Ref.IsTag {
+		return head.Head == commit || (backend.Head{Name: record.Name, Commit: commit}).IsEmptiedTag(), nil
+	}
+	local, remote := h.getGraphs()
+	if isAncestor, err := local.IsAncestor(ctx, commit, head.Head); !errors.Is(err, failure.ErrCorrupt) {
+		return isAncestor, err
+	}
+	if decoded, err := object.ReadCommit(ctx, h.overlay, commit); err == nil {
+		generation = decoded.Generation
+	}
+	if hasReplaced(ctx, m, record, commit, generation) {
+		return true, nil
+	}
+	return remote.IsAncestor(ctx, commit, head.Head)
+}
+
+// hasReplaced reports whether consecutive pushes in record lead from commit to its head. A push is a fast-forward, so that
+// shows the ancestry without the commits in between, which may be those of a whole fleet.
+func hasReplaced(ctx context.Context, m *replica.Member, record replica.Record, commit object.Hash, generation int64) (found bool) {
+	_ = m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { // After a failure, the commits decide.
+		expected, count := slice.Abbreviate(record.GetMove().Head), 0
+		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
+			if count++; err != nil || slice.Abbreviate(move.Head) != expected || move.Kind != commitlog.MovePush ||
+				move.Generation <= generation || (generation == 0 && count > maxBlindMoveCount) {
+				break
+			}
+			if expected = move.Previous; expected == slice.Abbreviate(commit) {
+				found = true
+				break
+			}
+		}
+		return nil
+	})
+	return found
+}

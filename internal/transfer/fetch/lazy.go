@@ -1,0 +1,92 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+const (
+	// defaultEagerHistory is the default of backend.Sizes.EagerHistory.
+	defaultEagerHistory = 96 << 10
+	// minCommitSize is the length of the shortest record of a commit with a parent.
+	minCommitSize = 80
+)
+
+// storeCommits stores the commits of heads, and their history unless that is deferred.
+func (r *reading) storeCommits(ctx context.Context, d *download.Downloader, heads []download.Target) error {
+	local, seenHeads := r.Config.Local, map[commitlog.RefID][]object.Hash{}
+	var knownGeneration int64
+	for _, seen := range download.ListSeenHeads(r.Members...) {
+		seenHeads[seen.GetRef()], knownGeneration = append(seenHeads[seen.GetRef()], seen.Head), max(knownGeneration, seen.Generation)
+	}
+	// continued are the heads whose predecessor has its whole history in the graph. The history of the others may be deferred.
+	var continued, others []download.Target
+	for _, head := range heads {
+		switch previous := seenHeads[head.GetRef()]; {
+		case slices.Contains(previous, head.Head) && !d.NeedsDownload(head.Head):
+		case slices.ContainsFunc(previous, local.Graph.Contains):
+			continued = append(continued, head)
+		default:
+			others = append(others, head)
+		}
+	}
+	if len(continued)+len(others) == 0 {
+		return nil
+	}
+	if _, err := d.FetchCommits(ctx, continued, download.CommitLimits{}); err != nil {
+		return err
+	}
+	if err := completeHistory(ctx, d, local, getHashes(continued)); err != nil {
+		return err
+	}
+	limit := cmp.Or(r.Config.Environment.Sizes.EagerHistory, defaultEagerHistory)
+	limit += limit / 12 * int64(len(others))
+	// A head has at least one new ancestor for each generation that exceeds those of the seen heads.
+	isShort := func(head download.Target) bool { return (head.Generation-knownGeneration)*minCommitSize <= limit }
+	short := slices.DeleteFunc(slices.Clone(others), func(head download.Target) bool { return !isShort(head) })
+	if _, err := d.FetchCommits(ctx, short, download.CommitLimits{Size: limit}); err != nil {
+		return err
+	}
+	hashes := getHashes(others)
+	if err := d.Prefetch(ctx, hashes); err != nil {
+		return err
+	}
+	for _, hash := range hashes {
+		if _, err := object.ReadCommit(ctx, local.Store, hash); err != nil {
+			return err
+		}
+	}
+	if hasHistory, err := d.HasHistory(ctx, hashes); err != nil {
+		return err
+	} else if hasHistory {
+		return d.CompleteClosures(ctx, local, hashes)
+	}
+	return local.Store.Flush()
+}
+
+func completeHistory(ctx context.Context, d *download.Downloader, local backend.Local, commits []object.Hash) error {
+	if len(commits) == 0 {
+		return nil
+	} else if err := d.FetchHistory(ctx, commits); err != nil {
+		_ = local.Store.Flush() // This only saves work for the next call.
+		return err
+	}
+	return d.CompleteClosures(ctx, local, commits)
+}
+
+// CompleteHistory implements backend.ObjectSource.
+func (c Client) CompleteHistory(ctx context.Context, commits []object.Hash) error {
+	local := c.session.Config.Local
+	return completeHistory(ctx, download.NewDownloader(c.session, local.Store, download.Options{}), local, commits)
+}
+
+// NewDownloader implements backend.ObjectSource.
+func (c Client) NewDownloader(cache backend.Cache) backend.Downloader {
+	return download.NewDownloader(c.session, cache, download.Options{})
+}

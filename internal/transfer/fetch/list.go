@@ -1,0 +1,63 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// maxListingHistorySize bounds the bytes of history that a listing reads to find merged recovered branches.
+const maxListingHistorySize = 1 << 20
+
+// ListRefs implements backend.Fetcher.
+func (c Client) ListRefs(ctx context.Context, patterns backend.Patterns) (refs []backend.Ref, err error) {
+	err = c.readRefs(ctx, patterns, func(ctx context.Context, r *reading) error {
+		compared, err := r.compareHeads(ctx, nil)
+		if err != nil {
+			return err
+		}
+		for _, head := range compared.missing {
+			for _, m := range r.ListUsable() {
+				m.Warnf("%q no longer has commit %s; run `bkv fetch` to push it back", head.Name, head.Commit)
+			}
+		}
+		refs = r.omitMergedRecoveredRefs(ctx, compared.refs)
+		return nil
+	})
+	return refs, err
+}
+
+// omitMergedRecoveredRefs returns listing without each branch recovered/BRANCH-HASH that BRANCH contains, unless the patterns name it.
+// A branch stays if the history that shows this is unreadable or too long.
+func (r *reading) omitMergedRecoveredRefs(ctx context.Context, listing []backend.Ref) []backend.Ref {
+	originals, all := map[string]backend.Ref{}, backend.FetchResult{Refs: listing}
+	var names []string
+	var minGeneration int64
+	for _, ref := range listing {
+		branch, isRecovered := backend.GetOriginalBranch(strings.TrimPrefix(ref.Name, backend.BranchPrefix), ref.Head)
+		if original := all.GetRef(backend.BranchPrefix + branch); isRecovered && !original.Head.IsZero() && !slices.Contains(r.patterns, ref.Name) {
+			generation := r.listHeads(r.ListUsable(), []string{ref.Name})[0].Generation
+			if len(originals) == 0 || generation < minGeneration {
+				minGeneration = generation
+			}
+			originals[ref.Name], names = original, append(names, original.Name, ref.Name)
+		}
+	}
+	if len(originals) == 0 {
+		return listing
+	}
+	d := download.NewDownloader(r.Session, r.history.overlay, download.Options{IsQuiet: true})
+	_, _ = d.FetchCommits(ctx, r.listHeads(r.ListUsable(), names), download.CommitLimits{MinGeneration: minGeneration, Size: maxListingHistorySize})
+	local, _ := r.history.getGraphs()
+	return slices.DeleteFunc(listing, func(ref backend.Ref) bool {
+		original, isRecovered := originals[ref.Name]
+		if !isRecovered {
+			return false
+		}
+		isAncestor, err := local.IsAncestor(ctx, ref.Head, original.Head)
+		return err == nil && isAncestor
+	})
+}

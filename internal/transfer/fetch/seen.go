@@ -1,0 +1,169 @@
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// recordSeen follows the storing of the heads. A saved head that is missing stays in the state until ForgetMissingHeads.
+func (r *reading) recordSeen(compared comparison) error {
+	local, isSelected := r.Config.Local, r.patterns.NewMatcher()
+	isMissing := map[backend.Head]bool{}
+	var unreferenced []download.Target
+	for _, head := range compared.missing {
+		isMissing[head.Head] = true
+		for _, m := range r.Members {
+			if seen := m.GetSeenMove(head.Name); seen.Head == head.Commit && local.IsLazy {
+				unreferenced = append(unreferenced, download.NewTarget(commitlog.GetRefID(head.Name), seen.Move))
+			}
+		}
+	}
+	if len(unreferenced) > 0 {
+		if err := download.AddUnreferenced(r.Session, unreferenced); err != nil {
+			return err
+		}
+	}
+	maps.DeleteFunc(r.State.DeferredAncestors, func(head, _ object.Hash) bool { return local.Graph.Contains(head) })
+	for _, m := range r.ListUsable() {
+		for name := range m.ListSeenMoves() {
+			if _, found := r.refs[m][name]; !found && isSelected(name) {
+				m.SetSeenMove(name, commitlog.Move{})
+			}
+		}
+		for name, record := range r.refs[m] {
+			move, previous := record.GetMove(), backend.Head{Name: name, Commit: m.GetSeenMove(name).Head}
+			if compared.isContained[previous] && !local.Graph.Contains(move.Head) && r.hasOneHead(name) {
+				r.State.DeferredAncestors[move.Head] = previous.Commit
+			}
+			m.SetSeenMove(name, move)
+		}
+	}
+	for index, ref := range compared.refs {
+		common, saved := compared.common[index], backend.Head{Name: ref.Name, Commit: r.State.SavedHeads[ref.Name]}
+		switch {
+		case common.IsZero() || common == saved.Commit || !r.IsEveryServerUsable():
+		case isMissing[saved] || isMissing[backend.Head{Name: ref.Name, Commit: r.State.CommonHeads[ref.Name]}]:
+		case common != ref.Head && (saved.Commit == ref.Head || r.State.CommonHeads[ref.Name] == ref.Head): // A server has lost the newer head.
+		case r.isSaved(ref.Name) && !slices.Contains(r.State.SentCommits, common): // Only a push confirms an own one.
+			r.State.SavedHeads[ref.Name] = common
+			delete(r.State.CommonHeads, ref.Name)
+		default:
+			r.State.CommonHeads[ref.Name] = common
+		}
+	}
+	return nil
+}
+
+func (r *reading) hasOneHead(name string) bool {
+	return len(getHashes(r.listHeads(r.ListUsable(), []string{name}))) == 1
+}
+
+// ForgetMissingHeads implements backend.Fetcher.
+func (c Client) ForgetMissingHeads(missing []backend.Head) {
+	if !c.session.IsEveryServerCompared() {
+		return // The other server may have them.
+	}
+	for _, head := range missing {
+		for _, heads := range []map[string]object.Hash{c.session.State.SavedHeads, c.session.State.CommonHeads} {
+			if heads[head.Name] == head.Commit {
+				delete(heads, head.Name)
+			}
+		}
+	}
+	if err := c.session.SaveState(false); err != nil {
+		c.session.Config.Environment.OnWarning(err.Error())
+	}
+}
+
+// RestoreLostHeads implements backend.Fetcher. Within an epoch, positions and witnesses reveal a loss. So it compares the heads only if
+// one was last seen in an earlier epoch, or not at all, and once for each pair of epochs.
+func (c Client) RestoreLostHeads(ctx context.Context, expected []backend.Head, isForced bool, restore func(lost []backend.Head) error) error {
+	s := c.session
+	fileName, epochs := fmt.Sprintf("checked-epochs-%s", codec.ComputeDigest([]byte(s.Config.Name))), c.encodeEpochs()
+	if !s.IsEveryServerUsable() {
+		return nil
+	}
+	if !isForced {
+		if !c.hasUnconfirmedHead(expected) {
+			return nil
+		} else if checked, _ := s.Config.Files.ReadFile(fileName); bytes.Equal(checked, epochs) {
+			return nil
+		}
+	}
+	lost, err := c.ListLostHeads(ctx, expected)
+	if err != nil {
+		return err
+	}
+	if err := restore(sliceutil.Map(lost, func(head backend.MissingHead) backend.Head { return head.Head })); err != nil || !s.IsEveryServerUsable() {
+		return err
+	}
+	return s.Config.Files.WriteFile(fileName, epochs, false)
+}
+
+func (c Client) encodeEpochs() (encoded []byte) {
+	for _, member := range c.session.GetSnapshot().Members {
+		encoded = append(encoded, member.Epoch[:]...)
+	}
+	return encoded
+}
+
+func (c Client) hasUnconfirmedHead(expected []backend.Head) bool {
+	isSeen := map[string]bool{}
+	for _, m := range c.session.Members {
+		epoch := m.GetMembership().Epoch
+		for name, seen := range m.ListSeenMoves() {
+			if isSeen[name] = true; seen.Epoch != epoch {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(expected, func(head backend.Head) bool { return !isSeen[head.Name] })
+}
+
+// ListLostHeads follows an operation. It returns the heads that neither their ref nor their recovered branch contains on any server,
+// among expected and those that the clone has seen on every server. It fails unless every server is usable, as another may have them.
+func (c Client) ListLostHeads(ctx context.Context, expected []backend.Head) (lost []backend.MissingHead, err error) {
+	s := c.session
+	names := slices.Concat(slices.Collect(maps.Keys(s.State.SavedHeads)), slices.Collect(maps.Keys(s.State.CommonHeads)))
+	for _, head := range expected {
+		names = append(names, head.Name)
+	}
+	if slices.Sort(names); len(names) == 0 {
+		return nil, nil
+	}
+	err = s.ContinueOperation(ctx, func(ctx context.Context) error {
+		return c.readRefsOnce(ctx, slices.Compact(slices.Clone(names)), func(ctx context.Context, r *reading) error {
+			compared, err := r.compareHeads(ctx, expected)
+			if lost = compared.missing; err != nil || len(lost) == 0 {
+				return err
+			}
+			for _, m := range r.ListUsable() {
+				if err := r.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) error {
+					records, err := m.ReadRefs(ctx, sliceutil.Map(lost, func(head backend.MissingHead) string { return backend.GetRecoveredName(head.Head) }))
+					lost = slices.DeleteFunc(lost, func(head backend.MissingHead) bool {
+						return records[backend.GetRecoveredName(head.Head)].GetMove().Head == head.Commit
+					})
+					return err
+				}); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	if err == nil && !s.IsEveryServerUsable() {
+		return nil, s.GetFailure(ctx)
+	}
+	return lost, err
+}
