@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/fetch"
 )
 
 // Version is the format version.
@@ -35,6 +36,7 @@ func (Protocol) ChangeURLs(ctx context.Context, config backend.Config, next []st
 // Session implements backend.Session.
 type Session struct {
 	*replica.Session
+	fetch.Client
 	unfinished
 }
 
@@ -44,7 +46,7 @@ func (Protocol) Open(config backend.Config) (backend.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{Session: servers}, nil
+	return &Session{Session: servers, Client: fetch.NewClient(servers)}, nil
 }
 
 // Create implements backend.Session.

@@ -19,38 +19,8 @@ func refuse(operation string) error {
 	return failure.Errorf(failure.ErrInvalid, "format 3 is under construction, and lacks %s", operation)
 }
 
-func (refusals) ListRefs(context.Context, backend.Patterns) ([]backend.Ref, error) {
-	return nil, refuse("listings")
-}
-
-func (refusals) Fetch(context.Context, backend.Patterns, []backend.Head) (backend.FetchResult, error) {
-	return backend.FetchResult{}, refuse("fetch")
-}
-
-func (refusals) ForgetMissingHeads([]backend.Head) {}
-
-func (refusals) RestoreLostHeads(context.Context, []backend.Head, bool, func([]backend.Head) error) error {
-	return refuse("the search for lost heads")
-}
-
 func (refusals) Push(context.Context, backend.PushRequest) (backend.PushResult, error) {
 	return backend.PushResult{}, refuse("push")
-}
-
-func (r refusals) NewDownloader(backend.Cache) backend.Downloader { return r }
-
-func (refusals) Prefetch(context.Context, []object.Hash) error { return refuse("downloads by hash") }
-
-func (refusals) PrefetchHistory(context.Context, []object.Hash, int64) {}
-
-func (refusals) CompleteHistory(context.Context, []object.Hash) error {
-	return refuse("deferred history")
-}
-
-func (r refusals) NewCommitLocator() backend.CommitLocator { return r }
-
-func (refusals) LocateCommits(context.Context, []object.Hash) ([]backend.CommitLocation, error) {
-	return nil, refuse("the search for unsaved commits")
 }
 
 func (refusals) ListMoves(context.Context, backend.Patterns) ([]backend.Move, error) {
