@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
-	"github.com/cuvela/bkv/internal/remote/upload"
+	"github.com/cuvela/bkv/internal/transfer/upload"
 	"github.com/cuvela/bkv/internal/transport"
 )
 

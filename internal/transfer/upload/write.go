@@ -16,12 +16,16 @@ import (
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-const (
-	// stormWindowSize is the transport.Request.WindowSize of a slice below maxWindowedSize that has no parts. A kept
-	// connection may still have large TCP windows, and hundreds of those at once overflow the queue in front of a server.
-	// journal/storm-tail.md has the measurements.
-	stormWindowSize, maxWindowedSize = 128 << 10, 1536 << 10
-)
+// GetWindowSize returns the transport.Request.WindowSize of an upload of byteCount bytes in one slice. A kept connection may
+// still have large TCP windows, and hundreds of those at once overflow the queue in front of a server. A large upload has no
+// window, as it needs the whole link. journal/storm-tail.md has the measurements.
+func GetWindowSize(byteCount int) int {
+	const windowSize, maxWindowedSize = 128 << 10, 1536 << 10
+	if byteCount >= maxWindowedSize {
+		return 0
+	}
+	return windowSize
+}
 
 var (
 	// errTooLarge ends the retries of a slice that no connection seems to outlast.
@@ -118,8 +122,8 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 	var err error
 	if validLength == address.Offset {
 		options := packstore.AppendOptions{BytesPerSecond: u.initialRate}
-		if w.pack != nil && len(w.parts) == 0 && address.Length < maxWindowedSize {
-			options.WindowSize = stormWindowSize
+		if w.pack != nil && len(w.parts) == 0 {
+			options.WindowSize = GetWindowSize(len(w.slice.Data))
 		}
 		if err = t.Packs.Append(t.ctx, w.slice, options); err == nil {
 			u.finishAppend(t, w)
