@@ -26,6 +26,8 @@ type PushRequest struct {
 	Tracked []Head
 	// IsRecovery is set if Heads were on the remote before, and are pushed back after their loss. Their moves date nothing.
 	IsRecovery bool
+	// AllowsLarge lifts the remote's limit on the size of a push. Only format 3 has one, which refuses with failure.ErrInvalid.
+	AllowsLarge bool
 	// MayOffer, which only BranchSync.Push accepts, lets another client merge the commit.
 	MayOffer bool
 }

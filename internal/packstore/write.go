@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"time"
 
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
@@ -19,6 +20,8 @@ var ErrDisplaced = errors.New("the pack has been sealed or changed by another wr
 type AppendOptions struct {
 	BytesPerSecond int64
 	WindowSize     int
+	// OnAppend, if not nil, receives the modification time of the pack after an acknowledged append.
+	OnAppend func(modTime time.Time)
 }
 
 // Append sends a slice to its pack once, in one round trip. A slice at offset 0 creates the pack and its lock. After
@@ -37,6 +40,7 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 		transport.NewReadRequest(dataPath, address.GetEnd()-slice.TrailerSize, slice.TrailerSize),
 		// A rollback seals before it reads, and this append was whole before the stat, so the order of the reads is free.
 		{Operation: transport.OperationStat, Path: s.GetPackPath(address.Pack, SealSuffix), IsOptional: true},
+		transport.NewStatRequest(dataPath),
 	}
 	var locked chan error
 	if isNew {
@@ -49,6 +53,9 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 	replies, err := s.Client.RunBatch(ctx, 0, requests...)
 	if isNew {
 		err = errors.Join(err, <-locked)
+	}
+	if err == nil && options.OnAppend != nil {
+		options.OnAppend(replies[5].Info.ModTime)
 	}
 	if err == nil && (!bytes.Equal(replies[2].Data, slice.EncodeMarker(address)) || !bytes.Equal(replies[3].Data, slice.EncodeTrailer(address)) ||
 		!replies[4].IsAbsent) {

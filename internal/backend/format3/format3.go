@@ -8,6 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/fetch"
+	"github.com/cuvela/bkv/internal/transfer/push"
 )
 
 // Version is the format version.
@@ -37,6 +38,7 @@ func (Protocol) ChangeURLs(ctx context.Context, config backend.Config, next []st
 type Session struct {
 	*replica.Session
 	fetch.Client
+	*push.Pusher
 	unfinished
 }
 
@@ -46,7 +48,7 @@ func (Protocol) Open(config backend.Config) (backend.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{Session: servers, Client: fetch.NewClient(servers)}, nil
+	return &Session{Session: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers)}, nil
 }
 
 // Create implements backend.Session.

@@ -19,10 +19,6 @@ func refuse(operation string) error {
 	return failure.Errorf(failure.ErrInvalid, "format 3 is under construction, and lacks %s", operation)
 }
 
-func (refusals) Push(context.Context, backend.PushRequest) (backend.PushResult, error) {
-	return backend.PushResult{}, refuse("push")
-}
-
 func (refusals) ListMoves(context.Context, backend.Patterns) ([]backend.Move, error) {
 	return nil, refuse("the reflog")
 }

@@ -108,6 +108,9 @@ func NewPlan(ctx context.Context, local backend.Local, request PlanRequest) (*Pl
 // GetSource returns the slice that holds the head of the ref name. It follows Uploader.Send.
 func (p *Plan) GetSource(name string) Source { return *p.sources[name] }
 
+// HasRef reports whether the plan has the head of the ref name.
+func (p *Plan) HasRef(name string) bool { return p.sources[name] != nil }
+
 // IsEmpty reports whether the plan sends nothing.
 func (p *Plan) IsEmpty() bool { return len(p.steps) == 0 }
 

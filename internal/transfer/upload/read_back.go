@@ -44,9 +44,7 @@ func (u *Uploader) Complete(ctx context.Context, index int, upload *Upload, need
 	if errors.Is(err, ErrIncomplete) {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
-		if upload.IsComplete {
-			upload.Slices, upload.IsComplete, upload.IsDiscarded = upload.Slices[:len(upload.Slices)-1], false, true
-		}
+		upload.discard()
 	}
 	return err
 }
@@ -104,6 +102,13 @@ func joinContexts(first, second context.Context) (context.Context, func()) {
 // readSlice returns the slice at address, with every record checked.
 func readSlice(ctx context.Context, t *target, address slice.Address) ([]byte, error) {
 	return t.Packs.ReadRange(ctx, address, 0, address.Length, func(data []byte) error { return slice.Verify(address, data) })
+}
+
+// IsAcknowledged reports whether every slice of upload is durable on the server at index.
+func (u *Uploader) IsAcknowledged(index int, upload *Upload) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return !slices.ContainsFunc(upload.Slices, func(next *WrittenSlice) bool { return !next.Acknowledged[index] })
 }
 
 // ListCommits returns the commits of upload, parents first.

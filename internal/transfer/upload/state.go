@@ -63,6 +63,13 @@ func (u *Upload) GetSource() Source {
 	return Source{u.Head, slice.Link{Address: u.Slices[len(u.Slices)-1].Address}}
 }
 
+// discard keeps only the parts of u, for another upload to resume.
+func (u *Upload) discard() {
+	if u.IsComplete {
+		u.Slices, u.IsComplete, u.IsDiscarded = u.Slices[:len(u.Slices)-1], false, true
+	}
+}
+
 // OpenPack is the pack to which this clone appends the last slices of its uploads.
 type OpenPack struct {
 	ID codec.ID
@@ -91,6 +98,16 @@ func (s *State) Expire() {
 	s.Unsaved = slices.DeleteFunc(s.Unsaved, func(u *Upload) bool { return !u.IsComplete && !u.IsDiscarded })
 	for _, u := range s.Unsaved {
 		u.IsExpired = true
+	}
+}
+
+// DiscardDependents discards the uploads that reach one of excluded through unsaved ones, and adds them to excluded.
+func (s *State) DiscardDependents(excluded map[slice.Address]bool) {
+	for _, u := range s.Unsaved {
+		if u.IsComplete && !u.IsExpired && slices.ContainsFunc(u.Bases, func(base Source) bool { return excluded[base.Link.Address] }) {
+			excluded[u.GetSource().Link.Address] = true
+			u.discard()
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/reuse"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -30,7 +31,14 @@ const (
 
 // Server is a destination of uploads.
 type Server struct {
+	// Err is set for a server that gets no request. The other fields are then unused.
+	Err   error
 	Packs packstore.Store
+	// Prepare precedes each write. UseReserve runs a write that must succeed on a full disk.
+	Prepare    func(context.Context) error
+	UseReserve func(ctx context.Context, write func() error) error
+	// OnAppend receives the time of a pack on the server's clock, after an append that began at sentAt.
+	OnAppend func(modTime, sentAt time.Time)
 	// ListUnreadable returns those of hashes that the server cannot return and decode without a local base.
 	ListUnreadable func(ctx context.Context, hashes []object.Hash) ([]object.Hash, error)
 }
@@ -63,12 +71,13 @@ type Uploader struct {
 	cleanUps    sync.WaitGroup
 	stopCleanUp context.CancelFunc
 
-	// mutex guards the fields below, everything that state points to, and target.isStalled.
-	mutex    sync.Mutex
-	state    *State
-	pack     *OpenPack
-	verified Verified
-	lastSave time.Time
+	// mutex guards the fields below, everything that state points to, and the last two fields of each target.
+	mutex      sync.Mutex
+	writeEnded sync.Cond
+	state      *State
+	pack       *OpenPack
+	verified   Verified
+	lastSave   time.Time
 	// plannedBytes and sentBytes are the totals that OnProgress has received. startedBytes counts the writes that have begun.
 	plannedBytes, sentBytes, startedBytes int64
 }
@@ -80,8 +89,9 @@ type target struct {
 	// ctx ends at the server's first failure. cleanUpContext does not, as a full disk still needs its rollback.
 	ctx, cleanUpContext context.Context
 	fail, abandon       context.CancelCauseFunc
-	writes              sync.WaitGroup
-	isStalled           bool
+	// writeCount is the number of writes in progress.
+	writeCount int
+	isStalled  bool
 }
 
 func (t *target) getError() error { return context.Cause(t.ctx) }
@@ -98,12 +108,16 @@ func New(ctx context.Context, config Config, state *State, verified Verified) *U
 		Config: config, sizer: newPartSizer(config.Sizes.Part, state.BytesPerSecond), initialRate: state.BytesPerSecond,
 		state: state, pack: new(state.Pack), verified: verified, lastSave: time.Now(),
 	}
+	u.writeEnded.L = &u.mutex
 	maps.Copy(verified, state.ReadBack)
 	ctx, u.stopCleanUp = context.WithCancel(ctx)
 	for index, server := range config.Servers {
 		t := &target{Server: server, index: index}
 		t.cleanUpContext, t.abandon = context.WithCancelCause(ctx)
 		t.ctx, t.fail = context.WithCancelCause(t.cleanUpContext)
+		if server.Err != nil {
+			t.abandon(server.Err)
+		}
 		u.targets = append(u.targets, t)
 	}
 	return u
@@ -120,8 +134,25 @@ func (u *Uploader) checkUsable() error {
 	return u.targets[0].getError()
 }
 
-// Abandon ends all requests to the server at index.
-func (u *Uploader) Abandon(index int, cause error) { u.targets[index].abandon(cause) }
+// Abandon ends all requests to the server at index, except the rollbacks on a full disk.
+func (u *Uploader) Abandon(index int, cause error) {
+	if u.targets[index].fail(cause); !errors.Is(cause, transport.ErrNoSpace) {
+		u.targets[index].abandon(cause)
+	}
+}
+
+// IsStalled reports whether Send has gone on without the server at index, which has not ended a write since.
+func (u *Uploader) IsStalled(index int) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.targets[index].isStalled
+}
+
+// IsPresent reports whether the server at index has shown in this command that it has the slice at address: by a transfer of
+// it, or by a later append to its pack.
+func (u *Uploader) IsPresent(index int, address slice.Address) bool {
+	return u.isVerified(address.Digest, index) || u.isVerified(address.Pack, index)
+}
 
 // Send uploads plan, of which expectedBytes is about the size. It returns once each slice is on one server, and is on the other
 // one unless that has failed or stalled. Wait and Complete must follow for each server that is to rely on the upload.
@@ -182,7 +213,8 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, usesReusePaths bool
 			}
 		}
 		state.Unsaved = slices.DeleteFunc(state.Unsaved, func(other *Upload) bool {
-			return other == upload && len(other.Slices) == 0 || err == nil && slices.Contains(interrupted, other)
+			return other == upload && len(other.Slices) == 0 ||
+				err == nil && other != upload && (slices.Contains(interrupted, other) || slices.Contains(next.commits, other.Head))
 		})
 	})
 	return err
@@ -220,8 +252,16 @@ func (u *Uploader) resumeParts(ctx context.Context, next *step, builder *sliceBu
 func (u *Uploader) Wait(ctx context.Context, index int) error {
 	t := u.targets[index]
 	defer context.AfterFunc(ctx, func() { t.abandon(context.Cause(ctx)) })()
-	t.writes.Wait()
+	u.waitForWrites(t)
 	return t.getError()
+}
+
+func (u *Uploader) waitForWrites(t *target) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for t.writeCount > 0 {
+		u.writeEnded.Wait()
+	}
 }
 
 // UpdateState calls update, which may read and change the state, and must not call u.
@@ -236,7 +276,7 @@ func (u *Uploader) UpdateState(update func(*State)) {
 func (u *Uploader) Close() {
 	for _, t := range u.targets {
 		t.fail(context.Canceled)
-		t.writes.Wait()
+		u.waitForWrites(t)
 	}
 	timer := time.AfterFunc(maxCleanUpWait, u.stopCleanUp)
 	u.cleanUps.Wait()

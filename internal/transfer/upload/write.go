@@ -82,10 +82,13 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 			continue
 		}
 		u.announceBytes(w.slice.Address.Length)
-		t.writes.Go(func() {
+		t.writeCount++
+		go func() {
 			err := u.writeOn(t, w)
 			u.mutex.Lock()
 			defer u.mutex.Unlock()
+			defer u.writeEnded.Broadcast()
+			t.writeCount--
 			if t.isStalled = false; err == nil {
 				w.written.Acknowledged[t.index] = true
 				u.verified[w.written.Address.Digest] = addServer(u.verified[w.written.Address.Digest], t.index)
@@ -94,7 +97,7 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 				t.fail(err)
 			}
 			w.results <- writeResult{t, err, time.Since(w.startTime)}
-		})
+		}()
 	}
 	return w, nil
 }
@@ -119,9 +122,12 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 		}
 		return nil
 	}
-	var err error
-	if validLength == address.Offset {
-		options := packstore.AppendOptions{BytesPerSecond: u.initialRate}
+	err := t.Prepare(t.ctx)
+	if err != nil {
+		return err
+	} else if validLength == address.Offset {
+		sentAt := u.Now()
+		options := packstore.AppendOptions{BytesPerSecond: u.initialRate, OnAppend: func(modTime time.Time) { t.OnAppend(modTime, sentAt) }}
 		if w.pack != nil && len(w.parts) == 0 {
 			options.WindowSize = GetWindowSize(len(w.slice.Data))
 		}
@@ -131,7 +137,12 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 		}
 	}
 	// Whatever the pack has behind validLength will never count.
-	u.cleanUps.Go(func() { _, _ = t.Packs.RollBackFrom(t.cleanUpContext, address.Pack, validLength) }) // maintenance repeats a failed one
+	u.cleanUps.Go(func() {
+		_ = t.UseReserve(t.cleanUpContext, func() error { // maintenance repeats a rollback that fails
+			_, err := t.Packs.RollBackFrom(t.cleanUpContext, address.Pack, validLength)
+			return err
+		})
+	})
 	switch {
 	case errors.Is(err, transport.ErrNoSpace), errors.Is(err, transport.ErrRejected), t.ctx.Err() != nil:
 		return cmp.Or(context.Cause(t.ctx), err)
@@ -158,6 +169,7 @@ func (u *Uploader) finishAppend(t *target, w *write) {
 	defer u.mutex.Unlock()
 	if w.pack != nil {
 		w.pack.ValidLengths[t.index] = w.slice.Address.GetEnd()
+		u.verified[w.pack.ID] = addServer(u.verified[w.pack.ID], t.index)
 	}
 	if w.pack != u.pack {
 		u.startUnlock(t, w.slice.Address.Pack)
@@ -184,7 +196,7 @@ func (u *Uploader) retirePack(pack *OpenPack, except *target) {
 	u.pack = &OpenPack{}
 	for _, t := range u.targets {
 		// An append in progress closes the pack when it ends. Maintenance rolls back what an earlier command has left.
-		if t != except && pack.ValidLengths[t.index] == pack.Length {
+		if t != except && t.Err == nil && pack.ValidLengths[t.index] == pack.Length {
 			u.startUnlock(t, pack.ID)
 		}
 	}

@@ -1,0 +1,229 @@
+package push
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/upload"
+)
+
+// attempt is a push under one snapshot. It ends with replica.ErrChanged if the snapshot changes, or if its plan has failed.
+type attempt struct {
+	*push
+	local backend.Local
+	// ctx is that of the whole attempt, which a transfer that serves both servers needs.
+	ctx    context.Context
+	cancel context.CancelFunc
+	refs   []*ref
+	// servers are the members that were usable at the start, in commit order.
+	servers []*server
+	// hasComparedPair is set once every member has shown its records.
+	hasComparedPair bool
+	// isVetoed is set once Request.MayCommit has returned false.
+	isVetoed bool
+	hasClock atomic.Bool
+
+	uploader *upload.Uploader
+	// early is the upload of round trip 1, or nil. sending is the latest one.
+	early, sending *sending
+	linkChecks     sync.WaitGroup
+	// mutex guards push.outcomes, push.excluded, push.found and push.restartCause.
+	mutex sync.Mutex
+}
+
+// ref is one head of the push.
+type ref struct {
+	backend.Head
+	index      int
+	generation int64
+	// isFinal is set for a tag that is known to be saved, and needs no request.
+	isFinal bool
+	// resent are commits of the head whose upload has lost bytes. The ref then needs a new move, even if it has the head.
+	resent []object.Hash
+}
+
+// server is the progress of an attempt on one member. Only one step uses it at a time.
+type server struct {
+	*replica.Member
+	index int
+	// refs has an element for each of attempt.refs.
+	refs []serverRef
+	// linkCheck is set once the server has all that its entries will reach. It receives the result of checkLinks.
+	linkCheck chan error
+}
+
+// run is the push. An ordinary one takes the three round trips that are numbered.
+func (a *attempt) run(ctx context.Context) error {
+	// Round trip 1, on both servers: take a base in each record, read the snapshot, and send a small upload.
+	if err := a.startEarlyUpload(ctx); err != nil {
+		return err
+	}
+	if err := a.session.Refresh(ctx, a.bypassStalls(a.servers, a.beginOn)); err != nil {
+		return err
+	}
+	a.hasComparedPair = a.session.IsEveryServerUsable()
+	if err := a.moveRefs(ctx, a.servers); err != nil {
+		return err
+	} else if a.IsUploadOnly {
+		return nil
+	}
+	// The checks for a loss have run beside the entries. The witness needs no reply.
+	if slices.ContainsFunc(a.servers, func(s *server) bool { return s.linkCheck != nil }) {
+		if err := a.session.RunAll(ctx, a.waitForLinkCheck); err != nil {
+			return err
+		}
+		if err := a.session.CheckLosses(ctx); err != nil {
+			return err
+		}
+	}
+	a.sendReceipts(ctx)
+	a.recordVerdicts(ctx)
+	return nil
+}
+
+// moveRefs follows round trip 1 on servers.
+func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
+	if a.checkRefusals(servers) {
+		return nil
+	}
+	// An ordinary push needs no request for the next three steps.
+	if lagging := a.listLagging(servers); len(lagging) > 0 {
+		if err := a.runRound(ctx, servers, func(ctx context.Context, s *server) error { return a.catchUp(ctx, s, lagging[s]) }); err != nil {
+			return err
+		} else if a.checkRefusals(servers) {
+			return nil
+		}
+	}
+	if err := a.startUpload(ctx, selectUsable(servers)); err != nil {
+		return err
+	}
+	if err := cmp.Or(a.runRound(ctx, servers, a.sending.waitOn), a.sending.getError()); err != nil {
+		return err
+	}
+	if err := a.runRound(ctx, servers, a.ensureClosures); err != nil || a.IsUploadOnly {
+		return err
+	}
+	// Round trips 2 and 3: the entries, on one server after the other, so that racing pushes are decided on the first.
+	a.storeSentCommits(selectUsable(servers))
+	for _, next := range servers {
+		peerRefs := copyPeerRefs(next, servers)
+		err := a.runRound(ctx, servers, func(ctx context.Context, s *server) error {
+			if s != next {
+				return nil
+			}
+			return a.commitOn(ctx, s, peerRefs)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func selectUsable(servers []*server) []*server {
+	return slices.DeleteFunc(slices.Clone(servers), func(s *server) bool { return s.GetError() != nil })
+}
+
+// runRound runs step on the usable ones of servers at once.
+func (a *attempt) runRound(ctx context.Context, servers []*server, step func(context.Context, *server) error) error {
+	servers = selectUsable(servers)
+	members := make([]*replica.Member, len(servers))
+	for index, s := range servers {
+		members[index] = s.Member
+	}
+	return a.session.RunOn(ctx, members, a.bypassStalls(servers, step))
+}
+
+// bypassStalls returns step for one round on servers. If one server stalls after the other has ended its step, the push continues on
+// that one alone. The stalled step continues too, so the push can still be saved on both.
+func (a *attempt) bypassStalls(servers []*server, step func(context.Context, *server) error) replica.Step {
+	running, markDone := map[*server]context.Context{}, map[*server]context.CancelFunc{}
+	for _, s := range servers {
+		running[s], markDone[s] = context.WithCancel(context.Background())
+	}
+	return func(ctx context.Context, m *replica.Member) (err error) {
+		index := slices.IndexFunc(servers, func(s *server) bool { return s.Member == m })
+		if index < 0 {
+			return errNotUsable
+		}
+		s, peer := servers[index], servers[len(servers)-1-index]
+		if err = step(ctx, s); err != nil && !errors.Is(err, replica.ErrChanged) {
+			a.uploader.Abandon(s.index, err)
+		}
+		if markDone[s](); err != nil || running[peer].Err() != nil {
+			return err
+		}
+		waitContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(running[peer], cancel)()
+		if a.uploader.IsStalled(peer.index) || peer.Client.WaitUntilStalled(waitContext, s.Client) == nil {
+			// The round that follows on both servers meets any other error again.
+			if err := a.moveRefs(ctx, []*server{s}); errors.Is(err, replica.ErrChanged) {
+				return err
+			}
+		}
+		if ctx.Err() != nil {
+			a.uploader.Abandon(s.index, context.Cause(ctx))
+		}
+		return context.Cause(ctx)
+	}
+}
+
+// newAttempt reads the clone's state, and sends no request.
+func newAttempt(ctx context.Context, p *push) (*attempt, error) {
+	a := &attempt{push: p, local: p.session.Config.Local}
+	environment, snapshot := p.session.Config.Environment, p.session.GetSnapshot()
+	if p.state.setSnapshot(snapshot) {
+		if clear(p.verified); p.hasStarted {
+			p.Offers = nil
+		}
+	}
+	p.hasStarted = true
+	p.state.deleteOldUploads(environment.Now().Unix())
+	for index, head := range p.Heads {
+		a.refs = append(a.refs, &ref{Head: head, index: index})
+	}
+	destinations := make([]upload.Server, max(len(snapshot.Members), 1))
+	for index := range destinations {
+		destinations[index].Err = errNotUsable
+	}
+	for _, m := range p.session.ListUsable() {
+		if s := (&server{Member: m, index: m.GetIndex(), refs: make([]serverRef, len(a.refs))}); s.index >= 0 {
+			a.servers = append(a.servers, s)
+			destinations[s.index] = upload.Server{
+				Packs: m.GetPacks(), Prepare: m.ProbeStorage, UseReserve: m.UseReserve, ListUnreadable: a.newReadBack(m),
+				OnAppend: func(modTime, sentAt time.Time) { m.ObserveClock(modTime, sentAt); a.hasClock.Store(true) },
+			}
+		}
+	}
+	a.ctx, a.cancel = context.WithCancel(ctx)
+	a.uploader = upload.New(ctx, upload.Config{
+		Servers: destinations, Local: a.local, Sizes: environment.Sizes, Now: environment.Now, GenerateID: p.session.GenerateID,
+		OnProgress: environment.OnProgress, OnSent: p.session.RecordSent, SaveState: func(*upload.State) { p.state.save(p.session.Config) },
+	}, &p.state.State, p.verified)
+	if err := a.initializeRefs(ctx); err != nil {
+		a.close()
+		return nil, err
+	}
+	return a, nil
+}
+
+var errNotUsable = errors.New("the server is not usable")
+
+// close ends the transfers of a.
+func (a *attempt) close() {
+	a.cancel()
+	if a.sending != nil {
+		<-a.sending.done
+	}
+	a.linkChecks.Wait()
+	a.uploader.Close()
+}

@@ -1,0 +1,124 @@
+package push
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/upload"
+)
+
+// storeSentCommits precedes the first entry. A later command must know which heads a server may have, and what to read back.
+func (a *attempt) storeSentCommits(servers []*server) {
+	sent, isNeeded := &a.session.State.SentCommits, false
+	for _, r := range a.refs {
+		if slices.ContainsFunc(servers, func(s *server) bool { return s.refs[r.index].relation == isBehind }) {
+			if isNeeded = true; !slices.Contains(*sent, r.Commit) {
+				*sent = append(*sent, r.Commit)
+			}
+		}
+	}
+	if isNeeded {
+		a.uploader.UpdateState(func(*upload.State) { a.state.save(a.session.Config) })
+		_ = a.session.SaveState(false) // the end of the operation warns of a failure
+	}
+}
+
+// copyPeerRefs returns the refs of the other one of servers, or nil. That server may go on alone while s is stalled.
+func copyPeerRefs(s *server, servers []*server) []serverRef {
+	if len(servers) < 2 {
+		return nil
+	}
+	return slices.Clone(servers[1-slices.Index(servers, s)].refs)
+}
+
+// commitOn gives each ref on s an accepted entry of this client with its head, unless the ref has diverged meanwhile.
+func (a *attempt) commitOn(ctx context.Context, s *server, peerRefs []serverRef) error {
+	return replica.RunParallel(ctx, a.refs, func(ctx context.Context, r *ref) error {
+		current, peer := &s.refs[r.index], serverRef{}
+		if peerRefs != nil {
+			peer = peerRefs[r.index]
+		}
+		// The first server decides a tag, and only once the second has shown that it has no other value.
+		isWithheld := current.relation == isBehind && backend.IsTag(r.Name) && (!a.hasComparedPair || s.index > 0 && !peer.isDone)
+		if isWithheld || current.isDone || peer.relation == hasDiverged {
+			return nil
+		}
+		return a.moveRef(ctx, s, r, peer)
+	})
+}
+
+// moveRef appends entries for r on s until one is accepted together with its note, or the ref has diverged.
+func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef) (err error) {
+	current := &s.refs[r.index]
+	if earliest, latest := a.session.GetTimeBounds(); a.early != nil && (!a.hasClock.Load() || latest-earliest > replica.MaxClockSkew) {
+		// The append that was to show the server's clock has failed.
+		if current.record, err = s.TakeBase(ctx, current.record.Ref, true); err != nil {
+			return err
+		}
+	}
+	hasSentMove := false
+	record, result, err := s.MoveRef(ctx, current.record, func(record replica.Record) (_ *commitlog.Update, err error) {
+		move := record.GetMove()
+		if current.relation, err = a.compareHead(ctx, s, r, move); err != nil || current.relation == hasDiverged {
+			return nil, err
+		}
+		if current.relation == isBehind {
+			if !a.sending.plan.HasRef(r.Name) {
+				return nil, a.restart(nil) // a provisional entry with the head has vanished
+			}
+			move, hasSentMove = a.newMove(r, record, peer.record), true
+		}
+		isOnPeer := peer.hasEntry && peer.record.GetMove().Head == move.Head
+		return &commitlog.Update{Name: r.Name, IsOnPeer: isOnPeer, IsRepeat: current.relation == containsHead, Moves: []commitlog.Move{move}}, nil
+	})
+	if hasSentMove && result != replica.Void {
+		a.updateOutcome(r, func(o *outcome) { o.hasMoved = true })
+	}
+	if err == nil && current.relation != hasDiverged {
+		*current = serverRef{record: record, relation: containsHead, isDone: true, hasEntry: true, hasNewMove: hasSentMove}
+	}
+	return err
+}
+
+// newMove returns the move of r that follows record. That is the other server's, if it has one with the same head and slice.
+func (a *attempt) newMove(r *ref, record, peerRecord replica.Record) commitlog.Move {
+	address, move := a.sending.plan.GetSource(r.Name).Link.Address, peerRecord.GetMove()
+	if move.Head == r.Commit && move.Slice == address && move.Sequence > record.GetMove().Sequence {
+		if move.LatestTime == 0 {
+			move.LatestTime = peerRecord.ArrivalTime
+		}
+		if _, now := a.session.GetTimeBounds(); move.LatestTime == 0 {
+			move.LatestTime = max(now, move.EarliestTime)
+		}
+		return move
+	}
+	move = a.session.NewMove(r.Head, r.generation, record, peerRecord)
+	move.Previous, move.Slice = slice.Abbreviate(record.GetMove().Head), address
+	if a.IsRecovery {
+		move.Kind = commitlog.MoveHealing
+	}
+	var own *upload.Upload
+	a.uploader.UpdateState(func(state *upload.State) { own = state.FindUpload(address) })
+	move.IsMirrored = own != nil && a.uploader.IsAcknowledged(0, own) && a.uploader.IsAcknowledged(1, own)
+	return move
+}
+
+// sendReceipts bounds the time of each new move that the other server of a pair has not repeated. A failure only widens its date.
+func (a *attempt) sendReceipts(ctx context.Context) {
+	usable := selectUsable(a.servers)
+	for _, s := range usable {
+		refs := slices.DeleteFunc(slices.Clone(a.refs), func(r *ref) bool {
+			current := s.refs[r.index]
+			isOnBoth := len(usable) == 2 && s.index == 0 && usable[1].refs[r.index].hasNewMove
+			return !current.hasNewMove || isOnBoth || current.record.ArrivalTime != 0 || current.record.GetMove().LatestTime != 0
+		})
+		_ = replica.RunParallel(ctx, refs, func(ctx context.Context, r *ref) error {
+			_, err := s.AppendReceipt(ctx, s.refs[r.index].record)
+			return err
+		})
+	}
+}

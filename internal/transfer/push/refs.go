@@ -1,0 +1,207 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/push/catchup"
+	"github.com/cuvela/bkv/internal/transfer/upload"
+)
+
+// relation compares a ref on a server with the pushed head.
+type relation int
+
+const (
+	// isBehind means that the ref is absent, or can move to the head.
+	isBehind relation = iota
+	containsHead
+	hasDiverged
+)
+
+// serverRef is the state of one ref on one server.
+type serverRef struct {
+	record   replica.Record
+	relation relation
+	// isDone is set once the server durably has the head and its note. hasNewMove is set if this attempt has moved the ref.
+	isDone, hasEntry, hasNewMove bool
+}
+
+// initializeRefs reads from the clone what the attempt needs of each head.
+func (a *attempt) initializeRefs(ctx context.Context) error {
+	if err := a.assignResentCommits(ctx); err != nil {
+		return err
+	}
+	for _, r := range a.refs {
+		// A tag that every member has shown never changes.
+		lacksTag := func(s *server) bool {
+			seen := s.GetSeenMove(r.Name)
+			return seen.Head != r.Commit || !s.IsEvidence(seen)
+		}
+		r.isFinal = backend.IsTag(r.Name) && len(r.resent) == 0 && !a.IsUploadOnly && !slices.ContainsFunc(a.servers, lacksTag) &&
+			(len(a.servers) == 2 || a.session.State.SavedHeads[r.Name] == r.Commit)
+		if !r.isFinal {
+			commit, err := object.ReadCommit(ctx, a.local.Reader, r.Commit)
+			if err != nil {
+				return err
+			}
+			r.generation = commit.Generation
+		}
+	}
+	return nil
+}
+
+// beginOn is round trip 1 on s.
+func (a *attempt) beginOn(ctx context.Context, s *server) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	if !a.IsUploadOnly {
+		group.Go(func() error {
+			return replica.RunParallel(groupContext, a.refs, func(ctx context.Context, r *ref) error { return a.readRef(ctx, s, r) })
+		})
+	}
+	group.Go(func() error { return a.findTracked(groupContext, s) })
+	if a.FirstStep != nil {
+		group.Go(func() error { return a.FirstStep(groupContext, s.Member) })
+	}
+	// After a change of the snapshot, the next attempt can usually link to the early upload.
+	err := group.Wait()
+	if a.early != nil && (err == nil || errors.Is(err, replica.ErrChanged)) {
+		err = errors.Join(err, a.early.waitOn(ctx, s))
+	}
+	return err
+}
+
+// readRef reads the record of r on s. It takes a base, unless the ref probably needs no entry.
+func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
+	current := &s.refs[r.index]
+	if r.isFinal {
+		*current = serverRef{relation: containsHead, isDone: true}
+		return nil
+	}
+	// A head in a record may be provisional, and may lack its note. Only the stored result of a push replaces an own entry.
+	savedHead := a.session.State.SavedHeads[r.Name]
+	wasCompleted := savedHead == r.Commit || a.state.Partial[r.Name] == partialPush{r.Commit, s.index}
+	if id := commitlog.GetRefID(r.Name); wasCompleted {
+		current.record, err = s.ReadRecord(ctx, id)
+	} else {
+		current.record, err = s.TakeBase(ctx, id, a.early == nil)
+	}
+	if err == nil {
+		current.relation, err = a.compareHead(ctx, s, r, current.record.GetMove())
+	}
+	current.isDone = err == nil && current.relation == containsHead && (wasCompleted || savedHead == current.record.GetMove().Head)
+	return err
+}
+
+// compareHead returns the relation of the ref whose last move on s is move.
+func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commitlog.Move) (_ relation, err error) {
+	result, isRelated := hasDiverged, false
+	switch needsMove := len(r.resent) > 0; {
+	case move.Head.IsZero(), move.Head == r.Commit && needsMove:
+		return isBehind, nil
+	case move.Head == r.Commit:
+		return containsHead, nil
+	case backend.IsTag(r.Name):
+	case move.Generation < r.generation:
+		result = isBehind
+		isRelated, err = a.local.Graph.IsAncestor(ctx, move.Head, r.Commit)
+	case !needsMove:
+		result = containsHead
+		isRelated, err = catchup.IsAncestor(ctx, a.session, s.Member, r.Commit, r.generation, move)
+	}
+	if !isRelated {
+		result = hasDiverged
+	}
+	return result, err
+}
+
+// findTracked finds the slices of the tracked heads, if the clone has lost what it had seen of s.
+func (a *attempt) findTracked(ctx context.Context, s *server) error {
+	if !a.lacksSeenMoves(s) {
+		return nil
+	}
+	return replica.RunParallel(ctx, a.Tracked, func(ctx context.Context, head backend.Head) error {
+		id := commitlog.GetRefID(head.Name)
+		record, err := s.ReadRecord(ctx, id)
+		move := record.GetMove()
+		if err != nil || move.Head.IsZero() {
+			return err
+		}
+		// A tracked head only shortens the upload.
+		commit, err := object.ReadCommit(ctx, a.local.Store, head.Commit)
+		if err != nil {
+			return nil
+		}
+		if isIncluded, _ := catchup.IsAncestor(ctx, a.session, s.Member, head.Commit, commit.Generation, move); isIncluded {
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.found = append(a.found, upload.Source{Head: head.Commit, Link: catchup.NewLink(id, move)})
+		}
+		return nil
+	})
+}
+
+func (a *attempt) lacksSeenMoves(s *server) bool {
+	hasSeen := func(head backend.Head) bool { return !s.GetSeenMove(head.Name).Head.IsZero() }
+	return len(a.Tracked) > 0 && !slices.ContainsFunc(a.Tracked, hasSeen)
+}
+
+// checkRefusals reports whether one of servers refuses a head, so that no ref may move.
+func (a *attempt) checkRefusals(servers []*server) (isRefused bool) {
+	for _, s := range selectUsable(servers) {
+		isRefused = isRefused || slices.ContainsFunc(s.refs, func(current serverRef) bool { return current.relation == hasDiverged })
+	}
+	a.isVetoed = a.isVetoed || !isRefused && a.MayCommit != nil && !a.MayCommit()
+	return isRefused || a.isVetoed
+}
+
+// listLagging returns, for each of servers, the branches on which it has missed more than a move to the pushed head.
+func (a *attempt) listLagging(servers []*server) map[*server][]*ref {
+	lagging := map[*server][]*ref{}
+	if servers = selectUsable(servers); len(servers) < 2 {
+		return nil
+	}
+	for index, s := range servers {
+		for _, r := range a.refs {
+			own, other := s.refs[r.index].record.GetMove(), servers[1-index].refs[r.index].record.GetMove()
+			isNext := other.Head == r.Commit && other.Previous == slice.Abbreviate(own.Head)
+			if !backend.IsTag(r.Name) && s.refs[r.index].relation == isBehind && other.Generation > own.Generation && !isNext {
+				lagging[s] = append(lagging[s], r)
+			}
+		}
+	}
+	return lagging
+}
+
+// catchUp copies to s the moves of refs that it has missed, so that its records stay whole.
+func (a *attempt) catchUp(ctx context.Context, s *server, refs []*ref) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	ids := make([]commitlog.RefID, len(refs))
+	for index, r := range refs {
+		ids[index] = commitlog.GetRefID(r.Name)
+	}
+	// The clone may still be able to send what the other server cannot supply.
+	if err := catchup.New(a.session, s.GetPeer(), s.Member).CatchUp(ctx, ids); err != nil && !lacksSource(err) {
+		return err
+	}
+	return replica.RunParallel(ctx, refs, func(ctx context.Context, r *ref) error {
+		err := a.readRef(ctx, s, r)
+		if s.refs[r.index].relation == containsHead {
+			a.updateOutcome(r, func(o *outcome) { o.hasMoved = true })
+		}
+		return err
+	})
+}
+
+func lacksSource(err error) bool {
+	return errors.Is(err, catchup.ErrNoCopy) || errors.Is(err, catchup.ErrSourceFailed)
+}

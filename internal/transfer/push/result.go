@@ -1,0 +1,205 @@
+package push
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/upload"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// outcome is what the attempts of a push have done to one ref.
+type outcome struct {
+	// hasMoved is set once a server has accepted a move to the head, or may have.
+	hasMoved bool
+	// completed are the usable servers that have the head, and refuser is one that has diverged. Only the last attempt sets them.
+	completed []*replica.Member
+	refuser   *replica.Member
+}
+
+func (a *attempt) updateOutcome(r *ref, update func(*outcome)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	update(&a.outcomes[r.index])
+}
+
+// recordVerdicts follows the last check. It completes the outcomes, stores what is now known, and sends the witnesses.
+func (a *attempt) recordVerdicts(ctx context.Context) {
+	var saved, partial []*ref
+	for _, r := range a.refs {
+		o, records := &a.outcomes[r.index], []replica.Record{}
+		for _, s := range selectUsable(a.servers) {
+			current := s.refs[r.index]
+			if current.relation == hasDiverged {
+				o.refuser = s.Member
+			} else if current.isDone && s.linkCheck != nil {
+				o.completed = append(o.completed, s.Member)
+				if move := current.record.GetMove(); move.Head == r.Commit {
+					s.SetSeenMove(r.Name, move)
+				}
+			}
+			if current.hasEntry {
+				records = append(records, current.record)
+			}
+		}
+		if memberCount := len(a.session.GetSnapshot().Members); len(o.completed) == memberCount {
+			saved = append(saved, r)
+			if a.recordSaved(ctx, r); len(records) == memberCount {
+				a.session.SendWitness(records...)
+			}
+		} else if len(o.completed) > 0 {
+			if partial = append(partial, r); a.state.Partial == nil {
+				a.state.Partial = map[string]partialPush{}
+			}
+			a.state.Partial[r.Name] = partialPush{r.Commit, o.completed[0].GetIndex()}
+		}
+	}
+	if len(saved) == len(a.refs) {
+		a.session.State.SavedAt = a.session.Config.Environment.Now()
+	}
+	// After a failure to read the history, a later push reads back more than it needs to.
+	isSaved := func(commit object.Hash) bool {
+		isIncluded, _ := a.isInHistory(ctx, commit, saved)
+		return isIncluded
+	}
+	a.session.State.SentCommits = slices.DeleteFunc(a.session.State.SentCommits, isSaved)
+	selectAll := func(*upload.Upload) bool { return true }
+	savedUploads, _ := a.listUnsaved(ctx, saved, selectAll)
+	reported, _ := a.listUnsaved(ctx, partial, selectAll)
+	a.uploader.UpdateState(func(state *upload.State) {
+		state.Unsaved = slices.DeleteFunc(state.Unsaved, func(u *upload.Upload) bool { return slices.Contains(savedUploads, u) })
+		for _, u := range reported {
+			u.IsReported = true
+		}
+	})
+}
+
+// recordSaved stores that the head of r is saved, unless a descendant is known to be.
+func (a *attempt) recordSaved(ctx context.Context, r *ref) {
+	state := &a.session.State
+	delete(a.state.Partial, r.Name)
+	if previous := state.SavedHeads[r.Name]; previous == r.Commit {
+		return
+	} else if head := a.servers[0].refs[r.index].record.GetMove().Head; head == r.Commit || r.isFinal {
+		delete(state.CommonHeads, r.Name)
+	} else if commit, err := object.ReadCommit(ctx, a.local.Store, previous); err == nil && commit.Generation > r.generation {
+		return
+	}
+	state.SavedHeads[r.Name] = r.Commit
+}
+
+// statusOrder lists the statuses from the best to the worst.
+var statusOrder = []backend.PushStatus{backend.UpToDate, backend.Saved, backend.Partial, backend.Refused, backend.Unknown}
+
+// getResult returns the verdict. last is the last attempt or nil, and err the error of the operation.
+func (p *push) getResult(ctx context.Context, last *attempt, err error) (result Result, _ error) {
+	if errors.Is(err, replica.ErrChanged) {
+		err = cmp.Or(p.restartCause, err)
+	}
+	if err != nil {
+		result.Status = backend.Unknown
+		if slices.ContainsFunc(p.outcomes, func(o outcome) bool { return o.hasMoved }) {
+			err = newUncertainError(err)
+		}
+		return result, err
+	} else if p.IsUploadOnly {
+		result.Uploads = last.listUploads()
+		return result, nil
+	}
+	var refusal error
+	for index, o := range p.outcomes {
+		if o.refuser != nil && refusal == nil {
+			refusal = failure.Errorf(failure.ErrRefused, "%s %s", o.refuser.URL, describeRefusal(p.Heads[index].Name))
+		}
+	}
+	if refusal == nil && last.isVetoed {
+		refusal = failure.Errorf(failure.ErrRefused, "another sync has changed the offers")
+	}
+	result.Status, result.WasRefused = backend.UpToDate, refusal != nil
+	for index := range p.Heads {
+		status, refErr := p.getRefResult(ctx, index, refusal)
+		if result.Statuses = append(result.Statuses, status); slices.Index(statusOrder, status) > slices.Index(statusOrder, result.Status) {
+			result.Status, err = status, refErr
+		}
+	}
+	if !slices.ContainsFunc(result.Statuses, func(status backend.PushStatus) bool { return status != result.Status }) {
+		result.Statuses = nil
+	}
+	return result, err
+}
+
+// getRefResult returns the verdict on the head at index. refusal is that of any head, or nil.
+func (p *push) getRefResult(ctx context.Context, index int, refusal error) (backend.PushStatus, error) {
+	switch o := p.outcomes[index]; {
+	case len(o.completed) == len(p.session.GetSnapshot().Members) && o.hasMoved:
+		return backend.Saved, nil
+	case len(o.completed) == len(p.session.GetSnapshot().Members):
+		return backend.UpToDate, nil
+	case len(o.completed) > 0:
+		return backend.Partial, p.newPartialError(o, refusal)
+	case o.hasMoved && refusal != nil:
+		return backend.Unknown, newUncertainError(failure.Errorf(failure.ErrUnreachable,
+			"an append was not acknowledged, so another client may have read it; now %v", refusal))
+	case o.hasMoved:
+		return backend.Unknown, newUncertainError(p.session.GetFailure(ctx))
+	case refusal != nil:
+		return backend.Refused, fmt.Errorf("push refused: %w", refusal)
+	}
+	cause := "this clone has only one URL of the pair; give it both with `bkv remote set-url`"
+	if len(p.session.Members) == 2 {
+		cause = p.session.GetFailure(ctx).Error()
+	}
+	return backend.Unknown, failure.Errorf(failure.ErrUnreachable, "the new tag %q needs both servers, as tags never move: %s",
+		strings.TrimPrefix(p.Heads[index].Name, backend.TagPrefix), cause)
+}
+
+func newUncertainError(cause error) error {
+	return fmt.Errorf("the push may or may not be saved, and pushing again is safe: %w", cause)
+}
+
+// newPartialError returns the error of a head that only one server of a pair has.
+func (p *push) newPartialError(o outcome, refusal error) error {
+	completed := o.completed[0]
+	partial, peer := p.session.NewPartialError(completed, "saved on %s only", completed.URL), completed.GetPeer()
+	switch {
+	case peer == nil:
+		partial.Message += "; give both with `bkv remote set-url`"
+	case peer.GetError() == nil && refusal != nil:
+		partial.Message, partial.Causes[peer.URL] = fmt.Sprintf("%s: %v", partial.Message, refusal), refusal
+	case errors.Is(peer.GetError(), transport.ErrRejected):
+		// No retry can succeed, so the error also has the class of its cause.
+		partial.Message += "; then push again"
+		return failure.Errorf(peer.GetError(), "%w", partial)
+	default:
+		partial.Message += "; push again to complete it"
+	}
+	return partial
+}
+
+func describeRefusal(name string) string {
+	if tag, isTag := strings.CutPrefix(name, backend.TagPrefix); isTag {
+		return fmt.Sprintf("has tag %q at another commit, and tags never move; choose another name, and push the other tags by name", tag)
+	}
+	return fmt.Sprintf("has commits on %q that this clone's branch lacks; run `bkv sync`, or `bkv pull` and push again",
+		strings.TrimPrefix(name, backend.BranchPrefix))
+}
+
+// listUploads returns Result.Uploads.
+func (a *attempt) listUploads() (uploads []Uploaded) {
+	for _, r := range a.refs {
+		next := Uploaded{Head: r.Commit, Address: a.sending.plan.GetSource(r.Name).Link.Address}
+		for _, s := range selectUsable(a.servers) {
+			next.Servers[s.index] = s.linkCheck != nil
+		}
+		uploads = append(uploads, next)
+	}
+	return uploads
+}
