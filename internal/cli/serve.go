@@ -55,6 +55,8 @@ type serveEnd struct {
 // stdioServer answers the requests of one client, one at a time.
 type stdioServer struct {
 	*app
+	// path is the directory that the user has named, with its symbolic links.
+	path         string
 	repository   *bkv.Repository
 	warningMutex sync.Mutex
 	warnings     []string
@@ -74,13 +76,34 @@ func newServeCommand(a *app) *cobra.Command {
 			return newUsageError("serve needs --stdio")
 		}
 		server := &stdioServer{app: a}
-		server.repository, err = a.openRepository(func(options *bkv.Options) { options.Remote.OnWarning = server.addWarning })
-		if err != nil {
+		if server.path, err = a.getNamedDirectory(); err != nil {
+			return err
+		}
+		if err := server.openCurrentClone(); err != nil {
 			return err
 		}
 		return errors.Join(server.serveRequests(command.Context(), bufio.NewReaderSize(a.stdin, 64<<10)), server.repository.Close())
 	}
 	return command
+}
+
+// openCurrentClone makes s.repository the clone at s.path, which can be replaced or restored between two requests.
+func (s *stdioServer) openCurrentClone() error {
+	if s.repository != nil {
+		if _, err := getCurrentBranchAt(s.path, s.repository); !errors.Is(err, bkv.ErrReplaced) {
+			return nil // The request reports any other failure that affects it.
+		}
+	}
+	s.directory = s.path
+	opened, err := s.openRepository(func(options *bkv.Options) { options.Remote.OnWarning = s.addWarning })
+	if err != nil {
+		return err
+	}
+	if s.repository != nil {
+		_ = s.repository.Close() // It has at most downloads to store, and can fail with bkv.ErrReplaced.
+	}
+	s.repository = opened
+	return nil
 }
 
 func (s *stdioServer) addWarning(message string) {
@@ -140,6 +163,9 @@ func writeItems[T any](s *stdioServer, items iter.Seq2[T, error], limit int) err
 }
 
 func (s *stdioServer) answerRequest(ctx context.Context, request serveRequest, payload io.Reader) error {
+	if err := s.openCurrentClone(); err != nil {
+		return err
+	}
 	switch request.Operation {
 	case "stat", "list", "list_level":
 		return s.describeKeys(ctx, request)

@@ -86,11 +86,8 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	w.retryDelays = backoff.ExponentialBackOff{InitialInterval: firstRetryDelay, Multiplier: 2, MaxInterval: w.interval}
 	w.savedCommits = map[string]bkv.Hash{}
 	var err error
-	if w.path = a.directory; !filepath.IsAbs(w.path) {
-		if w.path, err = os.Getwd(); err != nil {
-			return err
-		}
-		w.path += string(filepath.Separator) + a.directory // Join would remove ".." together with a link's name
+	if w.path, err = a.getNamedDirectory(); err != nil {
+		return err
 	}
 	var credentials transport.Options
 	w.repository, err = a.openRepository(func(options *bkv.Options) {
@@ -140,14 +137,28 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	return nil
 }
 
-// getCurrentBranch adds the current branch to savedCommits. It also fails with bkv.ErrReplaced if w.path leads to another clone.
-func (w *watcher) getCurrentBranch() (bkv.Ref, error) {
-	if resolved, err := filepath.EvalSymlinks(w.path); err == nil {
-		if directory, err := bkv.FindRepository(resolved); err == nil && !isSameFile(directory, w.repository.Directory()) {
-			return bkv.Ref{}, fmt.Errorf("%s: %w; start the command again", w.path, bkv.ErrReplaced)
+// getNamedDirectory returns the absolute path of the directory that the user has named, with its symbolic links.
+func (a *app) getNamedDirectory() (string, error) {
+	if filepath.IsAbs(a.directory) {
+		return a.directory, nil
+	}
+	path, err := os.Getwd()
+	return path + string(filepath.Separator) + a.directory, err // Join would remove ".." together with a link's name
+}
+
+// getCurrentBranchAt also fails with bkv.ErrReplaced if path leads to another clone than repository.
+func getCurrentBranchAt(path string, repository *bkv.Repository) (bkv.Ref, error) {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		if directory, err := bkv.FindRepository(resolved); err == nil && !isSameFile(directory, repository.Directory()) {
+			return bkv.Ref{}, fmt.Errorf("%s: %w; start the command again", path, bkv.ErrReplaced)
 		}
 	}
-	branch, err := w.repository.GetCurrentBranch()
+	return repository.GetCurrentBranch()
+}
+
+// getCurrentBranch adds the current branch to savedCommits.
+func (w *watcher) getCurrentBranch() (bkv.Ref, error) {
+	branch, err := getCurrentBranchAt(w.path, w.repository)
 	if _, found := w.savedCommits[branch.Name]; err == nil && !found {
 		w.savedCommits[branch.Name] = bkv.Hash{}
 	}

@@ -21,8 +21,8 @@ from .repository import STAGED, Entry, FilePath, Repository
 
 Info = dict[str, Any]
 
-# A date in braces may contain a colon.
-_PATH_PATTERN = re.compile(r"((?:[^:{]|\{[^}]*\})*):(.*)", re.DOTALL)
+# A date in braces may contain a colon. fsspec joins the root "REV:" and a name with "/", which is no part of the key.
+_PATH_PATTERN = re.compile(r"((?:[^:{]|\{[^}]*\})*):/?(.*)", re.DOTALL)
 # One chunk on average. A reader of a Parquet footer thus downloads little else.
 _INITIAL_READ_SIZE = 64 << 10
 _MAX_READ_SIZE = 32 << 20
@@ -44,10 +44,14 @@ def _split_path(path: str) -> tuple[str, str]:
     return parts[1], parts[2]
 
 
+def _join_path(revision: str, key: str) -> str:
+    return f"{revision}:/{key}" if key.startswith("/") else f"{revision}:{key}"
+
+
 def _describe_entry(revision: str, entry: Entry) -> Info:
     if entry.hash:
-        return {"name": f"{revision}:{entry.key}", "size": entry.size, "type": "file", "hash": entry.hash}
-    return {"name": f"{revision}:{entry.key.removesuffix('/')}", "size": 0, "type": "directory"}
+        return {"name": _join_path(revision, entry.key), "size": entry.size, "type": "file", "hash": entry.hash}
+    return {"name": _join_path(revision, entry.key.removesuffix("/")), "size": 0, "type": "directory"}
 
 
 def _create_absence_error(path: str) -> FileNotFoundError:
@@ -183,7 +187,7 @@ class BkvFileSystem(AbstractFileSystem):
     @classmethod
     def _parent(cls, path: str) -> str:
         revision, key = _split_path(cls._strip_protocol(path))
-        return f"{revision}:{key.rpartition('/')[0]}"
+        return _join_path(revision, key.rpartition("/")[0])
 
     def _parse_path(self, path: str) -> tuple[str, str]:
         return _split_path(self._strip_protocol(path))
@@ -274,11 +278,29 @@ class BkvFileSystem(AbstractFileSystem):
         ]
         return self._format_listing(revision, entries + list(self._find_entries([path]).values()), detail)
 
+    def _is_name_with_brackets(self, path: str) -> bool:
+        """Return whether `path` exists, and would otherwise be a glob only by its brackets, like "run[1].csv"."""
+        key = self._parse_path(path)[1]
+        return "[" in key and "*" not in key and "?" not in key and self.exists(path)
+
+    def expand_path(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
+        """Return paths of the form REV:/KEY. fsspec names a copy by the last components of its source, which must not include REV."""
+        paths: list[str] = []
+        other_paths = []
+        for name in path if isinstance(path, list | tuple | set) else [path]:
+            if self._is_name_with_brackets(name):
+                paths += self.find(name, maxdepth, withdirs=True) if recursive else [name]
+            else:
+                other_paths.append(name)
+        if other_paths or not paths:
+            paths += super().expand_path(other_paths, recursive, maxdepth, **options)
+        return sorted({f"{revision}:/{key}" if key else f"{revision}:" for revision, key in map(self._parse_path, paths)})
+
     def glob(self, path: str, maxdepth: int | None = None, detail: bool = False, **options: Any) -> dict[str, Info] | list[str]:
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         revision, pattern = self._parse_path(path)
-        if not has_magic(pattern):
+        if not has_magic(pattern) or self._is_name_with_brackets(path):
             infos = [self.info(path)] if self.exists(path) else []
             return {info["name"]: info for info in infos} if detail else [info["name"] for info in infos]
         # The program's globs differ from those of fsspec, so it gets one that selects a superset.
@@ -311,8 +333,8 @@ class BkvFileSystem(AbstractFileSystem):
         return [next(values) if path in entries else _create_absence_error(path) for path in paths]
 
     def cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
-        paths = self.expand_path(path, recursive=recursive)
-        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
+        paths = [_join_path(*_split_path(name)) for name in self.expand_path(path, recursive=recursive)]
+        if not isinstance(path, list) and paths == [_join_path(*self._parse_path(path))]:
             return self.cat_file(paths[0], **options)
         results = dict(zip(paths, self.cat_ranges(paths, options.get("start"), options.get("end")), strict=True))
         for name, result in list(results.items()):
@@ -352,10 +374,32 @@ class BkvFileSystem(AbstractFileSystem):
                 else:
                     transaction.put(self._get_staged_key(path), value)
 
-    def cp_file(self, source: str, destination: str, **options: Any) -> None:
-        if not self.isdir(source):
-            with self.open(source) as content:
-                self.stage_changes({destination: content})
+    def cp_file(self, source: str, destination: str, planned_copies: list[tuple[str, str]] | None = None, **options: Any) -> None:
+        if self.isdir(source):
+            return
+        if planned_copies is not None:
+            planned_copies.append((source, destination))
+            return
+        with self.open(source) as content:
+            self.stage_changes({destination: content})
+
+    def mv(
+        self, path1: str | list[str], path2: str | list[str], recursive: bool = False, maxdepth: int | None = None, **options: Any
+    ) -> None:
+        """Move all of the keys or none. The inherited method expands `path1` again after the copy, and so can delete the copies."""
+        planned_copies: list[tuple[str, str]] = []
+        self.copy(path1, path2, recursive=recursive, maxdepth=maxdepth, on_error="raise", planned_copies=planned_copies)
+        if not planned_copies:
+            raise IsADirectoryError(errno.EISDIR, "Only directories are selected; pass recursive=True", path1)
+        sources_by_key: dict[str, str] = {}
+        with self.repository.transaction(None) as transaction:
+            for source, destination in planned_copies:
+                if sources_by_key.setdefault(self._get_staged_key(destination), source) != source:
+                    raise FileExistsError(errno.EEXIST, "Two keys have the same destination", destination)
+                transaction.delete(self._get_staged_key(source))
+            for key, source in sources_by_key.items():
+                with self.open(source) as content:
+                    transaction.put(key, content)
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
         paths = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)

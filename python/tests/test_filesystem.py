@@ -1,5 +1,6 @@
 import io
 import random
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -102,6 +103,75 @@ def test_only_the_staged_state_is_written_and_only_by_complete_files(repository:
     assert filesystem.cat(":a") == b"1"
     pandas.DataFrame({"gain": [2]}).to_csv("bkv://:a", index=False, storage_options={"repository": repository.path})
     assert (filesystem.cat(":a"), filesystem.cat("main:a")) == (b"gain\n2\n", b"1")
+
+
+@pytest.mark.parametrize(
+    ("source", "destination", "expected"),
+    [
+        (":d/run1", ":d/", {"d/run1": b"1", "d/old/run1": b"2"}),
+        (":d/run1", "bkv://:d/run1", {"d/run1": b"1", "d/old/run1": b"2"}),
+        (":d/run1", ":", {"run1": b"1", "d/old/run1": b"2"}),
+        (":d/run*", ":d/runs/", {"d/runs/run1": b"1", "d/old/run1": b"2"}),
+        (":d/", ":d/old", {"d/old/run1": b"1", "d/old/old/run1": b"2"}),
+        ([":d/run1", ":d/old/run1"], [":d/old/run1", ":d/run1"], {"d/run1": b"2", "d/old/run1": b"1"}),
+    ],
+)
+def test_move_keeps_every_value(
+    repository: bkv.Repository, source: str | list[str], destination: str | list[str], expected: dict[str, bytes]
+) -> None:
+    commit_values(repository, {"d/run1": b"1", "d/old/run1": b"2"})
+    BkvFileSystem(repository.path).mv(source, destination, recursive=True)
+    assert repository.read_many(entry.key for entry in repository.list_entries()) == expected
+
+
+def test_refused_move_changes_nothing(repository: bkv.Repository) -> None:
+    commit_values(repository, {"a/run": b"1", "b/run": b"2"})
+    filesystem = BkvFileSystem(repository.path)
+    errors: list[tuple[str | list[str], type[OSError]]]
+    errors = [([":a/run", ":b/run"], FileExistsError), ("main:a/run", PermissionError), (":a", IsADirectoryError)]
+    for source, error in errors:
+        with pytest.raises(error):
+            filesystem.mv(source, ":c/")
+        assert repository.diff("HEAD", bkv.STAGED) == []
+
+
+def test_copies_to_and_from_the_root_keep_their_names(repository: bkv.Repository, tmp_path: Path) -> None:
+    commit_values(repository, {"a.csv": b"1", "d/b.csv": b"2"})
+    filesystem = BkvFileSystem(repository.path)
+    filesystem.get("main:", str(tmp_path / "files"), recursive=True)
+    filesystem.put(str(tmp_path / "files/d/b.csv"), ":")
+    filesystem.copy("main:a.csv", ":e/")
+    assert [entry.key for entry in repository.list_entries()] == ["a.csv", "b.csv", "d/b.csv", "e/a.csv"]
+    commit_values(repository, {"/a.csv": b"3"})
+    assert filesystem.cat(list(filesystem.find("main:")))["main://a.csv"] == b"3"
+
+
+def test_name_with_brackets_selects_its_own_key(repository: bkv.Repository) -> None:
+    commit_values(repository, {"run[1].csv": b"brackets", "run1.csv": b"plain"})
+    filesystem = BkvFileSystem(repository.path)
+    assert filesystem.cat("main:run[1].csv") == b"brackets"
+    assert filesystem.glob("main:run[1].csv") == ["main:run[1].csv"]
+    assert filesystem.glob("main:run[12].csv") == ["main:run1.csv"]
+    filesystem.rm(":run[1].csv")
+    assert filesystem.find(":") == [":run1.csv"]
+
+
+def test_new_clone_at_the_same_path_is_read(repository: bkv.Repository, tmp_path: Path) -> None:
+    for value in ("1", "2"):
+        shutil.rmtree(repository.path)
+        run_bkv(tmp_path, "init", repository.path)
+        run_bkv(repository.path, "put", "gain", value)
+        assert BkvFileSystem(repository.path).cat(":gain") == value.encode()
+
+
+def test_changed_symbolic_link_selects_the_other_clone(tmp_path: Path) -> None:
+    link = tmp_path / "current"
+    for name in ("first", "second"):
+        run_bkv(tmp_path, "init", name)
+        run_bkv(tmp_path / name, "put", "name", name)
+        link.unlink(missing_ok=True)
+        link.symlink_to(name)
+        assert BkvFileSystem(link).cat(":name") == name.encode()
 
 
 def test_unreachable_server_is_not_an_absent_key(repository: bkv.Repository, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
