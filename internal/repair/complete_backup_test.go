@@ -65,6 +65,19 @@ func TestKnownIssueRestoreOfBothServersDoesNotRetireTheMovedOne(t *testing.T) {
 	knownissue.ExpectFailure(t, "PR5", "saved on the replaced server", failure)
 }
 
+func TestKnownIssueAdmissionOfAnUnmarkedCopyDoesNotRetireTheOriginal(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	missed := servers.CloneFrom()
+	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0], servers.BackUp(1)))
+	ExpectRepair(t, lab, bkv.RepairOptions{Admit: true}, nil)
+	_, _ = missed.Sync(t.Context(), bkv.SyncOptions{}) // it should report the retired server
+	CommitKey(t, lab, "second", "value")
+	_, failure := lab.Push(t.Context(), bkv.PushOptions{})
+	knownissue.ExpectFailure(t, "MV1", "marked as stale", failure)
+}
+
 func TestKnownIssueRehearsalThatHealsASpareRetiresTheIntactServer(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	lab := servers.CloneFrom()
