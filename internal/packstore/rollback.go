@@ -49,29 +49,57 @@ func (s Store) RollBackFrom(ctx context.Context, packID codec.ID, start int64) (
 // findRollbackLength follows the markers of a data file with size bytes from start. It returns the rollback copy of an incomplete
 // slice, and otherwise size: a mismatch may be bit rot in front of saved slices.
 func (s Store) findRollbackLength(ctx context.Context, packID codec.ID, start, size int64) (int64, error) {
+	_, end, isTorn, err := s.followMarkers(ctx, packID, File{s.GetPackPath(packID, DataSuffix), Range{0, size}}, Range{start, size})
+	if isTorn {
+		return end, err
+	}
+	return size, err
+}
+
+// FindTornSlice returns the offset to which RollBack would now truncate a data file of size bytes, which is size if it would not.
+// It takes two round trips for a file that ends with a whole slice.
+func (s Store) FindTornSlice(ctx context.Context, packID codec.ID, size int64) (int64, error) {
+	dataPath := s.GetPackPath(packID, DataSuffix)
+	trailer, err := s.Client.ReadImmutable(ctx, dataPath, max(0, size-slice.TrailerSize), slice.TrailerSize)
+	if err == nil && len(trailer) == slice.TrailerSize && slice.GetTrailerLength(trailer) <= size {
+		var marker []byte
+		marker, err = s.Client.ReadImmutable(ctx, dataPath, size-slice.GetTrailerLength(trailer), slice.MarkerSize)
+		if address, isValid := slice.DecodeMarker(marker); isValid && address.Pack == packID && address.GetEnd() == size {
+			return size, nil
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	return s.findRollbackLength(ctx, packID, 0, size)
+}
+
+// followMarkers returns the whole slices of file that start in selected, which begins with one, and the offset that follows them.
+// If that is inside selected, isTorn tells an incomplete slice there from a mismatch.
+func (s Store) followMarkers(ctx context.Context, packID codec.ID, file File, selected Range) (whole []slice.Address, end int64, isTorn bool, err error) {
 	// One read covers the markers of many small slices.
 	const smallReadSize = 256 << 10
 	var data []byte
-	for offset, readSize := start, int64(slice.MarkerSize); offset < size; {
-		if size-offset < slice.MarkerSize {
-			return offset, nil
+	end = selected.From
+	for readSize := int64(slice.MarkerSize); end < selected.To; {
+		if file.To-end < slice.MarkerSize {
+			return whole, end, true, nil
 		}
 		if len(data) < slice.MarkerSize {
-			var err error
-			if data, err = s.Client.ReadImmutable(ctx, s.GetPackPath(packID, DataSuffix), offset, readSize); err != nil {
-				return 0, err
+			if data, err = s.Client.ReadImmutable(ctx, file.Path, end-file.From, min(readSize, selected.To-end+slice.MarkerSize)); err != nil {
+				return nil, 0, false, err
 			}
 		}
 		address, isValid := slice.DecodeMarker(data)
-		if !isValid || address.Pack != packID || address.Offset != offset {
+		if !isValid || address.Pack != packID || address.Offset != end {
 			break
-		} else if address.GetEnd() > size {
-			return offset, nil
+		} else if address.GetEnd() > file.To {
+			return whole, end, true, nil
 		}
-		offset, data, readSize = address.GetEnd(), data[min(address.Length, int64(len(data))):], smallReadSize
+		whole, end, data, readSize = append(whole, address), address.GetEnd(), data[min(address.Length, int64(len(data))):], smallReadSize
 		if address.Length > smallReadSize/4 {
 			readSize = slice.MarkerSize
 		}
 	}
-	return size, nil
+	return whole, end, false, nil
 }

@@ -11,7 +11,7 @@ const (
 	// MarkerSize is the length of the marker that starts a slice.
 	MarkerSize = 48
 	// TrailerSize is the length of the trailer that ends a slice.
-	TrailerSize = 2 * codec.IDSize
+	TrailerSize = 4 + 2*codec.IDSize
 
 	markerMagic = "bkv3"
 )
@@ -31,8 +31,12 @@ func EncodeMarker(a Address) []byte {
 
 // EncodeTrailer returns the last bytes of the slice at a.
 func EncodeTrailer(a Address) []byte {
-	return append(a.Digest[:], EncodeMarker(a)[MarkerSize-codec.IDSize:]...)
+	trailer := append(binary.BigEndian.AppendUint32(make([]byte, 0, TrailerSize), uint32(a.Length)), a.Digest[:]...)
+	return append(trailer, EncodeMarker(a)[MarkerSize-codec.IDSize:]...)
 }
+
+// GetTrailerLength returns the slice's length in trailer, which has TrailerSize bytes. Only the marker at that distance confirms it.
+func GetTrailerLength(trailer []byte) int64 { return int64(binary.BigEndian.Uint32(trailer)) }
 
 // DecodeMarker returns the address in the marker at the start of data. A value can contain a valid marker, so the
 // caller compares the address with the location of data.

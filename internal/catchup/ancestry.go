@@ -1,0 +1,89 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// IsAncestor reports whether the head of descendant, a move on m, contains ancestor, a commit of the given generation. Unless the
+// clone has that head, it reads the commits of a higher generation from m.
+func IsAncestor(ctx context.Context, session *replica.Session, m *replica.Member, ancestor object.Hash, generation int64, descendant commitlog.Move,
+) (bool, error) {
+	if descendant.Generation <= generation {
+		return descendant.Head == ancestor, nil
+	}
+	if history := session.Config.Local.Graph; history != nil && history.Contains(descendant.Head) && history.Contains(ancestor) {
+		return history.IsAncestor(ctx, ancestor, descendant.Head)
+	}
+	parents, reader := map[object.Hash][]object.Hash{}, download.NewReader(session, m)
+	visit := func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		headers, commits := make([]*slice.Header, len(addresses)), make([]map[object.Hash]*object.Commit, len(addresses))
+		extents := make([]*download.Extent, len(addresses))
+		for index, address := range addresses {
+			extents[index] = &download.Extent{Address: address, Length: address.GetRecordsOffset() + address.CommitLength, Consume: func(data []byte) (err error) {
+				headers[index], commits[index], err = decodeCommits(address, data)
+				return err
+			}}
+		}
+		err := reader.Read(ctx, extents)
+		for index, header := range headers {
+			isNeeded := len(commits[index]) == 0
+			for hash, commit := range commits[index] {
+				if commit.Generation > generation {
+					parents[hash], isNeeded = commit.Parents, true
+				}
+			}
+			if header != nil && !isNeeded { // A part can still have newer commits.
+				header.Links = slices.DeleteFunc(header.Links, func(link slice.Link) bool { return !link.IsPart() })
+			}
+		}
+		return headers, err
+	}
+	selectLinks := func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
+		return slices.DeleteFunc(links, func(link slice.Link) bool { // a part that only has values
+			return link.IsPart() && link.Address.CommitLength == 0 && link.Address.Length-link.Address.GetRecordsOffset() > pack.GetTableSize(0)+slice.TrailerSize
+		}), nil
+	}
+	closure, err := Walk{selectLinks, visit}.Run(ctx, []slice.Link{NewLink(commitlog.RefID{}, descendant)})
+	if err != nil {
+		return false, err
+	}
+	for queue := []object.Hash{descendant.Head}; len(queue) > 0; queue = queue[1:] {
+		if queue[0] == ancestor {
+			return true, nil
+		}
+		queue = append(queue, parents[queue[0]]...)
+		delete(parents, queue[0])
+	}
+	if !closure.IsComplete(descendant.Slice) {
+		return false, newNoCopyError(closure[descendant.Slice])
+	}
+	return false, nil
+}
+
+// decodeCommits decodes data, which is the slice at address up to the end of its commits.
+func decodeCommits(address slice.Address, data []byte) (*slice.Header, map[object.Hash]*object.Commit, error) {
+	header, err := slice.DecodeHeader(address, data)
+	commits := map[object.Hash]*object.Commit{}
+	for records := data[address.GetRecordsOffset():]; err == nil && len(records) > 0; {
+		var record, body []byte
+		if record, records, err = pack.SplitRecord(records); err == nil {
+			_, body, err = pack.DecodeRecord(record)
+		}
+		if err == nil {
+			commits[object.ComputeHash(object.KindCommit, body)], err = object.DecodeCommit(body)
+		}
+	}
+	if err != nil {
+		return nil, nil, failure.Errorf(failure.ErrCorrupt, "%w", err)
+	}
+	return header, commits, nil
+}

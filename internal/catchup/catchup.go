@@ -1,0 +1,367 @@
+// Package catchup brings the refs of one server of remote format 3, the target, up to those of the other, the source.
+//
+// A Copier copies slices verbatim, after verifying every byte, into files whose names determine their content. It deletes nothing,
+// so any number of clients may run it at once, and may be killed or paused at any point. The files on the target are its progress.
+// It appends a move only after every slice that the move reaches is durable there. docs/format/remote-3.md gives the rules.
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+var (
+	// ErrNoCopy means that a slice which the target needs is intact on neither server.
+	ErrNoCopy = failure.Errorf(failure.ErrCorrupt, "%w; run `bkv repair` in a clone that has its commits", failure.ErrNoIntactCopy)
+	// ErrBusy means that the backlog exceeds Copier.MaxBytesWithoutLease, and that another client holds the lease.
+	ErrBusy = failure.Errorf(failure.ErrUnreachable, "the server is behind, and another client is copying what it lacks")
+	// ErrStopped follows a true result of Copier.ShouldStop. The next call continues the work.
+	ErrStopped = errors.New("the copy has reached its time limit")
+	// ErrSourceFailed accompanies an error that is the source's, and not the target's.
+	ErrSourceFailed = errors.New("cannot copy from the other server")
+)
+
+const (
+	defaultWindowSize           = 1 << 15
+	defaultMaxBytesWithoutLease = 4 << 20
+	// maxEntryMovesSize bounds the encoded moves of one entry. Escaping can double them.
+	maxEntryMovesSize = commitlog.MaxFrameSize/2 - 128
+)
+
+// Copier copies to one target under one snapshot. Its methods are not safe for concurrent use, unless their comment says so.
+type Copier struct {
+	// WindowSize is about the number of moves that are copied before their entries are appended. It bounds the memory.
+	WindowSize int
+	// MaxBytesWithoutLease keeps the pushes that follow an outage from all copying the same backlog.
+	MaxBytesWithoutLease int64
+	// IgnoresLease continues while another client has the lease. The two then share the work.
+	IgnoresLease bool
+	// Rebuild, if not nil, is called concurrently for a slice without an intact copy. It returns the slice's bytes, or nil.
+	Rebuild func(context.Context, slice.Address) ([]byte, error)
+	// AfterWindow, if not nil, is called with about the number of moves that remain, at the start and after each window.
+	AfterWindow func(ctx context.Context, missedCount int64)
+	// ShouldStop, if not nil, is called concurrently before each run of slices.
+	ShouldStop func() bool
+	// Absent is the list of the target. The first copy reads it if it is nil.
+	Absent *Absent
+
+	// The totals of all calls.
+	CopiedBytes, MovedRefCount atomic.Int64
+	// Diverged are the refs whose heads neither contain the other, and the tags that differ. CatchUp leaves them as they are.
+	Diverged []commitlog.RefID
+	// Blocked has an ErrNoCopy for each ref whose last move could not be copied.
+	Blocked map[commitlog.RefID]error
+
+	session        *replica.Session
+	source, target *replica.Member
+	// mutex guards Diverged, Blocked and backlogs while refs are planned.
+	mutex    sync.Mutex
+	backlogs []*backlog
+	// isComplete has the slices whose closure is durable on the target, and isMirrored those that it has acknowledged to their writer.
+	isComplete, isMirrored map[slice.Address]bool
+	pacer                  Pacer
+	plannedBytes           int64
+	release                func()
+}
+
+// New returns a Copier. source is nil if it cannot be used. It performs no I/O.
+func New(session *replica.Session, source, target *replica.Member) *Copier {
+	return &Copier{
+		WindowSize: defaultWindowSize, MaxBytesWithoutLease: defaultMaxBytesWithoutLease, Blocked: map[commitlog.RefID]error{},
+		session: session, source: source, target: target, isComplete: map[slice.Address]bool{}, isMirrored: map[slice.Address]bool{},
+	}
+}
+
+// backlog is the moves of one ref that the target lacks.
+type backlog struct {
+	ref  commitlog.RefID
+	name string
+	// head is that of the target, and last is the source's last move.
+	head object.Hash
+	last commitlog.Move
+	// moves have been read from the source, up to readSequence. The next read extends them to about readCount.
+	moves        []commitlog.Move
+	readSequence int64
+	readCount    int
+	// takenCount of moves are in the current window. isOvertaken is set if another client has moved the ref on the target.
+	takenCount  int
+	isOvertaken bool
+}
+
+// NewLink returns the link to the slice of a move of ref.
+func NewLink(ref commitlog.RefID, move commitlog.Move) slice.Link {
+	return slice.Link{Address: move.Slice, Commit: slice.Abbreviate(move.Head), Ref: ref.Digest, IsTag: ref.IsTag, Sequence: move.Sequence}
+}
+
+// CatchUp appends to the target the moves of refs that it has missed, and those that an earlier call has left. It needs a source. If a
+// slice has no intact copy, it copies all that does not depend on that one, and then returns an ErrNoCopy.
+func (c *Copier) CatchUp(ctx context.Context, refs []commitlog.RefID) error {
+	defer c.releaseLease()
+	isPlanned := map[commitlog.RefID]bool{}
+	for _, b := range c.backlogs {
+		isPlanned[b.ref] = true
+	}
+	for _, ref := range refs {
+		delete(c.Blocked, ref)
+	}
+	for unplanned := slices.DeleteFunc(slices.Clone(refs), func(ref commitlog.RefID) bool { return isPlanned[ref] }); ; {
+		// 1. Find the last common move of each ref.
+		if err := replica.RunParallel(ctx, unplanned, c.planRef); err != nil {
+			return err
+		} else if c.reportProgress(ctx); len(c.backlogs) == 0 {
+			break
+		}
+		// 2. Take the oldest missed moves of all refs together, since their slices link to each other.
+		roots, err := c.takeWindow(ctx)
+		if err != nil {
+			return err
+		}
+		// 3. Copy their slices and what those reach, up to the moves that the target has.
+		closure, err := c.copyClosure(ctx, roots)
+		if err != nil {
+			return err
+		}
+		// 4. Append the moves.
+		if err := replica.RunParallel(ctx, c.backlogs, func(ctx context.Context, b *backlog) error { return c.appendWindow(ctx, b, closure) }); err != nil {
+			return err
+		}
+		unplanned = nil
+		c.backlogs = slices.DeleteFunc(c.backlogs, func(b *backlog) bool {
+			if b.isOvertaken {
+				unplanned = append(unplanned, b.ref)
+			}
+			return b.isOvertaken || (len(b.moves) == 0 && b.readSequence == b.last.Sequence)
+		})
+	}
+	for _, ref := range refs {
+		if err := c.Blocked[ref]; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Copier) reportProgress(ctx context.Context) {
+	var missedCount int64
+	for _, b := range c.backlogs {
+		missedCount += b.last.Sequence - b.readSequence + int64(len(b.moves))
+	}
+	if c.AfterWindow != nil {
+		c.AfterWindow(ctx, missedCount)
+	}
+}
+
+// GetSource returns the source of New.
+func (c *Copier) GetSource() *replica.Member { return c.source }
+
+// WrapSourceError returns nil for nil, and otherwise an ErrSourceFailed.
+func WrapSourceError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrSourceFailed, err)
+}
+
+// planRef adds the backlog of ref, unless the target has its head or a later one.
+func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
+	record, err := c.source.ReadRecord(ctx, ref)
+	if err != nil {
+		return WrapSourceError(err)
+	}
+	own, err := c.target.ReadRecord(ctx, ref)
+	head, last := own.GetMove(), record.GetMove()
+	if err != nil || last.Head.IsZero() || last.Head == head.Head || (!ref.IsTag && last.Generation < head.Generation) {
+		return err
+	}
+	b := &backlog{ref: ref, name: record.Name, head: head.Head, last: last, readSequence: head.Sequence}
+	isBehind := head.Head.IsZero()
+	if isBehind && ref.IsTag && c.source.GetIndex() == 0 {
+		isBehind, err = c.confirmTag(ctx, record)
+	} else if !isBehind && !ref.IsTag {
+		isBehind, err = c.findCommonMove(ctx, b, head)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case errors.Is(err, ErrNoCopy):
+		c.Blocked[ref] = fmt.Errorf("%s: %w", b.name, err)
+	case err != nil:
+		return WrapSourceError(err)
+	case isBehind:
+		c.backlogs = append(c.backlogs, b)
+	case !head.Head.IsZero():
+		c.Diverged = append(c.Diverged, ref)
+	}
+	return nil
+}
+
+// findCommonMove reports whether the source's head descends from head, the target's last move. If the source never had that
+// head, its own moves may not descend from it either, so b gets only the last one.
+func (c *Copier) findCommonMove(ctx context.Context, b *backlog, head commitlog.Move) (bool, error) {
+	common, err := c.source.FindMove(ctx, b.ref, head.Sequence)
+	if err != nil || (common.Head == head.Head && head.Sequence < b.last.Sequence) {
+		return true, err
+	}
+	b.moves, b.readSequence = []commitlog.Move{b.last}, b.last.Sequence
+	return IsAncestor(ctx, c.session, c.source, head.Head, head.Generation, b.last)
+}
+
+// confirmTag repeats a tag on the first server. A power loss could otherwise remove it there, after the second has got it.
+func (c *Copier) confirmTag(ctx context.Context, record replica.Record) (isConfirmed bool, _ error) {
+	_, _, err := c.source.MoveRef(ctx, record, func(current replica.Record) (*commitlog.Update, error) {
+		if isConfirmed = current.GetMove().Head == record.GetMove().Head; !isConfirmed {
+			return nil, nil
+		}
+		return &commitlog.Update{Name: record.Name, IsRepeat: true, Moves: []commitlog.Move{current.GetMove()}}, nil
+	})
+	return isConfirmed, err
+}
+
+// takeWindow reads more moves of each backlog, and takes those that precede the first unread one. It returns links to their slices.
+func (c *Copier) takeWindow(ctx context.Context) (roots []slice.Link, _ error) {
+	slices.SortFunc(c.backlogs, func(a, b *backlog) int { return a.ref.Compare(b.ref) })
+	if err := replica.RunParallel(ctx, c.backlogs, c.readMoves); err != nil {
+		return nil, WrapSourceError(err)
+	}
+	horizon := int64(math.MaxInt64) // A wrong time only makes the walk follow more links.
+	for _, b := range c.backlogs {
+		if b.readSequence < b.last.Sequence {
+			horizon = min(horizon, b.moves[len(b.moves)-1].EarliestTime)
+		}
+	}
+	clear(c.isMirrored)
+	for _, b := range c.backlogs {
+		for b.takenCount = len(b.moves); b.takenCount > 0 && b.moves[b.takenCount-1].EarliestTime > horizon; {
+			b.takenCount--
+		}
+		for _, move := range b.moves[:b.takenCount] {
+			roots = append(roots, slice.Link{Address: move.Slice})
+			c.isMirrored[move.Slice] = move.IsMirrored && c.target.GetError() == nil // a stale member may have lost what it acknowledged
+		}
+		b.readCount = min(2*b.takenCount, c.WindowSize)
+	}
+	return roots, nil
+}
+
+func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
+	count := int64(max(b.readCount, c.WindowSize/len(c.backlogs), 4) - len(b.moves))
+	for ; count > 0 && b.readSequence < b.last.Sequence; count *= 2 { // sequences can have gaps
+		end := b.readSequence + min(count, b.last.Sequence-b.readSequence)
+		var read []commitlog.Move
+		for move, err := range c.source.IterateMoves(ctx, b.ref, end) {
+			if err != nil {
+				return err
+			} else if move.Sequence <= b.readSequence {
+				break
+			}
+			if read = append(read, move); move.Sequence == b.readSequence+1 {
+				break
+			}
+		}
+		slices.Reverse(read)
+		if b.moves, b.readSequence = append(b.moves, read...), end; len(b.moves) > 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// appendWindow appends those of the taken moves of b whose closure is complete.
+func (c *Copier) appendWindow(ctx context.Context, b *backlog, closure Closure) error {
+	taken := b.moves[:b.takenCount]
+	moves := slices.DeleteFunc(slices.Clone(taken), func(move commitlog.Move) bool { return !closure.IsComplete(move.Slice) })
+	if err := c.appendMoves(ctx, b, moves); err != nil {
+		return err
+	}
+	if b.moves, b.takenCount = b.moves[b.takenCount:], 0; slices.Contains(taken, b.last) && !closure.IsComplete(b.last.Slice) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.Blocked[b.ref] = fmt.Errorf("%s: %w", b.name, newNoCopyError(closure[b.last.Slice]))
+	}
+	return nil
+}
+
+// appendMoves appends moves, which follow b.head, in as few entries as hold them.
+func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.Move) (err error) {
+	for record := (replica.Record{Ref: b.ref}); len(moves) > 0 && err == nil; {
+		var next *commitlog.Update
+		record, _, err = c.target.MoveRef(ctx, record, func(current replica.Record) (*commitlog.Update, error) {
+			head := current.GetMove()
+			if next != nil && head.Head == next.GetLastMove().Head { // the reply, and perhaps the note, of the last attempt is missing
+				return &commitlog.Update{Name: b.name, IsRepeat: true, Moves: []commitlog.Move{head}}, nil
+			}
+			if index := slices.IndexFunc(moves, func(move commitlog.Move) bool { return move.Head == head.Head }); index >= 0 && head.Head != b.head {
+				b.head, moves = head.Head, moves[index+1:]
+			}
+			if b.isOvertaken = head.Head != b.head; b.isOvertaken || len(moves) == 0 {
+				moves, next = nil, nil
+			} else {
+				next = newUpdate(b.name, head.Sequence, moves)
+			}
+			return next, nil
+		})
+		if err == nil && next != nil {
+			if b.head, moves = next.GetLastMove().Head, moves[len(next.Moves):]; len(moves) == 0 && b.head == b.last.Head {
+				c.MovedRefCount.Add(1)
+			}
+		}
+	}
+	return err
+}
+
+// newUpdate returns an entry with the first of moves, which follow the given sequence.
+func newUpdate(name string, sequence int64, moves []commitlog.Move) *commitlog.Update {
+	update, size := &commitlog.Update{Name: name}, len(name)
+	for _, move := range moves {
+		move.Sequence = max(move.Sequence, sequence+1)
+		if size += len(commitlog.Update{Moves: []commitlog.Move{move}}.Encode()) - codec.IDSize; size > maxEntryMovesSize && len(update.Moves) > 0 {
+			break
+		}
+		update.Moves, sequence = append(update.Moves, move), move.Sequence
+	}
+	return update
+}
+
+// SetHead copies the closure of move, a move of origin on either server, and makes it the head of the ref name on the target. That
+// need not be a fast-forward. It does nothing unless the head is still previous, which is zero for a new ref.
+func (c *Copier) SetHead(ctx context.Context, name string, previous object.Hash, origin commitlog.RefID, move commitlog.Move) error {
+	if err := c.CopyClosure(ctx, []slice.Link{NewLink(origin, move)}); err != nil {
+		return err
+	}
+	b := &backlog{ref: commitlog.GetRefID(name), name: name, head: previous, last: move}
+	if b.ref != origin {
+		move.Kind, move.Sequence, move.Previous, move.RunStart = commitlog.MoveHealing, 1, codec.ID{}, 0
+	}
+	return c.appendMoves(ctx, b, []commitlog.Move{move})
+}
+
+// acquireLease returns ErrBusy if the planned bytes need the lease, and another client has it.
+func (c *Copier) acquireLease(ctx context.Context) error {
+	if c.plannedBytes <= c.MaxBytesWithoutLease || c.release != nil {
+		return nil
+	}
+	if c.release = AcquireLease(ctx, c.session, c.target, CopyLease); c.release == nil && !c.IgnoresLease {
+		return cmp.Or(context.Cause(ctx), ErrBusy)
+	}
+	return nil
+}
+
+func (c *Copier) releaseLease() {
+	if c.release != nil {
+		c.release()
+		c.release = nil
+	}
+}

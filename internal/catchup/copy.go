@@ -1,0 +1,252 @@
+package catchup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// CopyClosure returns nil once the target provably has every slice that links reach. It appends no entry.
+func (c *Copier) CopyClosure(ctx context.Context, links []slice.Link) error {
+	defer c.releaseLease()
+	closure, err := c.copyClosure(ctx, links)
+	for _, link := range links {
+		if err == nil && !closure.IsComplete(link.Address) {
+			err = newNoCopyError(closure[link.Address])
+		}
+	}
+	return err
+}
+
+func newNoCopyError(address slice.Address) error { return fmt.Errorf("%s: %w", address, ErrNoCopy) }
+
+func (c *Copier) copyClosure(ctx context.Context, roots []slice.Link) (_ Closure, err error) {
+	if c.Absent == nil {
+		if c.Absent, err = ReadAbsent(ctx, c.target); err != nil {
+			return nil, err
+		}
+	}
+	if len(c.isComplete) > 4*c.WindowSize {
+		clear(c.isComplete) // the target's records are the evidence
+	}
+	closure, err := Walk{SelectLinks: c.selectUnproven, Visit: c.copySlices}.Run(ctx, roots)
+	for address := range closure {
+		c.isComplete[address] = closure.IsComplete(address)
+	}
+	return closure, err
+}
+
+func (c *Copier) selectUnproven(ctx context.Context, links []slice.Link) ([]slice.Link, error) {
+	return SelectUnproven(ctx, c.target, c.Absent, slices.DeleteFunc(links, func(link slice.Link) bool { return c.isComplete[link.Address] }))
+}
+
+// SelectUnproven removes from links those whose address an accepted move on m names. Only such a move proves a closure: a slice is
+// uploaded before its links are checked, and one commit can be in two slices.
+func SelectUnproven(ctx context.Context, m *replica.Member, absent *Absent, links []slice.Link) ([]slice.Link, error) {
+	var isProven sync.Map
+	err := replica.RunParallel(ctx, links, func(ctx context.Context, link slice.Link) error {
+		if link.Ref.IsZero() || absent.HasSlice(link.Address) {
+			return nil
+		}
+		move, err := m.FindMove(ctx, commitlog.RefID{Digest: link.Ref, IsTag: link.IsTag}, link.Sequence)
+		if move.Slice == link.Address {
+			isProven.Store(link.Address, true)
+		}
+		return err
+	})
+	return slices.DeleteFunc(links, func(link slice.Link) bool {
+		_, found := isProven.Load(link.Address)
+		return found
+	}), err
+}
+
+// copySlices makes each of addresses durable on the target, and returns its header, or nil if it has no intact copy.
+func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+	headers, err := c.findMirrored(ctx, addresses)
+	if err != nil {
+		return nil, err
+	}
+	runs := SplitRuns(addresses, func(index int) bool { return headers[index] != nil })
+	var byteCount int64
+	// Clients that copy the same backlog draw different orders, and find each other's files.
+	for index, run := range runs {
+		other := int(c.target.DrawDuration(1<<62)) % (index + 1)
+		runs[index], runs[other] = runs[other], run
+		byteCount += run.GetLength()
+	}
+	c.plannedBytes += byteCount
+	if err := c.acquireLease(ctx); err != nil {
+		return nil, err
+	}
+	onProgress := c.session.Config.Environment.OnProgress
+	onProgress(0, byteCount)
+	err = c.pacer.ForEachRun(ctx, runs, func(run Run) error {
+		if onProgress(0, -run.GetLength()); c.ShouldStop != nil && c.ShouldStop() { // each read announces its own bytes
+			return ErrStopped
+		}
+		return c.copyRun(ctx, run.Addresses, headers[run.Index:][:len(run.Addresses)])
+	})
+	for index, header := range headers {
+		if header != nil && len(header.Links) == 0 {
+			c.isComplete[addresses[index]] = true // also after an error, so that the next call skips the finished parts
+		}
+	}
+	return headers, err
+}
+
+// findMirrored returns the headers of the slices that the target has acknowledged to their writer. No other bytes of a data file
+// count, since they may be unsynced, or await the truncate of a paused rollback.
+func (c *Copier) findMirrored(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+	headers, err := FindWholeSlices(ctx, c.session, c.target, addresses, func(address slice.Address) bool { return c.isMirrored[address] })
+	for _, header := range headers {
+		for index := 0; header != nil && index < len(header.Links); index++ {
+			if link := header.Links[index]; link.IsPart() {
+				c.isMirrored[link.Address] = true
+			}
+		}
+	}
+	return headers, err
+}
+
+// AddAcknowledged states that the target has acknowledged the upload at address to this client, under the current snapshot.
+func (c *Copier) AddAcknowledged(address slice.Address) { c.isMirrored[address] = true }
+
+// FindWholeSlices returns the header of each of addresses that isSelected accepts, unless m lacks that header or the trailer.
+func FindWholeSlices(ctx context.Context, session *replica.Session, m *replica.Member, addresses []slice.Address, isSelected func(slice.Address) bool,
+) ([]*slice.Header, error) {
+	headers, hasTrailer := make([]*slice.Header, len(addresses)), make([]bool, len(addresses))
+	var extents []*download.Extent
+	for index, address := range addresses {
+		if !isSelected(address) {
+			continue
+		}
+		extents = append(extents, &download.Extent{Address: address, Length: address.GetRecordsOffset(), Consume: func(data []byte) (err error) {
+			headers[index], err = decodeHeader(address, data)
+			return err
+		}}, &download.Extent{Address: address, Offset: address.Length - slice.TrailerSize, Length: slice.TrailerSize, Consume: func(data []byte) error {
+			if hasTrailer[index] = bytes.Equal(data, slice.EncodeTrailer(address)); !hasTrailer[index] {
+				return failure.ErrCorrupt
+			}
+			return nil
+		}})
+	}
+	err := download.NewReader(session, m).Read(ctx, extents)
+	for index := range headers {
+		if !hasTrailer[index] {
+			headers[index] = nil
+		}
+	}
+	return headers, err
+}
+
+func decodeHeader(address slice.Address, data []byte) (*slice.Header, error) {
+	header, err := slice.DecodeHeader(address, data)
+	if err != nil {
+		return nil, err
+	}
+	return header, nil
+}
+
+// VerifySlice returns the header of the slice data, or nil and an error unless every byte is intact.
+func VerifySlice(address slice.Address, data []byte) (*slice.Header, error) {
+	if err := slice.Verify(address, data); err != nil {
+		return nil, err
+	}
+	return decodeHeader(address, data)
+}
+
+// copyRun copies those of the consecutive addresses that no side file or range file has yet, and sets their headers.
+func (c *Copier) copyRun(ctx context.Context, addresses []slice.Address, headers []*slice.Header) error {
+	found, err := c.target.GetPacks().FindCopies(ctx, addresses)
+	if err != nil {
+		return err
+	}
+	copy(headers, found)
+	for _, run := range SplitRuns(addresses, func(index int) bool { return found[index] != nil }) {
+		written, err := c.RewriteRun(ctx, run.Addresses)
+		if err != nil {
+			return err
+		}
+		copy(headers[run.Index:], written)
+	}
+	return nil
+}
+
+// RewriteRun verifies the consecutive slices at addresses, from the source or else from the target itself, and writes them to the
+// target by a replace. It returns their headers, with nil for a slice without an intact copy. It is safe for concurrent use.
+func (c *Copier) RewriteRun(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+	data := make([]byte, Run{Addresses: addresses}.GetLength())
+	getRange := func(run Run) []byte { return data[run.Addresses[0].Offset-addresses[0].Offset:][:run.GetLength()] }
+	headers, extents := make([]*slice.Header, len(addresses)), make([]*download.Extent, len(addresses))
+	for _, m := range []*replica.Member{c.source, c.target} {
+		if extents = extents[:0]; m == nil {
+			continue
+		}
+		for index, address := range addresses {
+			if headers[index] == nil {
+				extents = append(extents, &download.Extent{Address: address, Length: address.Length, Consume: func(read []byte) (err error) {
+					if headers[index], err = VerifySlice(address, read); err == nil {
+						copy(getRange(Run{Addresses: addresses[index : index+1]}), read)
+					}
+					return err
+				}})
+			}
+		}
+		if err := download.NewReader(c.session, m).Read(ctx, extents); err != nil {
+			if m == c.source {
+				err = WrapSourceError(err)
+			}
+			return nil, err
+		}
+	}
+	for index, address := range addresses {
+		if headers[index] == nil && c.Rebuild != nil {
+			rebuilt, err := c.Rebuild(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			headers[index], _ = decodeHeader(address, rebuilt)
+			copy(getRange(Run{Addresses: addresses[index : index+1]}), rebuilt)
+		}
+	}
+	for _, run := range SplitRuns(addresses, func(index int) bool { return headers[index] == nil }) {
+		if err := c.writeRun(ctx, run.Addresses, getRange(run)); err != nil {
+			return nil, err
+		}
+	}
+	return headers, nil
+}
+
+var errTooLarge = failure.Errorf(failure.ErrInvalid, "the range file is too large for the link")
+
+// writeRun writes data as one file, or in halves if no connection outlasts it.
+func (c *Copier) writeRun(ctx context.Context, addresses []slice.Address, data []byte) error {
+	var interruptionCount atomic.Int64
+	err := c.target.GetPacks().WriteCopy(ctx, addresses, data, func() error {
+		if interruptionCount.Add(1) > 1 && len(addresses) > 1 {
+			return errTooLarge
+		}
+		return nil
+	})
+	if half := len(addresses) / 2; errors.Is(err, errTooLarge) {
+		size := Run{Addresses: addresses[:half]}.GetLength()
+		if err := c.writeRun(ctx, addresses[:half], data[:size]); err != nil {
+			return err
+		}
+		return c.writeRun(ctx, addresses[half:], data[size:])
+	} else if err == nil {
+		c.session.RecordReceived(0, int64(len(data)))
+		c.CopiedBytes.Add(int64(len(data)))
+	}
+	return err
+}

@@ -1,0 +1,51 @@
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"time"
+)
+
+const (
+	// maxActiveBytes bounds the slices in transit, each of which is in memory about twice. A run counts as at least minRunWeight.
+	maxActiveBytes = 40 << 20
+	minRunWeight   = 128 << 10
+	// targetRunDuration is about how long a run may be in transit.
+	targetRunDuration = 1500 * time.Millisecond
+)
+
+// Pacer keeps as many runs in transit as the link moves in targetRunDuration. More would only delay the client's pushes, and be
+// lost with a connection that dies. The zero value is ready, and is not safe for concurrent use.
+type Pacer struct {
+	// capacity is the bytes that may be in transit beyond maxRunSize.
+	capacity int64
+}
+
+// ForEachRun calls transfer concurrently for each of runs. After an error it starts no further run, and lets the others end.
+func (p *Pacer) ForEachRun(ctx context.Context, runs []Run, transfer func(Run) error) (err error) {
+	type result struct {
+		weight  int64
+		elapsed time.Duration
+		err     error
+	}
+	results := make(chan result)
+	getWeight := func() int64 { return max(runs[0].GetLength(), minRunWeight) }
+	for activeBytes := int64(0); activeBytes > 0 || (len(runs) > 0 && err == nil); {
+		if len(runs) > 0 && err == nil && (activeBytes == 0 || activeBytes+getWeight() <= maxRunSize+p.capacity) {
+			run, weight, start := runs[0], getWeight(), time.Now()
+			runs, activeBytes = runs[1:], activeBytes+weight
+			go func() {
+				err := transfer(run)
+				results <- result{weight, time.Since(start), err}
+			}()
+			continue
+		}
+		next := <-results
+		if activeBytes, err = activeBytes-next.weight, cmp.Or(err, next.err, context.Cause(ctx)); next.elapsed < targetRunDuration {
+			p.capacity = min(p.capacity+2*next.weight, maxActiveBytes)
+		} else {
+			p.capacity = max(p.capacity-next.weight/2, 0)
+		}
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package packstore
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// syncFileName is the empty file of a pack directory whose replace syncs that directory.
+const syncFileName = "synced"
+
+// WriteCopy durably stores data, which is the consecutive slices at addresses: one as a side file, and several as a range file.
+// The name determines the content, so it is safe at any time and for any client. onInterruption is that of reliable.Client.ReplaceWhile.
+func (s Store) WriteCopy(ctx context.Context, addresses []slice.Address, data []byte, onInterruption func() error) error {
+	if len(addresses) == 1 {
+		return s.WriteSideFileWhile(ctx, addresses[0], data, onInterruption)
+	}
+	file := NewRangeFile(addresses)
+	if err := s.replaceFileWhile(ctx, s.GetRangePath(file), data, onInterruption); err != nil {
+		return err
+	}
+	_, _ = s.Client.RunBatch(ctx, 0, transport.Request{ // Without the list, a reader lists the directory.
+		Operation: transport.OperationAppend, Path: s.GetPackPath(file.Pack, RangesSuffix), Data: []byte("\n" + file.GetName()), IsUnsynced: true,
+	})
+	return nil
+}
+
+// FindCopies returns the header of each of addresses that WriteCopy has durably stored, and nil for the others. addresses are
+// in one pack. It may miss a copy, which then only gets written again.
+func (s Store) FindCopies(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+	first := addresses[0]
+	replies, err := s.Client.RunBatch(ctx, 0, newOptionalRead(s.GetPackPath(first.Pack, RangesSuffix), 0, maxRangeListSize),
+		newOptionalRead(s.GetSidePath(first), 0, 1))
+	if err != nil {
+		return nil, err
+	}
+	files := selectRangeFiles(first.Pack, strings.Split(string(replies[0].Data), "\n"))
+	var indexes []int
+	var requests []transport.Request
+	for index, address := range addresses {
+		filePath, offset := s.GetSidePath(address), int64(0)
+		if found := slices.IndexFunc(files, func(f RangeFile) bool { return f.From <= address.Offset && address.GetEnd() <= f.To }); found >= 0 {
+			filePath, offset = s.GetRangePath(files[found]), address.Offset-files[found].From
+		} else if len(replies[1].Data) == 0 {
+			continue
+		}
+		indexes = append(indexes, index)
+		requests = append(requests, newOptionalRead(filePath, offset, address.GetRecordsOffset()), newOptionalRead(filePath, offset+address.Length-1, 1))
+	}
+	headers := make([]*slice.Header, len(addresses))
+	if len(indexes) == 0 {
+		return headers, nil
+	}
+	// The writer may have died between its rename and the fsync of the directory. The reads follow the fsync, since a power
+	// loss before it can have undone the rename.
+	if err := s.Client.Replace(ctx, path.Join(path.Dir(s.GetSidePath(first)), syncFileName), nil); err != nil {
+		return nil, err
+	}
+	if replies, err = s.Client.RunBatch(ctx, 0, requests...); err != nil {
+		return nil, err
+	}
+	for position, index := range indexes {
+		if header, err := slice.DecodeHeader(addresses[index], replies[2*position].Data); err == nil && len(replies[2*position+1].Data) == 1 {
+			headers[index] = header
+		}
+	}
+	return headers, nil
+}
+
+func newOptionalRead(filePath string, offset, length int64) transport.Request {
+	return transport.Request{Operation: transport.OperationRead, Path: filePath, Offset: offset, Length: length, IsOptional: true, ZeroesBadSectors: true}
+}
