@@ -105,6 +105,25 @@ func (m *Member) readFeed(ctx context.Context, index int, cursor commitlog.Curso
 	return nil, next, false, err
 }
 
+// findLastNote searches a feed backwards for a note of ref whose entry was acknowledged. The result is zero if there is none.
+func (m *Member) findLastNote(ctx context.Context, ref commitlog.RefID) (last commitlog.Note, _ error) {
+	feedPath := m.GetFeedPath(ref.GetFeed())
+	replies, err := m.Client.RunBatch(ctx, 0, newOptionalStat(feedPath))
+	if err != nil {
+		return last, err
+	}
+	for end, size := replies[0].Info.Size, int64(4<<10); end > 0 && !last.IsAcknowledged && err == nil; end, size = end-size, min(4*size, maxScanSize) {
+		var extent commitlog.Extent
+		extent, err = m.ReadExtent(ctx, feedPath, max(0, end-size), min(end, size)+commitlog.NoteSize)
+		for _, note := range commitlog.IterateNotes(extent.Data) {
+			if note.Ref == ref && note.IsAcknowledged && note.BaseOffset > last.BaseOffset {
+				last = note
+			}
+		}
+	}
+	return last, err
+}
+
 // ListRecords returns the size and modification time of the record of each branch, or of each tag. A record may have no accepted entry.
 func (m *Member) ListRecords(ctx context.Context, isTag bool) (map[commitlog.RefID]transport.FileInfo, error) {
 	root := m.GetPath(getRefDirectory(isTag))

@@ -3,14 +3,21 @@ package replica_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"os"
+	"path"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
+	"github.com/cuvela/bkv/internal/transport"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
@@ -120,4 +127,69 @@ func expectMemberError(t *testing.T, clone *replicatest.Clone, index int, class 
 	defer s.Close()
 	_, _ = readInSession(t.Context(), s, mainName)
 	ExpectError(t, s.Members[index].GetError(), class, texts...)
+}
+
+type applyFunc = func(transport.Request) (transport.Reply, error)
+
+// interceptOnce calls hook for the first request to server with the given operation whose path contains part.
+func interceptOnce(server *replicatest.Server, operation transport.Operation, part string, hook replicatest.Hook) {
+	var hasMatched atomic.Bool
+	server.SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+		if request.Operation == operation && strings.Contains(request.Path, part) && !hasMatched.Swap(true) {
+			return hook(request, apply)
+		}
+		return apply(request)
+	})
+}
+
+// rejectWrites makes every write to a path that contains part fail.
+func rejectWrites(server *replicatest.Server, part string) {
+	server.SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+		if request.Operation.IsWrite() && strings.Contains(request.Path, part) {
+			return transport.Reply{}, transport.ErrRejected
+		}
+		return apply(request)
+	})
+}
+
+func getRecordPath(server *replicatest.Server, name string) string {
+	digest := commitlog.GetRefID(name).Digest.String()
+	return server.GetPath(path.Join(strings.Split(name, "/")[0], digest[:2], digest))
+}
+
+func getFeedPath(server *replicatest.Server, name string) string {
+	return server.GetPath(fmt.Sprintf("feeds/%x-0", commitlog.GetRefID(name).GetFeed()))
+}
+
+func editFile(t *testing.T, path string, edit func([]byte) []byte) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	MustSucceed(t, err)
+	MustSucceed(t, os.WriteFile(path, edit(data), 0o666))
+}
+
+// keepFile returns a function that gives the file its current content again.
+func keepFile(t *testing.T, path string) (restore func()) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	MustSucceed(t, err)
+	return func() { MustSucceed(t, os.WriteFile(path, data, 0o666)) }
+}
+
+// runSimulated runs test in parallel, on a simulated clock, with a remote whose branch main has head 1 from lab.
+func runSimulated(t *testing.T, serverCount int, test func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		remote := replicatest.New(t, serverCount)
+		lab := remote.NewClone()
+		MustSucceed(t, push(lab, mainName, 1))
+		test(t, remote, lab)
+	})
+}
+
+// newPartialClone returns a clone that has only the URL at index, and accepts that.
+func newPartialClone(remote *replicatest.Remote, index int) *replicatest.Clone {
+	clone := remote.NewClone()
+	clone.Config.URLs, clone.Config.AllowPartial = remote.URLs[index:index+1], true
+	return clone
 }

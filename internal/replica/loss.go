@@ -73,6 +73,36 @@ func (m *Member) checkRecord(ctx context.Context, ref commitlog.RefID, view logV
 			}
 		}
 	}
+	if len(m.session.GetSnapshot().Members) == 1 && view.extent.CountInvalidBytes(view.entry.End) >= commitlog.WindowSize {
+		return m.checkInvalidTail(ctx, ref, view)
+	}
+	return nil
+}
+
+// checkInvalidTail tells a torn entry from a saved one that has become unreadable, which no other server can show. Only that has a note.
+func (m *Member) checkInvalidTail(ctx context.Context, ref commitlog.RefID, view logView) error {
+	tailDigest := codec.ComputeDigest(view.extent.Data[min(max(view.entry.End-view.extent.Offset, 0), int64(len(view.extent.Data))):])
+	unlock := m.lock()
+	isChecked := m.records[ref].checkedTail == tailDigest
+	if unlock(); isChecked {
+		return nil
+	}
+	note, err := m.findLastNote(ctx, ref)
+	if err != nil {
+		return err
+	}
+	if note.BaseOffset > view.entry.Start {
+		// The entry may have been in transit during the first read.
+		extent, err := m.readToEnd(ctx, m.GetRecordPath(ref), max(0, note.BaseOffset-commitlog.AnchorSize), view.extent.GetEnd())
+		if err == nil && len(extent.Decode().Accepted) == 0 {
+			err = m.ReportLoss(commitlog.StaleLoss, "%s has no intact entry after offset %d, where one was saved", m.describeRef(ref), note.BaseOffset)
+		}
+		return err
+	}
+	defer m.lock()()
+	cached := m.records[ref]
+	cached.checkedTail = tailDigest
+	m.records[ref] = cached
 	return nil
 }
 

@@ -33,7 +33,7 @@ func (s *Session) discover(ctx context.Context) error {
 		defer m.lock()()
 		isKnown := m.hasCountingSnapshot() && s.snapshot.FindMember(m.directory) >= 0 && !m.needsDiscovery
 		if !isKnown {
-			m.staleness = nil
+			m.staleness, m.isCopy = nil, false
 		}
 		return m.failure != nil || isKnown
 	})
@@ -48,8 +48,10 @@ func (s *Session) discover(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	if first, last := s.Members[0], s.Members[len(s.Members)-1]; len(unknown) == 1 && first != last && first.GetDirectory() == last.GetDirectory() {
-		defer unknown[0].setDirectory("", logView{})
+	if first, last := s.Members[0], s.Members[len(s.Members)-1]; len(unknown) == 1 && first != last && first.GetDirectory() == last.GetDirectory() &&
+		first.GetDirectory() != "" {
+		unknown[0].setDirectory("", logView{})
+		unknown[0].isCopy = true
 	}
 	return s.evaluate()
 }
@@ -237,8 +239,9 @@ func (s *Session) evaluate() error {
 	defer s.mutex.Unlock()
 	first, last := s.Members[0], s.Members[len(s.Members)-1]
 	if first != last && first.snapshot.Generation > 0 && last.snapshot.Generation > 0 &&
-		(first.snapshot.Repository != last.snapshot.Repository || (first.directory == last.directory && s.snapshot.Generation == 0)) {
-		first.serverState, last.serverState = newServerState(first.URL), newServerState(last.URL)
+		(first.snapshot.Repository != last.snapshot.Repository || first.directory == last.directory) {
+		first.needsDiscovery, last.needsDiscovery, first.snapshot, last.snapshot = true, true, commitlog.Snapshot{}, commitlog.Snapshot{}
+		first.state, last.state = tail{}, tail{}
 		return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+
 			"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, last.URL)
 	}
@@ -276,23 +279,35 @@ func (s *Session) evaluate() error {
 		if m.staleness, m.evaluatedID = m.findStaleness(), m.snapshot.ID; hasConflict {
 			m.staleness = failure.Errorf(failure.ErrServerLost, "the two servers name different members; rename the store directory of one, and run `bkv repair --admit`")
 		}
-		membership := m.getMembership()
-		if m.finding != nil && (m.finding.Directory != m.directory || m.finding.Epoch != membership.Epoch) {
-			m.finding = nil
-		}
-		m.setEpoch(membership.Epoch)
+		m.enterEpoch()
 	}
 	return nil
+}
+
+// enterEpoch keeps only the positions and the finding of the member's current epoch.
+func (m *Member) enterEpoch() {
+	membership := m.getMembership()
+	isCurrent := func(f finding) bool { return f.Directory == m.directory && f.Epoch == membership.Epoch }
+	if m.finding == nil || !isCurrent(*m.finding) {
+		if m.finding = nil; slices.ContainsFunc(m.session.storedFindings, isCurrent) {
+			m.finding = &m.session.storedFindings[slices.IndexFunc(m.session.storedFindings, isCurrent)]
+		}
+	}
+	// A power loss can undo the start of an epoch, but leaves the member stale.
+	if m.hasSeenEpoch(membership.Epoch) && m.epochs[len(m.epochs)-1] != membership.Epoch && membership.StaleReasons == 0 {
+		m.finding = &finding{m.directory, membership.Epoch, commitlog.StaleLoss, "it has returned to an earlier epoch"}
+	}
+	m.setEpoch(membership.Epoch)
 }
 
 func (m *Member) findStaleness() error {
 	newest, reasons := m.session.snapshot, m.getMembership().StaleReasons
 	isNamed := newest.FindMember(m.directory) >= 0
-	switch peer := m.GetPeer(); {
+	switch {
+	case m.isCopy || (!isNamed && m.hasCountingSnapshot()):
+		return ErrRetired
 	case m.directory == "":
 		return ErrEmpty
-	case !isNamed && m.hasCountingSnapshot(), isNamed && peer != nil && peer.directory == m.directory && m.isRefreshed && !peer.isRefreshed:
-		return ErrRetired
 	case !isNamed:
 		return ErrUnadmitted
 	case reasons&commitlog.StaleSyncFailure != 0:

@@ -89,9 +89,14 @@ func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read
 		return Record{}, err
 	}
 	record, err := newRecord(ref, view)
-	if err == nil {
-		defer m.lock()()
-		m.records[ref] = cachedRecord{name: cmp.Or(record.Name, m.records[ref].name), tail: view.tail}
+	defer m.lock()()
+	// A concurrent read may have cached a later state.
+	cached, isCached := m.records[ref]
+	isLatest := (cached.entry.Nonce == read.known.entry.Nonce && cached.own == read.known.own) || view.entry.Start > cached.entry.Start ||
+		(view.entry.Start == cached.entry.Start && view.own.Offset >= cached.own.Offset)
+	if err == nil && isLatest && (isCached || !view.isAbsent) {
+		cached.name, cached.tail = cmp.Or(record.Name, cached.name), view.tail
+		m.records[ref] = cached
 	}
 	return record, err
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/transport"
@@ -19,10 +20,12 @@ type cachedRecord struct {
 	// name is empty until an accepted entry has been read.
 	name string
 	tail
-	// isOutdated is set if a note or a listing has followed the last read.
+	// isOutdated is set if a note or a listing has followed the last read for a glob.
 	isOutdated bool
 	// isShared is set if another writer had moved the ref between this clone's last two pushes.
 	isShared bool
+	// checkedTail is the digest of invalid bytes after the entry, which are known to hide no saved one.
+	checkedTail codec.ID
 }
 
 // Refs has, for each member, the records of the selected refs that exist there, by full name.
@@ -100,7 +103,15 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 			}
 		}
 		slices.SortFunc(outdated, commitlog.RefID.Compare)
-		return RunParallel(ctx, outdated, readRecord)
+		return RunParallel(ctx, outdated, func(ctx context.Context, ref commitlog.RefID) error {
+			err := readRecord(ctx, ref)
+			// Only a read that follows the notes is current.
+			defer m.lock()()
+			cached := m.records[ref]
+			cached.isOutdated = err != nil
+			m.records[ref] = cached
+			return err
+		})
 	})
 	return records, err
 }

@@ -50,6 +50,7 @@ type Session struct {
 	// stored is the content of the state file, and storedServers are its servers, also those of other URLs.
 	stored         []byte
 	storedServers  []serverState
+	storedFindings []finding
 	storedTagCount int
 	forbidsFlags   bool
 	// attempt has the background requests of the current attempt at an operation, and writes those that outlive it.
@@ -77,6 +78,8 @@ type Member struct {
 	finding *finding
 	// isRefreshed is set once the current operation has read the member's snapshot.
 	isRefreshed bool
+	// isCopy is set if the server has the store directory of the other one.
+	isCopy bool
 	// hasRolledBack is set if a stale member has lost an append of this session's repair.
 	hasRolledBack bool
 	// packDirectory is the store directory that RunOnPacks has found.
@@ -118,6 +121,7 @@ func (s *Session) Fork() *Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	fork := &Session{Config: s.Config, State: newState(), Random: s.Random, counters: s.counters, writes: s.writes, snapshot: s.snapshot}
+	fork.storedFindings = s.storedFindings
 	fork.Config.IsExclusive = false
 	for _, m := range s.Members {
 		fork.Members = append(fork.Members, &Member{

@@ -168,14 +168,11 @@ func loadSession(config backend.Config) (*Session, error) {
 			break
 		}
 	}
-	findings := readLossFile(config).Findings
+	s.storedFindings = readLossFile(config).Findings
 	for _, url := range config.URLs {
 		m := &Member{URL: url, session: s, serverState: newServerState(url)}
 		if index := slices.IndexFunc(s.storedServers, func(server serverState) bool { return server.url == url }); index >= 0 {
 			m.serverState = s.storedServers[index].clone()
-		}
-		if index := slices.IndexFunc(findings, func(f finding) bool { return f.Directory == m.directory }); index >= 0 {
-			m.finding = &findings[index]
 		}
 		s.Members = append(s.Members, m)
 	}

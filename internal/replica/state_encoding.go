@@ -117,7 +117,7 @@ func appendServer(buffer []byte, s serverState) []byte {
 	buffer = appendList(buffer, slices.SortedFunc(maps.Keys(s.records), commitlog.RefID.Compare), func(buffer []byte, ref commitlog.RefID) []byte {
 		cached := s.records[ref]
 		buffer = appendTail(codec.AppendBytes(appendRef(buffer, ref), cached.name), cached.tail)
-		return codec.AppendBool(codec.AppendBool(buffer, cached.isOutdated), cached.isShared)
+		return appendID(codec.AppendBool(codec.AppendBool(buffer, cached.isOutdated), cached.isShared), cached.checkedTail)
 	})
 	buffer = codec.AppendInt(appendID(buffer, s.cursors.Epoch), s.cursors.Generation)
 	for _, cursor := range s.cursors.Feeds {
@@ -143,7 +143,7 @@ func readServer(decoder *codec.Decoder) serverState {
 	s.latest = knownPosition{ref: readRef(decoder), Position: commitlog.ReadPosition(decoder)}
 	for range decoder.ReadCount(codec.IDSize) {
 		ref := readRef(decoder)
-		s.records[ref] = cachedRecord{string(decoder.ReadBytes()), readTail(decoder), decoder.ReadBool(), decoder.ReadBool()}
+		s.records[ref] = cachedRecord{string(decoder.ReadBytes()), readTail(decoder), decoder.ReadBool(), decoder.ReadBool(), decoder.ReadID()}
 	}
 	s.cursors.Epoch, s.cursors.Generation = decoder.ReadID(), decoder.ReadInt()
 	for index := range s.cursors.Feeds {
