@@ -169,11 +169,7 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 	if err := l.searchLargeTables(ctx, l.large); err != nil {
 		return err
 	}
-	// The links of the slices that have been visited stay ahead of the heads.
-	near := l.walk.TakeRound(maxRoundCount)
-	l.walk.Add(l.listHeads()...)
-	l.walk.Restore(near)
-	if err := l.runWalk(ctx, searched); err != nil || len(l.missing) == 0 {
+	if err := l.runWalk(ctx, searched, l.listHeads()); err != nil || len(l.missing) == 0 {
 		return err
 	}
 	var others []Target
@@ -189,15 +185,14 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 		return err
 	}
 	if !l.isStrict {
-		l.walk.Add(listUnreferenced(l.reader.session)...)
+		others = append(listUnreferenced(l.reader.session), others...)
 	}
-	l.walk.Add(others...)
 	for _, target := range l.unreadable {
 		delete(l.isVisited, getSliceID(target.Address))
 	}
 	l.walk.Restore(l.unreadable)
 	l.unreadable = nil
-	err = l.runWalk(ctx, searched)
+	err = l.runWalk(ctx, searched, others)
 	l.hasCorruptCopy = l.hasCorruptCopy || len(l.unreadable) > 0
 	return err
 }
@@ -223,14 +218,22 @@ func listUnindexed(ctx context.Context, searched boundary) (targets []Target, er
 	return targets, err
 }
 
-func (l *lookup) runWalk(ctx context.Context, searched boundary) error {
+// runWalk continues the walk, and adds heads to it. It prefers the links of the visited slices, since those were relevant to earlier lookups.
+func (l *lookup) runWalk(ctx context.Context, searched boundary, heads []Target) error {
 	if l.skippedBy != searched {
 		near := l.walk.TakeRound(maxRoundCount)
 		l.walk.Restore(l.skipped)
 		l.walk.Restore(near)
 		l.skipped, l.skippedBy = nil, searched
 	}
-	for count := firstRoundCount; len(l.missing) > 0 && !l.walk.IsDone(); count = min(4*count, maxRoundCount) {
+	for count := firstRoundCount; len(l.missing) > 0 && (len(heads) > 0 || !l.walk.IsDone()); count = min(4*count, maxRoundCount) {
+		headCount := count / (2 * firstRoundCount)
+		if l.walk.IsDone() {
+			headCount = count
+		}
+		for limit := len(l.walk.pending) + headCount; len(heads) > 0 && len(l.walk.pending) < limit; heads = heads[1:] {
+			l.walk.Add(heads[0])
+		}
 		round := slices.DeleteFunc(l.walk.TakeRound(count), func(t Target) bool { return l.isVisited[getSliceID(t.Address)] })
 		isIndexed := make([]bool, len(round))
 		var err error

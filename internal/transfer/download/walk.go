@@ -7,13 +7,13 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 const (
@@ -40,8 +40,9 @@ type Target struct {
 
 	// time is that of the move, in Unix seconds, or 0.
 	time int64
-	// isChained is set if a slice of the same ref links to the target, which suggests that more of that ref's pushes are needed.
-	isChained bool
+	// chainSequence is the sequence of the slice that links to the target, if that is of the same ref. Such a chain suggests that
+	// more of the ref's pushes are needed.
+	chainSequence int64
 	// isResumed is set if an earlier fetch has begun to store the target's upload.
 	isResumed bool
 }
@@ -60,7 +61,11 @@ func (t Target) Follow(link slice.Link) Target {
 	if link.IsPart() {
 		return Target{Link: link, Generation: t.Generation, isResumed: t.isResumed}
 	}
-	return Target{Link: link, Generation: t.Generation, isChained: !link.Ref.IsZero() && link.Ref == t.Ref}
+	next := Target{Link: link, Generation: t.Generation}
+	if !link.Ref.IsZero() && link.Ref == t.Ref {
+		next.chainSequence = t.Sequence
+	}
+	return next
 }
 
 // Walk orders the visits of slices in rounds, each slice once. A link reveals only the previous push of a ref, so the walk reads
@@ -71,25 +76,27 @@ type Walk struct {
 	// pending is a stack, so that the links of a round come before the targets that it has left.
 	pending []Target
 	isAdded map[sliceID]bool
+	// readRanges has the moves of each ref that the walk has read last.
+	readRanges map[commitlog.RefID]sequenceRange
 }
+
+type sequenceRange struct{ low, high int64 }
 
 // Add adds those of targets that are new and needed. They precede the pending ones, in their order.
 func (w *Walk) Add(targets ...Target) {
 	if w.isAdded == nil {
-		w.isAdded = map[sliceID]bool{}
+		w.isAdded, w.readRanges = map[sliceID]bool{}, map[commitlog.RefID]sequenceRange{}
 	}
 	start := len(w.pending)
 	for _, target := range targets {
-		if w.accepts(target) {
+		if !target.Address.IsZero() && !w.isAdded[getSliceID(target.Address)] && w.isNeeded(target) {
 			w.isAdded[getSliceID(target.Address)], w.pending = true, append(w.pending, target)
 		}
 	}
 	slices.Reverse(w.pending[start:])
 }
 
-func (w *Walk) accepts(target Target) bool {
-	return !target.Address.IsZero() && !w.isAdded[getSliceID(target.Address)] && (w.IsNeeded == nil || w.IsNeeded(target))
-}
+func (w *Walk) isNeeded(target Target) bool { return w.IsNeeded == nil || w.IsNeeded(target) }
 
 // IsDone reports whether no target is pending.
 func (w *Walk) IsDone() bool { return len(w.pending) == 0 }
@@ -118,9 +125,9 @@ func getPrefixLength(address slice.Address) int64 {
 // AddEarlierMoves adds about moveCount moves that precede the chained ones of targets.
 func (w *Walk) AddEarlierMoves(ctx context.Context, r *Reader, targets []Target, moveCount int) error {
 	newest := map[commitlog.RefID]int64{}
-	for index, target := range targets {
-		if target.isChained {
-			newest[target.GetRef()], targets[index].isChained = max(newest[target.GetRef()], target.Sequence), false
+	for _, target := range targets {
+		if read := w.readRanges[target.GetRef()]; target.chainSequence > 0 && (target.Sequence < read.low || target.Sequence > read.high) {
+			newest[target.GetRef()] = max(newest[target.GetRef()], target.chainSequence)
 		}
 	}
 	refs := slices.SortedFunc(maps.Keys(newest), commitlog.RefID.Compare)
@@ -128,33 +135,42 @@ func (w *Walk) AddEarlierMoves(ctx context.Context, r *Reader, targets []Target,
 		return nil
 	}
 	s := cmp.Or(append(slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return s.hasFailed.Load() }), r.servers[0])...)
-	earlier := make([][]Target, len(refs))
-	readMoves := func(ctx context.Context, index int) error {
-		for move, err := range s.IterateMoves(ctx, refs[index], newest[refs[index]]-1) {
-			if errors.Is(err, failure.ErrCorrupt) {
-				return nil // The links lead to the same slices.
-			}
-			target := NewTarget(refs[index], move)
-			// The link of a visited target has added the first move already.
-			if err != nil || (!w.accepts(target) && (len(earlier[index]) > 0 || !w.isAdded[getSliceID(target.Address)])) {
-				return err
-			}
-			if earlier[index] = append(earlier[index], target); len(earlier[index]) >= moveCount/len(refs) {
-				break
-			}
-		}
-		return nil
-	}
+	earlier, ranges := make([][]Target, len(refs)), make([]sequenceRange, len(refs))
 	err := r.run(ctx, s, func(ctx context.Context) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(maxRequestCount)
-		for index := range refs {
-			group.Go(func() error { return readMoves(ctx, index) })
-		}
-		return group.Wait()
+		return replica.RunParallel(ctx, sliceutil.ListIndexes(refs), func(ctx context.Context, index int) (err error) {
+			earlier[index], ranges[index], err = w.readMoves(ctx, s.Member, refs[index], newest[refs[index]], moveCount/len(refs))
+			return err
+		})
 	})
+	for index, ref := range refs {
+		w.readRanges[ref] = ranges[index]
+	}
 	w.Add(slices.Concat(earlier...)...)
 	return err
+}
+
+// readMoves returns up to count needed moves of ref, from maxSequence backwards, and the range that is then read without a gap.
+func (w *Walk) readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, maxSequence int64, count int) (moves []Target, read sequenceRange, _ error) {
+	previous := w.readRanges[ref]
+	for move, err := range m.IterateMoves(ctx, ref, maxSequence) {
+		if errors.Is(err, failure.ErrCorrupt) {
+			break // The links lead to the same slices.
+		} else if err != nil {
+			return nil, previous, err
+		}
+		// The first move is that of a visited slice.
+		target := NewTarget(ref, move)
+		if move.Sequence < maxSequence && !w.isAdded[getSliceID(move.Slice)] && !w.isNeeded(target) {
+			return moves, sequenceRange{move.Sequence, maxSequence}, nil
+		} else if move.Sequence <= previous.high && maxSequence > previous.high {
+			return moves, sequenceRange{previous.low, maxSequence}, nil
+		}
+		moves = append(moves, target)
+		if len(moves) > count || !w.isNeeded(Target{Link: slice.Link{Commit: move.Previous}}) {
+			return moves, sequenceRange{move.Sequence, maxSequence}, nil
+		}
+	}
+	return moves, sequenceRange{0, maxSequence}, nil
 }
 
 // takeWithEarlierMoves returns the next round, after AddEarlierMoves for its targets.
