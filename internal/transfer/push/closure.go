@@ -6,12 +6,12 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
-	"github.com/cuvela/bkv/internal/transfer/push/catchup"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
@@ -118,10 +118,10 @@ func (a *attempt) copyClosures(ctx context.Context, s *server, links []slice.Lin
 		source = nil
 	}
 	err := catchup.New(a.session, source, s.Member).CopyClosure(ctx, links)
-	if !lacksSource(err) {
-		return err
-	} else if errors.Is(err, catchup.ErrSourceFailed) {
+	if errors.Is(err, catchup.ErrSourceFailed) {
 		source.SetError(err)
+	} else if !errors.Is(err, catchup.ErrNoCopy) {
+		return err
 	}
 	absent, absentErr := catchup.ReadAbsent(ctx, s.Member)
 	if absentErr == nil {
@@ -185,7 +185,7 @@ func (a *attempt) checkLinks(ctx context.Context, s *server, addresses []slice.A
 			return err
 		}
 		// A repair that has accepted a loss leaves such slices.
-		if absent, err := catchup.ReadAbsent(ctx, s.Member); err != nil || absent.HasSlice(address) || len(absent.ListEntries()) > 0 {
+		if absent, err := catchup.ReadAbsent(ctx, s.Member); err != nil || absent.HasSlice(address) {
 			return err
 		}
 		return s.ReportLoss(commitlog.StaleLoss, "%s is missing or incomplete", address)

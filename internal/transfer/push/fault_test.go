@@ -207,9 +207,7 @@ func TestEveryFaultAtEveryRequest(t *testing.T) {
 				})
 				for _, requestName := range slices.Sorted(maps.Keys(requests)) {
 					for _, faultName := range slices.Sorted(maps.Keys(faults)) {
-						// The other faults of a read equal one of these.
-						isRead := slices.Contains([]transport.Operation{transport.OperationRead, transport.OperationStat}, requests[requestName].Operation)
-						if isRead && !slices.Contains([]string{"lost request", "server death", "kill"}, faultName) {
+						if !isDistinctFault(requests[requestName], faultName) {
 							continue
 						}
 						t.Run(faultName+" at "+requestName, func(t *testing.T) {
@@ -220,6 +218,17 @@ func TestEveryFaultAtEveryRequest(t *testing.T) {
 			})
 		}
 	}
+}
+
+// isDistinctFault reports whether a fault has an effect on request that no other one has.
+func isDistinctFault(request transport.Request, faultName string) bool {
+	switch request.Operation {
+	case transport.OperationAppend:
+		return true
+	case transport.OperationRead, transport.OperationStat, transport.OperationList:
+		return faultName == "server death" || faultName == "lost request"
+	}
+	return slices.Contains([]string{"server death", "lost request", "lost reply", "late request", "kill"}, faultName)
 }
 
 func runWithFault(f *fixture, prepare func(*lab) []backend.Head, faultyIndex int, requestName, faultName string) {

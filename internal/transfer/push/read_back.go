@@ -5,9 +5,12 @@ import (
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
-// newReadBack returns the upload.Server.ListUnreadable of m. Until objects can be read by hash, every dependent is sent whole.
-func (a *attempt) newReadBack(*replica.Member) func(context.Context, []object.Hash) ([]object.Hash, error) {
-	return func(_ context.Context, hashes []object.Hash) ([]object.Hash, error) { return hashes, nil }
+// newReadBack returns the upload.Server.ListUnreadable of m.
+func (a *attempt) newReadBack(m *replica.Member) func(context.Context, []object.Hash) ([]object.Hash, error) {
+	return func(ctx context.Context, hashes []object.Hash) ([]object.Hash, error) {
+		return download.ListUnreadable(ctx, a.session, m, nil, hashes)
+	}
 }

@@ -8,11 +8,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
-	"github.com/cuvela/bkv/internal/transfer/push/catchup"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
@@ -190,7 +190,9 @@ func (a *attempt) catchUp(ctx context.Context, s *server, refs []*ref) error {
 		ids[index] = commitlog.GetRefID(r.Name)
 	}
 	// The clone may still be able to send what the other server cannot supply.
-	if err := catchup.New(a.session, s.GetPeer(), s.Member).CatchUp(ctx, ids); err != nil && !lacksSource(err) {
+	if err := catchup.New(a.session, s.GetPeer(), s.Member).CatchUp(ctx, ids); errors.Is(err, catchup.ErrSourceFailed) {
+		s.GetPeer().SetError(err)
+	} else if err != nil && !errors.Is(err, catchup.ErrNoCopy) {
 		return err
 	}
 	return replica.RunParallel(ctx, refs, func(ctx context.Context, r *ref) error {
@@ -200,8 +202,4 @@ func (a *attempt) catchUp(ctx context.Context, s *server, refs []*ref) error {
 		}
 		return err
 	})
-}
-
-func lacksSource(err error) bool {
-	return errors.Is(err, catchup.ErrNoCopy) || errors.Is(err, catchup.ErrSourceFailed)
 }

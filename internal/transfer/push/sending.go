@@ -7,12 +7,12 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
-	"github.com/cuvela/bkv/internal/transfer/push/catchup"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
