@@ -3,6 +3,7 @@ package bkv
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -193,6 +194,11 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 		}
 		if keptCount > 0 {
 			r.options.Remote.warn(fmt.Sprintf("%d heads of %s are on no local branch, and stay as revisions that begin with kept/%[2]s/", keptCount, name))
+		}
+		if err := r.storePublishedHeads(); errors.Is(err, ErrCorrupt) { // a remote with a corrupt state must remain removable
+			r.options.Remote.warn(fmt.Sprintf("`bkv reset` cannot tell which commits were pushed to %s: %v", name, err))
+		} else if err != nil {
+			return nil, err
 		}
 		removed := r.getBackendConfig(config.Remotes[index])
 		_, err = selector.GetProtocol(removed).ChangeURLs(ctx, removed, nil)

@@ -85,3 +85,19 @@ func TestPullOfMainIntoALabsCloneDownloadsNoValue(t *testing.T) {
 		}
 	}
 }
+
+func TestResetRefusesACommitOfARemovedRemote(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "base")
+	SaveNewCommit(t, lab, "saved")
+	for range 2 { // the second removal must keep the heads of the first
+		MustSucceed(lab.RemoveRemote(ctx, bkv.DefaultRemote))
+		MustSucceed(lab.AddRemote(ctx, bkv.DefaultRemote, servers.URLs...))
+		if _, err := lab.ResetTo(ctx, "HEAD~1", bkv.ResetOptions{}); !errors.Is(err, bkv.ErrInvalid) {
+			t.Fatalf("the reset of a saved commit returned %v, expected ErrInvalid", err)
+		}
+	}
+	CommitKey(t, lab, "local", "1")
+	MustReturn(lab.ResetTo(ctx, "HEAD~1", bkv.ResetOptions{}))
+}

@@ -2,12 +2,32 @@ package bkv
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/backend"
 )
+
+// publishedHeadsFile is the side file with the commits that counted as published when a remote was last removed.
+const publishedHeadsFile = "published-heads"
+
+// storePublishedHeads keeps the published commits known after the refs and the state of a remote are deleted.
+func (r *Repository) storePublishedHeads() error {
+	_, published, err := r.listOwnAndPublishedHeads()
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(published, Hash.Compare)
+	encoded, err := json.Marshal(slices.Compact(published))
+	if err != nil {
+		return err
+	}
+	return r.store.WriteFile(publishedHeadsFile, encoded, true)
+}
 
 // areUnpublished reports whether the commits that heads add to bases are in local branches, and no remote can have had them.
 // No lost commit of a remote then descends from them.
@@ -34,6 +54,13 @@ func (r *Repository) areUnpublished(ctx context.Context, heads, bases []Hash) (b
 // listOwnAndPublishedHeads returns the heads of the local branches, and the stored commits that this clone has seen on a
 // remote, or for which it has sent an entry.
 func (r *Repository) listOwnAndPublishedHeads() (own, published []Hash, err error) {
+	encoded, err := r.store.ReadFile(publishedHeadsFile)
+	if err == nil {
+		err = json.Unmarshal(encoded, &published)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
 	refs, err := r.store.ListRefs("")
 	if err != nil {
 		return nil, nil, err
