@@ -138,3 +138,12 @@ one round trip, but would miss a limit on file size.
 Lowering the limit of one bulk read would not bound several at once. Limiting the HTTP pool would let stalled requests
 hold every connection, and block their own hedges. So each client admits a tenth of the descriptor limit as reads, and
 hedges need no admission. The store keeps an eighth of it open for packs.
+
+## A lost candidate after repeated black holes
+
+One of three recorded histories (`--sftp --agents --disk-loss --bit-rot`) ended because the operator's `repair` exited 6 with "no progress for 30s: no reply", although the server was up.
+Two runs of release 0.4 did not show it. The seed and the run's data were not kept, so the cause is inferred: three black holes raise the wait to half of the retry timeout,
+and a candidate inherited that wait. If its login was lost too, it used up the other half. `TestLostLoginAfterRepeatedBlackHolesIsRepeatedInTime` gave the same message.
+The first candidate of a race now waits at most a sixth of the retry timeout. Later ones keep the long wait, which a slow link needs.
+
+The wait of 15 s remains. A candidate that wins within milliseconds shows that the link is not slow, so that race need not raise the wait. That is not built.

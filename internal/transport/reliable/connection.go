@@ -22,6 +22,8 @@ const (
 	loginStepTimeout = time.Second
 	// replyTimeout applies to the start of a login, and to the reply to a request other than an fsync.
 	replyTimeout = 2 * time.Second
+	// lostWaitFactor times the wait of a lost connection is the least wait of the next one.
+	lostWaitFactor = 4
 
 	// A proxy on a slow link may acknowledge a whole SSH packet of maxPingSize bytes long before the server can
 	// answer it. So without evidence from TCP, the candidate must move twice that, in pings that double in size.
@@ -126,7 +128,7 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 
 // getTimeUntilSuspect returns how much longer waiting may stay as it is. The caller holds c.mutex.
 func (c *Client) getTimeUntilSuspect(waiting *connection) time.Duration {
-	maxTimeout, minTimeout := c.config.RetryTimeout/2, 4*waiting.lostWait.getValue()
+	maxTimeout, minTimeout := c.config.RetryTimeout/2, lostWaitFactor*waiting.lostWait.getValue()
 	getRemaining := func(start time.Time, timeout time.Duration) time.Duration {
 		timeout = max(timeout+3*c.timing.GetRoundTripTime(), 2*c.health.replyWait.getValue(), minTimeout)
 		return min(timeout, maxTimeout) - time.Since(start)
@@ -178,7 +180,8 @@ func (c *Client) checkConnections() {
 // ensureCandidate starts a candidate unless there is one that is not suspect, and returns the time until it is.
 // The caller holds c.mutex.
 func (c *Client) ensureCandidate() time.Duration {
-	if c.candidate == nil {
+	isFirst := c.candidate == nil
+	if isFirst {
 		c.raceStart = time.Now()
 	} else if c.getTimeUntilSuspect(c.candidate) <= 0 {
 		c.recordLoss(c.candidate)
@@ -188,6 +191,10 @@ func (c *Client) ensureCandidate() time.Duration {
 		var err error
 		if c.candidate, err = c.openConnection(); err != nil {
 			return maxIdleStep
+		}
+		if isFirst {
+			// The current connection may have used half of the retry timeout. A sixth for this login leaves time for another.
+			c.candidate.lostWait.value = min(c.candidate.lostWait.value, c.config.RetryTimeout/6/lostWaitFactor)
 		}
 		go c.runRace(c.candidate)
 	}

@@ -213,3 +213,19 @@ func TestLatencyExcludesTheLogin(t *testing.T) {
 		}
 	})
 }
+
+// Three black holes raise the wait to half of the retry timeout. A candidate with that wait would use up the other half.
+func TestLostLoginAfterRepeatedBlackHolesIsRepeatedInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &observableServer{
+			dialStalls:  []stall{{}, {}, {}, {}, proxyBlackHole, {}},
+			mkdirStalls: []stall{proxyBlackHole, {}, proxyBlackHole, {}, proxyBlackHole, {}, proxyBlackHole, {}},
+		}
+		client := server.newMonitor(t).Server
+		for range 4 {
+			if err := client.Mkdir(t.Context(), "lock"); err != nil {
+				t.Errorf("Mkdir failed after %d logins: %v", server.dialCount.Load(), err)
+			}
+		}
+	})
+}
