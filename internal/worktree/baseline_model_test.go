@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	. "github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/repo"
 )
 
@@ -66,15 +67,22 @@ type fileModel struct {
 	// on purpose while they were staged.
 	disposable, overwritten map[string]bool
 	trace                   []string
+	copiesMarkers           bool
 }
 
 // TestRandomCommandsUndoNoChangeAndLoseNoEdit checks each import and export against the history of the cells.
-func TestRandomCommandsUndoNoChangeAndLoseNoEdit(t *testing.T) {
+func TestRandomCommandsUndoNoChangeAndLoseNoEdit(t *testing.T) { runFileModel(t, false) }
+
+// A snapshot, or a copy by `cp -a`, has the markers of its origin.
+func TestRandomCommandsWithSnapshotsUndoNoChangeAndLoseNoEdit(t *testing.T) { runFileModel(t, true) }
+
+func runFileModel(t *testing.T, copiesMarkers bool) {
 	for seed := range *fileModelSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runInFuture(t, func(t *testing.T) {
 				m := newFileModel(t, seed)
+				m.copiesMarkers = copiesMarkers
 				for range 150 {
 					m.runCommand()
 				}
@@ -221,6 +229,11 @@ func (m *fileModel) copyDirectory(source *modelDirectory, targetIndex int) {
 	mustSucceed(os.CopyFS(copied.path, os.DirFS(source.path)))
 	for key, file := range source.files {
 		copied.files[key] = &modelFile{maps.Clone(file.seen), maps.Clone(file.edits), file.isAbsenceImported, maps.Clone(file.importBranches)}
+	}
+	for _, subdirectory := range []string{".", "d"} {
+		if marker := readMarker(filepath.Join(source.path, subdirectory)); m.copiesMarkers && marker != (filetree.Marker{}) {
+			mustReturn(filetree.WriteMarkers(m.t.Context(), map[string]filetree.Marker{filepath.Join(copied.path, subdirectory): marker}))
+		}
 	}
 	m.directories[targetIndex] = copied
 }

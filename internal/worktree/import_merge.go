@@ -286,7 +286,7 @@ func newStaleOutcome(change tree.Change) fileOutcome {
 // The safe ways to settle a conflict.
 const (
 	existingFileAdvice = "combine them in the file and run `bkv put KEY --file FILE`, or move the file out of the directory and export again"
-	exclusiveAdvice    = "if only this clone imports the directory, declare that once with `bkv import --exclusive`"
+	exclusiveAdvice    = "if only this clone imports the directory, declare that once with `bkv import --exclusive`, or `exclusive = true` in watch.toml"
 	deletedKeyAdvice   = "move the file out of the directory, or add it again with `bkv put KEY --file FILE`"
 	missingFileAdvice  = "`bkv rm KEY` deletes the key, and `bkv export` writes the file"
 )
