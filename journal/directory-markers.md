@@ -32,13 +32,15 @@ An NTFS stream would hide the marker on Windows, but could not be tested. The fi
   otherwise every growing log in a read-only directory would stop at the upgrade. **KB18 therefore remains possible in a declared directory, by that declaration.**
 - **New files.** `Listings` stores which paths an import has seen, in place of comparing birth times. I first let a parent's listing cover a
   subdirectory's first import; the test of XL1 failed, so each named directory needs its own.
+- **A dropped commit.** After `reset REV`, `export --delete` deleted the only copy of an imported file. An import now counts as committed only while a branch or tag contains its commit.
 - **Release 0.4 as the other clone** writes no marker, and goes unnoticed. The search for repeated edits, which caught some of that after a pull, is deleted.
 
 ## Evidence
 
 The four scripts that reproduce the Btrfs snapshot, the OverlayFS copy-up, an invalid name on exFAT and a read-only subdirectory fail with 0.4 and pass now, on those
 file systems. On exFAT, `Run1.CSV` saved as `run1.csv` gave two keys with 0.4, and now one. A clone that the real 0.4 program had used, with a staged import and a
-stale file, kept both. **Nothing was run on Windows or Wine:** its names and sharing violations have only unit tests on Linux.
+stale file, kept both. **Nothing was run on Windows.** Under Wine 8.0, the scripts for an open file and an invalid name pass, a later export removed the link to the open file,
+and a rename by case updated its key. The script for that rename fails in its control, because it takes the marker file for an exported one.
 
 Milliseconds, lowest to highest of three alternating runs, on 4 of 32 cores at a load average of about 50:
 
@@ -76,4 +78,5 @@ Each argument gives two histories that need different results, and that no syste
 | `TestRandomEditsOfFileAndKeyAreAllKept`, `TestRandomCommandsUndoNoChangeAndLoseNoEdit` | The first commits before its `put`. The second exempts a cell only if the `put` succeeded, which is stricter. Seeds are unchanged. |
 | `TestRecordOfRelease03…` (three), `TestOriginalCloneOfRelease03KeepsItsVersions`, `TestExportReplaces…Release03…` (two), `TestTableThatRelease03Imported…` | Deleted: they expected a record of 0.3 to be trusted. `TestRecordOfRelease04…` has their cases for 0.4. |
 | `Test…BackupOfRelease03…` (three), `TestExportKeeps…Release03…` (three), `TestUnknownVersionIsTooLargeForARule` | The six became `TestBackupOfRelease03UndoesNoRevert` and `TestRecordOfRelease03NeedsOneForcedImport`, since all such records now take one path. The last one served only the 0.3 program. |
+| `TestUnattendedScriptCommitsAnIncompleteImport` | Deleted with the guide's script, which `watch.toml` replaces. |
 | `import_deleted_test.go` | No test waits for a later birth time, or is skipped without one. |

@@ -49,7 +49,7 @@ func (s *Store) checkSameFile(path string, opened vfs.Info) error {
 
 // recordLoss makes the Store fail permanently, because cause may have destroyed unflushed objects. It returns that error.
 func (s *Store) recordLoss(cause error) error {
-	err := failure.Errorf(ErrReplaced, "unflushed objects may be lost; check the disk and reopen the repository: %w", cause)
+	err := failure.Errorf(ErrReplaced, "the data that this command has just written to the clone may be lost; check that its disk works and has free space, and repeat the command: %w", cause)
 	s.lossError.CompareAndSwap(nil, &err)
 	return err
 }

@@ -12,9 +12,12 @@ import (
 
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -40,6 +43,8 @@ type exportRecorder struct {
 	corrections *staging.Sorter
 	// foundVersions holds the files that the export records without having written them.
 	foundVersions *staging.Sorter
+	// isDroppedByCommit memoizes isDropped.
+	isDroppedByCommit sync.Map
 	// correctionErr is the first error of the two sorters.
 	correctionErr error
 }
@@ -224,7 +229,7 @@ func (x *exportRecorder) getReplaceable(ctx context.Context, key string) (value.
 	if recorded == baseline.Absent || recorded == baseline.Unknown {
 		return value.Ref{}, nil
 	}
-	isContained := staged.IsZero() && !origins[key].IsOverwritten
+	isContained := staged.IsZero() && !origins[key].IsOverwritten && !x.isDropped(ctx, origins[key].Commit)
 	if commit := x.record.Commit; isContained && !commit.IsZero() && origins[key] == (baseline.Origin{Commit: commit}) {
 		// Release 0.3 did not record that an import was overwritten. After an error, the current commit decides.
 		root, _ := worktree.ReadTree(ctx, commit)
@@ -243,4 +248,24 @@ func (x *exportRecorder) getReplaceable(ctx context.Context, key string) (value.
 		return value.Ref{}, err
 	}
 	return recorded, err
+}
+
+// isDropped reports whether the local history shows that no branch or tag contains commit, as after a reset. commit may be zero.
+func (x *exportRecorder) isDropped(ctx context.Context, commit Hash) bool {
+	if isDropped, found := x.isDroppedByCommit.Load(commit); found || commit.IsZero() {
+		return isDropped == true
+	}
+	state, err := x.worktree.Store.GetState()
+	if err != nil {
+		return false // the export reports an error of the store when it records its files
+	}
+	isContained := false
+	for _, namespace := range []string{repo.BranchNamespace, repo.TagNamespace, repo.RemoteNamespace} {
+		heads := sliceutil.Map(state.ListRefs(namespace), func(ref store.Ref) Hash { return ref.Hash })
+		if err == nil && !isContained && len(heads) > 0 {
+			isContained, err = x.worktree.Graph.IsAncestorOfAny(lazy.WithoutDownloads(ctx), commit, heads)
+		}
+	}
+	x.isDroppedByCommit.Store(commit, err == nil && !isContained)
+	return err == nil && !isContained
 }

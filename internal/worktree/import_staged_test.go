@@ -86,3 +86,13 @@ func TestEditMergesAfterACorrectionOfAForcedImport(t *testing.T) {
 	w.importFiles(ImportOptions{})
 	w.expectValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n4,0\n5,0\n")
 }
+
+func TestExportKeepsFileWhoseImportWasDroppedWithItsCommit(t *testing.T) {
+	t.Parallel()
+	w := newWorkingDirectory(t)
+	w.writeFile("result", "only copy")
+	w.importFiles(ImportOptions{})
+	w.commitStaged()
+	mustReturn(w.repository.ResetTo(t.Context(), "HEAD~1", ResetOptions{}))
+	w.expectKeptByExport(ExportOptions{DeleteMissing: true}, "result", "only copy")
+}

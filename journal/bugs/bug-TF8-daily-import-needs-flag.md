@@ -15,3 +15,5 @@ file is no evidence either, since a program may rename a table to a backup befor
 an expected failure. The script passes (a) and fails (b).
 
 **Cost.** None.
+
+**After 0.4.** `--append-only` declares the fact, and such a log is imported at once (`TestRotatedAppendOnlyLogWithOpenWriterIsImportedAtOnce`). Undeclared, (b) stays open.

@@ -1,0 +1,45 @@
+# Imports and exports in the watcher
+
+## Problem
+
+Each lab needed two scripts and a scheduler. Every import read every byte, `sync` said "In sync" while results were only staged, and an
+export after a plain `fetch` gave the old calibration with exit code 0.
+
+## Decisions
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| How to notice a file | a periodic scan | File notifications miss writes on NFS and SMB, and overflow. They would need the scan as well. |
+| Where the stat cache lives | a tree in the record, whose entry covers the metadata and the recorded version | A separate file must be invalidated by `reset`, exports and replaced directories. This entry ceases to match by itself. |
+| A write within the timestamp's resolution | no entry for a file that is under 3 s old when it is read | Comparing with the cache's own time, as git does, assumes that both are on one file system. |
+| Who uses the cache | only the watcher | `bkv import` stays the way to find a write that changed no time, and to replace a corrupt local record. |
+| Staged changes of a user | commit only the import, in its own durable step | `import` and then `commit` would push a user's draft, and a kill between them leaves results staged. Refusing would let one forgotten `put` stop a lab. |
+| Growing files | read once for each interval | Every 2 s would be 43,000 commits a day. |
+| Following a branch | a lazy fetch and an export | A merge downloads the history and makes the lab's branch contain every lab. |
+| Deleted calibrations | delete only recorded files | `--delete` reports each of the instrument's own files for ever. |
+| `push OLD:approved` | exit 3 | My first version exited 0 with "Already saved", since the branch contains that commit. The analyst would believe that the old calibration is back. |
+
+## Numbers
+
+On 4 of 32 shared cores. Single runs, unless a count is given.
+
+| idle scan of 100,000 files in 400 directories | wall time | CPU | read from the store |
+|---|---|---|---|
+| `bkv import`, which reads every file (three runs) | 0.51-0.55 s | | |
+| the stat cache | about 0.25 s | about 0.9 s | 34 MB |
+| **and a checksum in memory for each unchanged group of 512 files** (`BenchmarkIdleScan`, mean of 40) | 0.13 s | about 0.4 s | none of the three trees |
+
+I expected `lstat` to dominate at once. It does only with the second step: three tree lookups for each file read more bytes than the files had. The first
+scan after a start or a commit still makes them.
+
+With a heap limit of 32 MiB, a watcher's peak resident memory was 41 to 44 MiB in the run below. With 100,000 files it was 46 and 70 MiB in two idle runs, of
+which 23 MiB were anonymous at the end, and 75 MiB for their first import. **The target of 64 MiB is missed at that size.**
+
+**A follower's traffic misses its target of 25 KB.** With 50 labs, 24 commits each a day and a daily merge, over HTTP, in format 2 and without maintenance, an approval
+cost 280, 22 and 325 KB on three days, against about 1 MB for a pull. An idle poll cost 32 KB. I did not break those down.
+
+**Faults.** 12 labs ran 30 simulated days of 2.5 s against two OpenSSH servers, with 113 kills of watchers, an outage of each server, logs rotated by renaming and by
+truncation, and a daily merge and approval. A new clone of either server then had every byte of every directory, `verify` passed, and each lab had the last calibration.
+`TestKilledWatchersSaveEveryLineOfARotatedLog` is the small form. No disk was bounded, because `gc` does not exist yet.
+
+Under Wine 8.0, a watcher saved a growing log and followed an approval. The systemd unit was not started.
