@@ -15,6 +15,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -105,4 +106,10 @@ func (c Counters) Subtract(earlier Counters) Counters {
 		RequestCount: c.RequestCount - earlier.RequestCount,
 		RetryCount:   c.RetryCount - earlier.RetryCount,
 	}
+}
+
+// NewSingleServerError returns the error of a second URL for the remote of one server at url.
+func NewSingleServerError(url string) error {
+	return failure.Errorf(failure.ErrInvalid, "%s is a remote of one server, and takes no second URL; for two copies, "+
+		"create a pair with `bkv remote init URL URL`, add it as another remote, and push to it", url)
 }

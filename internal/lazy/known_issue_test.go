@@ -17,8 +17,8 @@ func TestLazyCloneCanPushAfterAKilledWriterAndALostDisk(t *testing.T) {
 	defer kill()
 	var isArmed atomic.Bool
 	var killedState string
-	writer := pair.WithAppendHook(1, func(path string, _ []byte) error {
-		if path != "lengths" || !isArmed.Load() {
+	writer := pair.WithAppendHook(1, func(path string, data []byte) error {
+		if !IsEntryAppend(path, data) || !isArmed.Load() {
 			return nil
 		}
 		if pushContext.Err() == nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
@@ -28,7 +29,7 @@ func checkPair(first, second *Member) error {
 func findPairMismatch(first, second *Member) error {
 	for _, m := range []*Member{first, second} {
 		if m.getKnownFormat().Count == 1 {
-			return newSingleServerError(m.URL)
+			return backend.NewSingleServerError(m.URL)
 		}
 		isOtherServer := errors.Is(m.GetError(), failure.ErrInvalid) || remote.IsUnavailable(m.GetError())
 		if m.State.IsFormatAssumed && m.GetFormat().IsZero() && isOtherServer {
@@ -81,11 +82,6 @@ func (s *Session) loadMembers(ctx context.Context, selection lengthlog.Selection
 func (m *Member) MayBeOfOtherPair() bool { return m.isNew && !m.wasCompared }
 
 func (m *Member) getKnownFormat() remote.Format { return cmp.Or(m.GetFormat(), m.State.Format) }
-
-func newSingleServerError(url string) error {
-	return failure.Errorf(failure.ErrInvalid, "%s is a remote of one server, and takes no second URL; for two copies, "+
-		"create a pair with `bkv remote init URL URL`, add it as another remote, and push to it", url)
-}
 
 // IsUninitialized reports whether every server answers that it has no format file.
 func (s *Session) IsUninitialized(ctx context.Context) bool {

@@ -32,8 +32,15 @@ func (s StoredRecord) EditBytes(edit func(record []byte)) {
 	})
 }
 
-// ListRecords returns the records of the slices of ListSlices that lie within their pack's committed lengths.
+// ListRecords returns the records of the slices of ListSlices that lie within their pack's committed lengths, or in
+// format 3 those of ListStoredSlices.
 func (r *Remote) ListRecords(index int) (records []StoredRecord) {
+	if r.isFormat3(index) {
+		for _, stored := range r.ListStoredSlices(index) {
+			records = append(records, stored.records...)
+		}
+		return records
+	}
 	tables, _ := r.ReplayRecord(index)
 	for _, slice := range r.ListDistinctSlices(index) {
 		if !tables.Packs[slice.Pack].Covers(slice.GetLengths()) {
@@ -70,7 +77,7 @@ func (r *Remote) ExpectDeltaCount(expected int) {
 			}
 		}
 		if count != expected {
-			r.T.Fatalf("server %d has %d deltas, expected %d; its slices are %v", index, count, expected, r.ListSlices(index))
+			r.T.Fatalf("server %d has %d deltas, expected %d", index, count, expected)
 		}
 	}
 }

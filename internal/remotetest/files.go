@@ -19,11 +19,6 @@ func (r *Remote) ListFiles(index int, directory string) []os.DirEntry {
 	return MustReturn(os.ReadDir(filepath.Join(r.Roots[index], directory)))
 }
 
-// GlobFiles returns the matching paths on the server at index.
-func (r *Remote) GlobFiles(index int, pattern string) []string {
-	return MustReturn(filepath.Glob(filepath.Join(r.Roots[index], pattern)))
-}
-
 // BackUp returns a copy of the directory of the server at index.
 func (r *Remote) BackUp(index int) string {
 	backup := r.T.TempDir()

@@ -294,7 +294,9 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 	if err != nil {
 		return change, err
 	}
-	change.Previous = s.GetSeenState()
+	if change.Previous = s.GetSeenState(); change.Previous.ServerCount == 1 && len(next) == 2 {
+		return change, backend.NewSingleServerError(config.URLs[0])
+	}
 	stored := storedState{State: newState()}
 	if len(config.URLs) > 0 && len(next) > 0 {
 		stored = storedState{State: s.State, snapshot: s.snapshot}

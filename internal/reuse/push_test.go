@@ -48,8 +48,8 @@ func commitDeletion(t *testing.T, lab *bkv.Repository) bkv.Hash {
 }
 
 func sumSliceSizes(servers *Remote, serverIndex int) (size int64) {
-	for _, slice := range servers.ListSlices(serverIndex) {
-		size += slice.GetSize()
+	for _, slice := range servers.ListStoredSlices(serverIndex) {
+		size += slice.Size
 	}
 	return size
 }
@@ -246,7 +246,7 @@ func TestSmallPushHasASmallHeader(t *testing.T) {
 	servers := startRemote(t, 1)
 	PushCommits(t, servers.CloneFrom(), "results", pushCount, 1)
 	var headerBytes int64
-	for _, slice := range servers.ListSlices(0) {
+	for _, slice := range servers.ListStoredSlices(0) {
 		headerBytes += slice.HeaderLength
 	}
 	if mean := headerBytes / pushCount; mean > 450 {

@@ -33,9 +33,9 @@ func TestRebuildAtNewURLsRestoresTheSavedTags(t *testing.T) {
 				ExpectRepair(t, archive, options, nil)
 			}
 			for index := range replacements.Roots {
-				tables, _ := replacements.ReplayRecord(index)
-				if head := tables.Refs["tags/v1"].Head; head != tagged || len(tables.Refs) != 2 {
-					t.Errorf("server %d has %d refs and v1 at %s, expected 2 and %s", index, len(tables.Refs), head, tagged)
+				heads := replacements.ReadHeads(index)
+				if head := heads["tags/v1"]; head != tagged || len(heads) != 2 {
+					t.Errorf("server %d has %d refs and v1 at %s, expected 2 and %s", index, len(heads), head, tagged)
 				}
 			}
 			MustReturn(archive.Fetch(t.Context(), bkv.FetchOptions{Tags: true}))
@@ -54,8 +54,8 @@ func TestRepairOfACopyGetsNoTagOfAnEarlierURL(t *testing.T) {
 	archive, _ := cloneWithTags(t, servers)
 	MustSucceed(archive.SetRemoteURLs(t.Context(), bkv.DefaultRemote, copied.URLs...))
 	ExpectRepair(t, archive, bkv.RepairOptions{}, nil)
-	if tables, _ := copied.ReplayRecord(0); len(tables.Refs) != 1 {
-		t.Errorf("the copy has the refs %v, expected only main", tables.Refs)
+	if heads := copied.ReadHeads(0); len(heads) != 1 {
+		t.Errorf("the copy has the refs %v, expected only main", heads)
 	}
 }
 

@@ -4,6 +4,8 @@ package legacy
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/fetch"
@@ -74,7 +76,28 @@ func (s *Session) Close() { s.Servers.Close() }
 
 // NewDownloader implements backend.ObjectSource.
 func (s *Session) NewDownloader(cache backend.Cache) backend.Downloader {
-	return fetch.NewDownloader(s.Servers, cache)
+	if slices.ContainsFunc(s.Servers.Members, func(m *mirror.Member) bool { return !m.State.Format.IsZero() }) {
+		return fetch.NewDownloader(s.Servers, cache)
+	}
+	return firstDownloader{fetch.NewDownloader(s.Servers, cache), s.Servers}
+}
+
+// firstDownloader downloads from a remote that the clone has never contacted. A download reads no format file, so the absence of an
+// object could also mean that the remote has another format.
+type firstDownloader struct {
+	*fetch.Downloader
+	servers *mirror.Session
+}
+
+func (d firstDownloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
+	err := d.Downloader.Prefetch(ctx, hashes)
+	for index := 0; errors.Is(err, object.ErrMissing) && index < len(d.servers.Members); index++ {
+		_, formatErr := d.servers.Members[index].ReadFormat(ctx)
+		if other, isOther := errors.AsType[*backend.FormatError](formatErr); isOther {
+			return other
+		}
+	}
+	return err
 }
 
 // CompleteHistory implements backend.ObjectSource.

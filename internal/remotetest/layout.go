@@ -1,0 +1,97 @@
+package remotetest
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+)
+
+// These functions read a server's files in either layout, independently of the product's readers.
+
+func (r *Remote) isFormat3(index int) bool {
+	return len(MustReturn(filepath.Glob(filepath.Join(r.Roots[index], replica.StorePrefix+"*")))) > 0
+}
+
+// GlobFiles returns the matching paths on the server at index. In format 3, a pattern below packs/ or buckets/ is relative to the store
+// directory, and one below packs/ applies to each directory of packs.
+func (r *Remote) GlobFiles(index int, pattern string) []string {
+	if name, isPack := strings.CutPrefix(pattern, "packs/"); isPack && r.isFormat3(index) {
+		pattern = replica.StorePrefix + "*/packs/*/" + name
+	} else if strings.HasPrefix(pattern, "buckets/") && r.isFormat3(index) {
+		pattern = replica.StorePrefix + "*/" + pattern
+	}
+	return MustReturn(filepath.Glob(filepath.Join(r.Roots[index], pattern)))
+}
+
+// IsEntryAppend reports whether an append of data to path may move a ref: it goes to a length record, and is no barrier of format 3.
+func IsEntryAppend(path string, data []byte) bool {
+	isRefRecord := strings.Contains(path, "/"+replica.BranchDirectory+"/") || strings.Contains(path, "/"+replica.TagDirectory+"/")
+	return path == "lengths" || (isRefRecord && len(data) > 2*commitlog.WindowSize)
+}
+
+// ReadHeads returns the head of each ref in the length records of the server at index, by full name.
+func (r *Remote) ReadHeads(index int) map[string]bkv.Hash {
+	heads := map[string]bkv.Hash{}
+	if !r.isFormat3(index) {
+		tables, _ := r.ReplayRecord(index)
+		for name, ref := range tables.Refs {
+			heads[name] = ref.Head
+		}
+	}
+	for _, directory := range []string{replica.BranchDirectory, replica.TagDirectory} {
+		for _, path := range r.GlobFiles(index, replica.StorePrefix+"*/"+directory+"/*/*") {
+			for _, entry := range (commitlog.Extent{Data: MustReturn(os.ReadFile(path))}).Decode().Accepted {
+				update := MustReturn(commitlog.DecodeUpdate(entry.Payload))
+				heads[update.Name] = update.Moves[len(update.Moves)-1].Head
+			}
+		}
+	}
+	return heads
+}
+
+// StoredSlice is one upload, or one part of it, on a server.
+type StoredSlice struct {
+	Size, HeaderLength int64
+	// records is set in format 3.
+	records []StoredRecord
+}
+
+// ListStoredSlices returns the slices that the length record names, or in format 3 the whole ones in the files of the packs. The
+// older files come first.
+func (r *Remote) ListStoredSlices(index int) (stored []StoredSlice) {
+	if !r.isFormat3(index) {
+		return sliceutil.Map(r.ListSlices(index), func(named lengthlog.Slice) StoredSlice {
+			return StoredSlice{Size: named.GetSize(), HeaderLength: named.HeaderLength}
+		})
+	}
+	paths := slices.DeleteFunc(r.GlobFiles(index, "packs/*"), func(path string) bool { return strings.HasSuffix(path, packstore.IndexSuffix) })
+	slices.SortStableFunc(paths, func(a, b string) int {
+		return MustReturn(os.Stat(a)).ModTime().Compare(MustReturn(os.Stat(b)).ModTime())
+	})
+	for _, path := range paths {
+		data := MustReturn(os.ReadFile(path))
+		for offset := int64(0); ; {
+			address, isValid := slice.DecodeMarker(data[offset:])
+			if !isValid || offset+address.Length > int64(len(data)) {
+				break
+			}
+			next := StoredSlice{Size: address.Length, HeaderLength: address.HeaderLength}
+			_, entries, _, _ := slice.Decode(address, data[offset:][:address.Length]) // a corrupt slice has no entries
+			for _, entry := range entries {
+				entry.Offset += offset + address.GetRecordsOffset()
+				next.records = append(next.records, StoredRecord{entry, path})
+			}
+			stored, offset = append(stored, next), offset+address.Length
+		}
+	}
+	return stored
+}
