@@ -30,6 +30,9 @@ An NTFS stream would hide the marker on Windows, but could not be tested. The fi
   directory's versions, but then the declaration came too late for the edit that prompted it. The record now keeps them under a substitute marker, and only
   their use for an edit needs the declaration. A record of 0.4 counts as declared, because its manual required one clone for each directory, and
   otherwise every growing log in a read-only directory would stop at the upgrade. **KB18 therefore remains possible in a declared directory, by that declaration.**
+- **`rsync -X` removes the attribute** from its destination at each run, which I had not foreseen; a tester found that every edit then conflicted for ever. A directory
+  with no marker and the recorded birth time and inode now counts like a read-only one. It gets no new marker until it is declared, or the second import would pass what the first refused.
+- **A new subdirectory with another clone's marker** is not listed, because that clone may have added and deleted its keys. The same tester found that.
 - **New files.** `Listings` stores which paths an import has seen, in place of comparing birth times. I first let a parent's listing cover a
   subdirectory's first import; the test of XL1 failed, so each named directory needs its own.
 - **A dropped commit.** After `reset REV`, `export --delete` deleted the only copy of an imported file. An import now counts as committed only while a branch or tag contains its commit.

@@ -34,7 +34,8 @@ const (
 type binding struct {
 	// ID changes whenever the directory is found with an unexpected marker. Record.Directories refers to it.
 	ID [8]byte
-	// Pending is durable before it is written to the directory, so a crash leaves one of the two markers.
+	// Pending is durable before it is written to the directory, so a crash leaves one of the two markers. At other times
+	// it is the substitute for an absent marker, since programs such as `rsync -X` remove the attribute.
 	Current, Pending filetree.Marker
 }
 
@@ -85,10 +86,10 @@ type directoryStatus struct {
 	isValid bool
 }
 
-// getSubstitute returns what a binding expects of a directory whose marker cannot be replaced. It changes if the
+// getSubstitute returns what a binding expects of a directory that keeps marker, which may be zero. It changes if the
 // file system reports another directory or another store, but not if another clone imports the directory.
-func (x *Index) getSubstitute(status directoryStatus) filetree.Marker {
-	hash := sha256.Sum256(fmt.Append(nil, status.Marker, filetree.GetDirectoryID(status.path), x.StoreID))
+func (x *Index) getSubstitute(path string, marker filetree.Marker) filetree.Marker {
+	hash := sha256.Sum256(fmt.Append(nil, marker, filetree.GetDirectoryID(path), x.StoreID))
 	return filetree.Marker(hash[:])
 }
 
@@ -143,11 +144,16 @@ func (x *Index) listBindingRoots() ([]object.Hash, error) {
 func (x *Index) compareBinding(status *directoryStatus, expected binding) {
 	if status.binding = expected; expected.isExpected(status.Marker) {
 		status.token = status.Marker
-	} else if expected != (binding{}) && expected.Current == x.getSubstitute(*status) {
-		status.token = expected.Current
+	} else if expected != (binding{}) {
+		if substitute := x.getSubstitute(status.path, status.Marker); expected.isExpected(substitute) {
+			status.token = substitute
+		}
 	}
 	status.isValid = status.token != filetree.Marker{} && status.entry.Hash == expected.getEntry().Hash
 }
+
+// isUnmarked reports whether only a substitute shows that the directory is the recorded one.
+func (s directoryStatus) isUnmarked() bool { return s.isValid && s.token != s.Marker }
 
 // wasReplacedAfterAccess reports whether the files that the command has accessed may have been in another directory, or
 // another clone has marked the directory since.
@@ -185,9 +191,11 @@ func (x *Index) replaceMarkers(ctx context.Context, mapping Mapping, statuses []
 		x.markedPaths = map[string]bool{}
 	}
 	for _, status := range statuses {
-		status.binding.Current, status.binding.Pending = status.binding.Pending, filetree.Marker{}
+		if status.binding.Current, status.binding.Pending = status.binding.Pending, (filetree.Marker{}); filetree.GetDirectoryID(status.path) != (filetree.DirectoryID{}) {
+			status.binding.Pending = x.getSubstitute(status.path, filetree.Marker{})
+		}
 		if err := errorsByPath[status.path]; err != nil {
-			status.binding.Current = x.getSubstitute(*status)
+			status.binding.Current = x.getSubstitute(status.path, status.Marker)
 			if mapping.ReportUnmarked != nil {
 				mapping.ReportUnmarked(status.path, err)
 			}

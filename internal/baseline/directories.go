@@ -23,13 +23,15 @@ import (
 // deletedSize marks a directory that was gone when the deletion of its last file was recorded.
 const deletedSize = 1
 
+// anyFileName turns the path of a directory into that of a file, which is what a filetree.NameMap converts.
+const anyFileName = "a"
+
 // getDirectoryPath returns the path of directory, which is a key of Record.Directories.
 func (m Mapping) getDirectoryPath(names *filetree.NameMap, directory string) string {
-	const anyFileName = "a"
 	return filepath.Join(m.directory, path.Dir(names.GetPath(directory[1:]+anyFileName)))
 }
 
-// Unmarked holds the directories whose markers could not be written. Another clone may have imported their files.
+// Unmarked holds the directories whose markers could not be written, or were removed. Another clone may have imported their files.
 type Unmarked struct {
 	mapping    Mapping
 	isUnmarked map[string]bool
@@ -48,7 +50,7 @@ func (x *Index) ForgetReplacedDirectories(ctx context.Context, r *Record, mappin
 	unmarked := Unmarked{mapping, map[string]bool{}}
 	for _, status := range statuses {
 		if status.exists && !r.IsExclusive && !mapping.IsExclusive {
-			unmarked.isUnmarked[status.name] = status.isValid && status.token != status.Marker
+			unmarked.isUnmarked[status.name] = status.isUnmarked()
 		}
 	}
 	return unmarked, err
@@ -135,6 +137,7 @@ func (x *Index) bindDirectories(ctx context.Context, r *Record, mapping Mapping,
 	if err != nil {
 		return err
 	}
+	r.IsExclusive, r.HasBindings = r.IsExclusive || mapping.IsExclusive, true
 	var replaced []string
 	var marked []*directoryStatus
 	edits := map[string]value.Ref{}
@@ -147,6 +150,8 @@ func (x *Index) bindDirectories(ctx context.Context, r *Record, mapping Mapping,
 		switch {
 		case status.wasReplacedAfterAccess(mapping) || (isAbove && status.exists && !status.isValid):
 			edits[status.name] = unboundEntry
+		case status.isUnmarked() && !r.IsExclusive: // a new marker would hide that another clone may have imported the other files
+			edits[status.name] = status.binding.getEntry()
 		case status.exists && (!isAbove || !isLegacyEntry(status.entry)):
 			marked = append(marked, &statuses[index])
 		}
@@ -154,7 +159,6 @@ func (x *Index) bindDirectories(ctx context.Context, r *Record, mapping Mapping,
 	if _, err := x.forgetDirectories(ctx, r, mapping, replaced); err != nil {
 		return err
 	}
-	r.IsExclusive, r.HasBindings = r.IsExclusive || mapping.IsExclusive, true
 	if r.IsExclusive {
 		mapping.ReportUnmarked = nil
 	}

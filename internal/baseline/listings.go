@@ -4,9 +4,11 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
@@ -44,6 +46,35 @@ func (r *Record) ReadListings(ctx context.Context, objects object.Reader, mappin
 // IsListed reports whether the path of key is listed. That is false at the first use of a directory, even within a listed one.
 func (l Listings) IsListed(key []byte) bool {
 	return l.entries[l.mapping.subdirectory] == listedEntry && findInnermost(l.entries, l.mapping.getRootedPath(key)+"/") == listedEntry
+}
+
+// UnlistForeignDirectories removes from l each directory of log that is new to r, and that another clone has marked.
+func (x *Index) UnlistForeignDirectories(ctx context.Context, r *Record, l Listings, log *filetree.DirectoryLog) error {
+	names := l.mapping.newNameMap(ctx, x.Objects, r.Files)
+	var marked []string
+	for path, state := range log.ListStates {
+		if relative, err := filepath.Rel(l.mapping.directory, path); err == nil && relative != "." && state.Marker != (filetree.Marker{}) {
+			fileKey := names.GetKey(filepath.ToSlash(relative) + "/" + anyFileName)
+			marked = append(marked, "/"+fileKey[:strings.LastIndex(fileKey, "/")+1])
+		}
+	}
+	recorded, err := tree.GetMany(ctx, x.Objects, r.Directories, marked)
+	if err != nil {
+		return err
+	}
+	var unrecorded []tree.Entry
+	for _, name := range marked {
+		if recorded[name].IsZero() {
+			unrecorded = append(unrecorded, tree.Entry{Key: []byte(name)})
+		}
+	}
+	statuses, err := x.checkDirectories(ctx, l.mapping, names, unrecorded)
+	for _, status := range statuses {
+		if status.token == (filetree.Marker{}) {
+			l.entries[status.name] = unlistedEntry
+		}
+	}
+	return err
 }
 
 // RecordListing records that a command has seen every entry of the directory of mapping, except those of skippedKeys.

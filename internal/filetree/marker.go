@@ -143,3 +143,8 @@ func (l *DirectoryLog) GetState(path string) (_ DirectoryState, found bool) {
 	}
 	return DirectoryState{}, false
 }
+
+// ListStates yields each path of l with its state.
+func (l *DirectoryLog) ListStates(yield func(string, DirectoryState) bool) {
+	l.statesByPath.Range(func(path, state any) bool { return yield(path.(string), state.(DirectoryState)) })
+}

@@ -182,3 +182,45 @@ func TestAbsentSiblingDirectoryKeepsItsVersions(t *testing.T) {
 	b.importFiles(ImportOptions{Prefix: "b/"})
 	b.expectValue("b/gain", "2")
 }
+
+// removeMarker has the effect of `rsync -aX` from a directory without one.
+func (w *workingDirectory) removeMarker() {
+	mustReturn(filetree.WriteMarkers(w.t.Context(), map[string]filetree.Marker{w.path: {}}))
+}
+
+func TestEditUnderARemovedMarkerNeedsOneDeclaration(t *testing.T) {
+	t.Parallel()
+	w := newWorkingDirectory(t)
+	if filetree.GetDirectoryID(w.path) == (filetree.DirectoryID{}) {
+		t.Skip("the file system has neither birth times nor stable inodes")
+	}
+	w.removeMarker()
+	w.writeFile("notes", "1")
+	for _, name := range []string{"first", "second"} { // a recorded change does not make the directory trusted again
+		w.writeFile(name, "new")
+		w.importFiles(ImportOptions{}, "notes:conflict")
+	}
+	w.importFiles(ImportOptions{Exclusive: true})
+	w.removeMarker()
+	w.writeFile("notes", "2")
+	w.importFiles(ImportOptions{})
+	w.expectValue("notes", "2")
+
+	copied := w.copyDirectory()
+	w.writeFile("notes", "3")
+	w.importFiles(ImportOptions{})
+	w.replaceDirectory(".", copied)
+	w.importFiles(ImportOptions{}, "notes:conflict")
+}
+
+func TestSubdirectoryThatAnotherCloneImportedRestoresNoDeletedKey(t *testing.T) {
+	t.Parallel()
+	w := newWorkingDirectory(t)
+	other := &workingDirectory{t, mustInit(t), filepath.Join(w.path, "day")}
+	mustSucceed(os.Mkdir(other.path, 0o777))
+	other.writeFile("a", "withdrawn")
+	other.importFiles(ImportOptions{Prefix: "day/"})
+	w.commitValue("day/a", "withdrawn")
+	w.commitDeletion("day/a")
+	w.importFiles(ImportOptions{}, "day/a:conflict")
+}

@@ -115,6 +115,9 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 			d.addWarning(fmt.Sprintf("cannot write a marker to %q (%v), so later edits of its files will conflict; %s", path, err, exclusiveAdvice))
 		})
 	}
+	if err := d.index.UnlistForeignDirectories(ctx, &d.record, d.listings, &d.directories); err != nil {
+		return explainCorruptBaseline(err)
+	}
 	if err := d.addSkippedKeys(ctx); err != nil {
 		return err
 	}

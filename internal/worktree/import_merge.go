@@ -223,8 +223,8 @@ func (m *fileMerger) mergeFile(ctx context.Context, versions *keyVersions) (file
 	case base == baseline.Unknown:
 		return newUnknownBaseOutcome(file, current), nil
 	case !versions.recorded.IsZero() && m.unmarked.Contains([]byte(versions.key)):
-		return fileOutcome{skipCause: SkipConflict, skipReason: "it has changed, and its directory is read-only to bkv, " +
-			"so another clone may have imported that change already; " + exclusiveAdvice}, nil
+		return fileOutcome{skipCause: SkipConflict, skipReason: "it has changed, and its directory refuses bkv's marker or has lost it, " +
+			"as to `rsync -X`, so another clone may have imported that change already; " + exclusiveAdvice}, nil
 	case current == base:
 		return fileOutcome{staged: file}, nil
 	case current.IsZero():
