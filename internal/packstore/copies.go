@@ -17,15 +17,13 @@ const syncFileName = "synced"
 // The name determines the content, so it is safe at any time and for any client. onInterruption is that of reliable.Client.ReplaceWhile.
 func (s Store) WriteCopy(ctx context.Context, addresses []slice.Address, data []byte, onInterruption func() error) error {
 	if len(addresses) == 1 {
-		return s.WriteSideFileWhile(ctx, addresses[0], data, onInterruption)
+		return s.WriteSideFile(ctx, addresses[0], data)
 	}
 	file := NewRangeFile(addresses)
 	if err := s.replaceFileWhile(ctx, s.GetRangePath(file), data, onInterruption); err != nil {
 		return err
 	}
-	_, _ = s.Client.RunBatch(ctx, 0, transport.Request{ // Without the list, a reader lists the directory.
-		Operation: transport.OperationAppend, Path: s.GetPackPath(file.Pack, RangesSuffix), Data: []byte("\n" + file.GetName()), IsUnsynced: true,
-	})
+	s.appendRangeNames(ctx, file)
 	return nil
 }
 

@@ -112,15 +112,19 @@ func (r *rangeRead) tryRangeFiles(ctx context.Context, files []RangeFile) (isDon
 		}
 		r.triedFiles = append(r.triedFiles, file)
 		return r.tryFile(ctx, r.GetRangePath(file), file.From)
-	})
+	}) || r.tryFragments(ctx, files)
 }
 
 // tryFile reads a file that starts at offset fileStart of the pack. It reports whether that has succeeded, or the request has failed.
-// It repeats a read that fails its check until two replies are equal, as the fault may be one of the link or of memory.
 func (r *rangeRead) tryFile(ctx context.Context, filePath string, fileStart int64) (isDone bool) {
+	return r.tryRead(func() ([]byte, error) { return r.Client.ReadImmutable(ctx, filePath, r.start-fileStart, r.length) })
+}
+
+// tryRead repeats a read that fails its check until two replies are equal, as the fault may be one of the link or of memory.
+func (r *rangeRead) tryRead(read func() ([]byte, error)) (isDone bool) {
 	var previous []byte
 	for readCount := 1; ; readCount++ {
-		data, err := r.Client.ReadImmutable(ctx, filePath, r.start-fileStart, r.length)
+		data, err := read()
 		if errors.Is(err, fs.ErrNotExist) || (err == nil && int64(len(data)) < r.length) {
 			return false
 		} else if err != nil {

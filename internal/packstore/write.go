@@ -2,12 +2,16 @@ package packstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
@@ -29,52 +33,51 @@ type AppendOptions struct {
 func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOptions) error {
 	address := next.Address
 	dataPath, isNew := s.GetPackPath(address.Pack, DataSuffix), address.Offset == 0
-	requests := []transport.Request{
-		{
-			Operation: transport.OperationAppend, Path: dataPath, Offset: address.Offset, Data: next.Data,
-			CreatesParent: isNew, MustExist: !isNew, HasDurableEntry: !isNew, SyncsEachHandle: true,
-			IsBulk: true, BytesPerSecond: options.BytesPerSecond, WindowSize: options.WindowSize,
-		},
-		{Operation: transport.OperationAppend, Path: s.GetPackPath(address.Pack, IndexSuffix), Data: next.EncodeIndex(), IsUnsynced: true},
+	requests := []transport.Request{{
+		Operation: transport.OperationAppend, Path: dataPath, Offset: address.Offset, Data: next.Data,
+		CreatesParent: isNew, MustExist: !isNew, HasDurableEntry: !isNew, SyncsEachHandle: true,
+		IsBulk: true, BytesPerSecond: options.BytesPerSecond, WindowSize: options.WindowSize,
+	}}
+	// The index file is derived, so a failure of its append is ignored.
+	index := transport.Request{Operation: transport.OperationAppend, Path: s.GetPackPath(address.Pack, IndexSuffix), Data: next.EncodeIndex(), IsUnsynced: true}
+	checks := []transport.Request{
 		transport.NewReadRequest(dataPath, address.Offset, slice.MarkerSize),
 		transport.NewReadRequest(dataPath, address.GetEnd()-slice.TrailerSize, slice.TrailerSize),
 		// A rollback seals before it reads, and this append was whole before the stat, so the order of the reads is free.
 		{Operation: transport.OperationStat, Path: s.GetPackPath(address.Pack, SealSuffix), IsOptional: true},
 		transport.NewStatRequest(dataPath),
 	}
-	var locked chan error
+	if s.Client.CanPipeline() {
+		requests = slices.Concat(requests, []transport.Request{index}, checks)
+	}
+	var group errgroup.Group
 	if isNew {
 		// The lock is sent concurrently, since an interrupted append would prevent a later request of its batch.
-		locked = make(chan error, 1)
-		go func() {
-			locked <- s.Client.RunWrite(ctx, transport.Request{Operation: transport.OperationCreateFile, Path: s.GetLockPath(address.Pack)})
-		}()
+		group.Go(func() error {
+			return s.Client.RunWrite(ctx, transport.Request{Operation: transport.OperationCreateFile, Path: s.GetLockPath(address.Pack)})
+		})
 	}
 	replies, err := s.Client.RunBatch(ctx, 0, requests...)
-	if isNew {
-		err = errors.Join(err, <-locked)
+	if len(replies) > 0 && len(requests) == 1 {
+		group.Go(func() error {
+			_, _ = s.Client.RunBatch(ctx, 0, index)
+			return nil
+		})
 	}
-	if err == nil && options.OnAppend != nil {
-		options.OnAppend(replies[5].Info.ModTime)
+	if len(replies) > len(checks)+1 {
+		replies = replies[2:]
+	} else if len(replies) > 0 {
+		replies, err = s.Client.RunBatch(ctx, 0, checks...)
 	}
-	if err == nil && (!bytes.Equal(replies[2].Data, slice.EncodeMarker(address)) || !bytes.Equal(replies[3].Data, slice.EncodeTrailer(address)) ||
-		!replies[4].IsAbsent) {
-		err = ErrDisplaced
-	}
-	if err != nil {
+	if err = cmp.Or(err, group.Wait()); err != nil {
 		return fmt.Errorf("append %s: %w", address, err)
+	} else if options.OnAppend != nil {
+		options.OnAppend(replies[3].Info.ModTime)
+	}
+	if !bytes.Equal(replies[0].Data, slice.EncodeMarker(address)) || !bytes.Equal(replies[1].Data, slice.EncodeTrailer(address)) || !replies[2].IsAbsent {
+		return fmt.Errorf("append %s: %w", address, ErrDisplaced)
 	}
 	return nil
-}
-
-// WriteSideFile durably stores the whole slice data in a file of its own, with retries. It is safe at any time and for any client.
-func (s Store) WriteSideFile(ctx context.Context, address slice.Address, data []byte) error {
-	return s.replaceFile(ctx, s.GetSidePath(address), data)
-}
-
-// WriteSideFileWhile is WriteSideFile with the onInterruption of reliable.Client.ReplaceWhile.
-func (s Store) WriteSideFileWhile(ctx context.Context, address slice.Address, data []byte, onInterruption func() error) error {
-	return s.replaceFileWhile(ctx, s.GetSidePath(address), data, onInterruption)
 }
 
 // replaceFile replaces a file of a pack, and creates its directory if necessary.

@@ -19,6 +19,7 @@ import (
 	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/packstore"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
@@ -153,16 +154,25 @@ func (f *fixture) listPackFiles(index int, pattern string) []string {
 
 // readSlice returns an intact copy of the slice at address on the server at index, or nil.
 func (f *fixture) readSlice(index int, address slice.Address) []byte {
+	assembled := make([]byte, address.Length)
 	for _, path := range f.listPackFiles(index, address.Pack.String()+".*") {
-		data, offset := MustReturn(os.ReadFile(path)), address.Offset
-		if first, isValid := slice.DecodeMarker(data); isValid && !strings.HasSuffix(path, ".data") {
-			offset -= first.Offset
+		data, start := MustReturn(os.ReadFile(path)), int64(0)
+		if file, isRange := packstore.ParseRangeFile(filepath.Base(path)); isRange {
+			start = file.From
+		} else if !strings.HasSuffix(path, ".data") {
+			start = address.Offset
 		}
+		offset := address.Offset - start
 		if offset >= 0 && offset+address.Length <= int64(len(data)) && slice.Verify(address, data[offset:][:address.Length]) == nil {
 			return data[offset:][:address.Length]
+		} else if isFragment := strings.Count(filepath.Base(path), "-") == 2; isFragment && offset <= 0 && -offset < address.Length {
+			copy(assembled[-offset:], data)
 		}
 	}
-	return nil
+	if slice.Verify(address, assembled) != nil {
+		return nil
+	}
+	return assembled
 }
 
 // readHead returns the head of a ref on the server at index, or zero. It fails the test unless the slices that the last move reaches on

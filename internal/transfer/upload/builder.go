@@ -2,17 +2,18 @@ package upload
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 const (
 	// windowPartCount parts are in flight at once, so that the link does not idle while one is synced.
-	windowPartCount = 4
+	windowPartCount = 6
 	// linkSize is about the length of a part's link in a header, and entrySize that of an object in a table.
 	linkSize, entrySize = 48, 48
 )
@@ -22,10 +23,6 @@ type content struct {
 	records []slice.Record
 	parts   []slice.Address
 	size    int
-}
-
-func (c *content) addRecord(record slice.Record) {
-	c.records, c.size = append(c.records, record), c.size+len(record.Data)+entrySize
 }
 
 // sliceBuilder turns a stream of records into an upload: parts, of which several are in flight, and then the last slice.
@@ -40,44 +37,28 @@ type sliceBuilder struct {
 	isSplit bool
 }
 
-// getSizeLimit returns the size of records that one slice should not exceed.
-func (b *sliceBuilder) getSizeLimit() int {
-	if b.isSplit {
-		return b.sizer.getPartSize()
-	}
-	return b.sizer.getSingleSize()
-}
-
 func (b *sliceBuilder) addRecord(ctx context.Context, record slice.Record) error {
-	if len(b.current.records) > 0 && b.current.size+len(record.Data) > b.getSizeLimit() {
-		records := b.current.records
+	sizeLimit := b.sizer.getPartSize()
+	if !b.isSplit {
+		sizeLimit = b.sizer.singleSize
+	}
+	if len(b.current.records) > 0 && b.current.size+len(record.Data) > sizeLimit {
+		full := content{records: b.current.records, size: b.current.size}
 		b.current.records, b.current.size = nil, 0
 		if !b.isSplit {
 			b.isSplit = true
-			return b.addRecords(ctx, append(records, record))
-		}
-		if err := b.startPart(ctx, newContent(records)); err != nil {
+			for _, earlier := range full.records {
+				if err := b.addRecord(ctx, earlier); err != nil {
+					return err
+				}
+			}
+			return b.addRecord(ctx, record)
+		} else if err := b.startPart(ctx, full); err != nil {
 			return err
 		}
 	}
-	b.current.addRecord(record)
+	b.current.records, b.current.size = append(b.current.records, record), b.current.size+len(record.Data)+entrySize
 	return context.Cause(ctx)
-}
-
-func newContent(records []slice.Record) (c content) {
-	for _, record := range records {
-		c.addRecord(record)
-	}
-	return c
-}
-
-func (b *sliceBuilder) addRecords(ctx context.Context, records []slice.Record) error {
-	for _, record := range records {
-		if err := b.addRecord(ctx, record); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // startPart starts the write of a part, once the window has room for it.
@@ -87,77 +68,61 @@ func (b *sliceBuilder) startPart(ctx context.Context, part content) error {
 			return err
 		}
 	}
+	// Parts that start together also wait for their replies together, and the link then idles.
+	if count := len(b.inFlight); count > 0 {
+		if err := reliable.Sleep(ctx, time.Until(b.inFlight[count-1].startTime.Add(b.sizer.getInterval()))); err != nil {
+			return err
+		}
+	}
 	next, err := b.startWrite(slice.Header{}, part, true)
 	if err == nil {
-		b.inFlight = append(b.inFlight, next)
+		b.inFlight, b.current.parts = append(b.inFlight, next), append(b.current.parts, next.written.Address)
 	}
 	return err
 }
 
 func (b *sliceBuilder) countBytesInFlight() (byteCount int) {
 	for _, next := range b.inFlight {
-		byteCount += next.size
+		byteCount += len(next.slice.Data)
 	}
 	return byteCount
 }
 
-// finishOldestPart waits for a part. If that is too large for the link, its content is added again.
 func (b *sliceBuilder) finishOldestPart(ctx context.Context) error {
 	oldest := b.inFlight[0]
 	b.inFlight = slices.Delete(b.inFlight, 0, 1)
-	switch err := b.waitForWrite(ctx, oldest); {
-	case errors.Is(err, errTooLarge):
-		b.current.parts = append(b.current.parts, oldest.parts...)
-		return b.addRecords(ctx, oldest.records)
-	case err != nil:
-		return err
-	}
-	b.current.parts = append(b.current.parts, oldest.written.Address)
-	b.addSlice(b.upload, oldest.written)
-	return nil
-}
-
-// finish writes the last slice with the links and reuse paths of header.
-func (b *sliceBuilder) finish(ctx context.Context, header slice.Header) error {
-	for {
-		// A lazy reader skips the parts without commits, so only those may be reachable through another part.
-		hasCommits := func(part slice.Address) bool { return part.CommitLength > 0 }
-		groupable := slices.DeleteFunc(slices.Clone(b.current.parts), hasCommits)
-		groupSize := max(b.getSizeLimit()/linkSize, 2)
-		var err error
-		switch {
-		case len(b.inFlight) > 0:
-			err = b.finishOldestPart(ctx)
-		case len(groupable) > groupSize:
-			b.current.parts = slices.DeleteFunc(b.current.parts, func(part slice.Address) bool { return !hasCommits(part) })
-			for group := range slices.Chunk(groupable, groupSize) {
-				if err == nil {
-					err = b.startPart(ctx, content{parts: group, size: len(group) * linkSize})
-				}
-			}
-		default:
-			if err = b.writeLastSlice(ctx, header); !errors.Is(err, errTooLarge) {
-				return err
-			}
-			records := b.current.records
-			b.current.records, b.current.size, b.isSplit = nil, 0, true
-			err = b.addRecords(ctx, records)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (b *sliceBuilder) writeLastSlice(ctx context.Context, header slice.Header) error {
-	last, err := b.startWrite(header, b.current, false)
+	err := b.waitForWrite(ctx, oldest)
 	if err == nil {
-		err = b.waitForWrite(ctx, last)
-	}
-	if err == nil {
-		b.addSlice(b.upload, last.written)
+		b.addPart(b.upload, oldest.written)
 	}
 	return err
+}
+
+// finish writes the last slice with the links and reuse paths of header, and returns it once all parts are written too.
+func (b *sliceBuilder) finish(ctx context.Context, header slice.Header) (*WrittenSlice, error) {
+	for {
+		// Parts without records take over the links that would make the header too long. A lazy reader skips the parts without
+		// commits, so only those may be reachable through another part.
+		groupSize := max(b.Sizes.Part/linkSize, 2)
+		groupable := slices.DeleteFunc(slices.Clone(b.current.parts), func(part slice.Address) bool { return part.CommitLength > 0 })
+		if len(groupable) <= groupSize {
+			break
+		}
+		b.current.parts = slices.DeleteFunc(b.current.parts, func(part slice.Address) bool { return part.CommitLength == 0 })
+		for group := range slices.Chunk(groupable, groupSize) {
+			if err := b.startPart(ctx, content{parts: group, size: len(group) * linkSize}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	last, err := b.startWrite(header, b.current, false)
+	for err == nil && len(b.inFlight) > 0 {
+		err = b.finishOldestPart(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return last.written, b.waitForWrite(ctx, last)
 }
 
 // resumedParts are the parts of interrupted uploads that a new one may use.
@@ -196,7 +161,7 @@ func (b *sliceBuilder) useResumed(hash, base object.Hash) bool {
 	}
 	if !b.resumed.isUsed[index] {
 		b.resumed.isUsed[index], b.current.parts = true, append(b.current.parts, b.resumed.parts[index].Address)
-		b.addSlice(b.upload, b.resumed.parts[index])
+		b.addPart(b.upload, b.resumed.parts[index])
 	}
 	return true
 }

@@ -1,15 +1,17 @@
 package upload
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
-	// initialPartSize is the size of the first parts on a link whose rate is unknown.
-	initialPartSize = 128 << 10
-	// maxShrinkFactor is the ratio of the largest part to the smallest.
-	maxShrinkFactor = 256
+	// initialPartSize is the size of the first parts on a link whose rate is unknown, and minPartSize that of the smallest. A part
+	// costs about 2 KB of requests and two files.
+	initialPartSize, minPartSize = 256 << 10, 32 << 10
 	// A kill loses the parts in flight. Those should take minPartDuration plus partRoundTripCount round trips, or the time of the
 	// upload so far over lossDivisor, but at most maxPartDuration.
 	minPartDuration, maxPartDuration = 200 * time.Millisecond, 15 * time.Second
@@ -19,55 +21,39 @@ const (
 // partSizer chooses the size of slices from the rate of the link, and from how often transfers are interrupted. It is safe
 // for concurrent use.
 type partSizer struct {
-	maxSize   int
-	startTime time.Time
-
-	mutex sync.Mutex
-	// singleSize is the size up to which an upload is one slice, and timedSize that of a part that takes the intended time.
-	singleSize, timedSize int
-	// limit falls by a quarter with each interruption, and rises by a sixteenth with each success. It settles where one
-	// transfer in six is interrupted, and stays at maxSize if failures are rarer than that.
-	limit int
+	*packstore.WriteSizer
+	// singleSize is the size up to which an upload is one slice.
+	maxSize, singleSize int
+	startTime           time.Time
+	// timedSize is that of a part that takes the intended time.
+	timedSize atomic.Int64
+	// latency is the time.Duration of an empty part.
+	latency atomic.Int64
 }
 
 func newPartSizer(maxSize int, bytesPerSecond int64) *partSizer {
-	p := &partSizer{maxSize: maxSize, startTime: time.Now(), singleSize: maxSize, timedSize: initialPartSize, limit: maxSize}
-	if bytesPerSecond > 0 {
-		p.singleSize = p.clampSize(float64(bytesPerSecond) * maxPartDuration.Seconds())
-		p.timedSize = p.clampSize(float64(bytesPerSecond) * minPartDuration.Seconds() / 2)
+	p := &partSizer{WriteSizer: &packstore.WriteSizer{}, maxSize: maxSize, singleSize: maxSize, startTime: time.Now()}
+	if p.timedSize.Store(initialPartSize); bytesPerSecond > 0 {
+		p.singleSize = p.clampSize(int64(float64(bytesPerSecond) * maxPartDuration.Seconds()))
+		p.timedSize.Store(int64(float64(bytesPerSecond) * minPartDuration.Seconds() / 2))
 	}
 	return p
 }
 
-func (p *partSizer) clampSize(size float64) int {
-	return max(int(min(size, float64(p.maxSize))), p.maxSize/maxShrinkFactor, 1)
-}
-
-func (p *partSizer) getSingleSize() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return min(p.singleSize, p.limit)
+func (p *partSizer) clampSize(size int64) int {
+	return int(min(max(size, minPartSize), int64(p.maxSize)))
 }
 
 func (p *partSizer) getPartSize() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return min(p.timedSize, p.limit)
+	return p.clampSize(min(p.timedSize.Load(), int64(p.GetLimit())))
 }
 
-// recordSuccess records that every server has taken a part of size bytes within elapsed.
-func (p *partSizer) recordSuccess(size int, elapsed, roundTripTime time.Duration) {
+// getInterval returns the least time between the starts of two parts.
+func (p *partSizer) getInterval() time.Duration { return time.Duration(p.latency.Load()) / 2 }
+
+// recordDuration records that every server has taken a part of size bytes within elapsed. An empty part would have taken latency.
+func (p *partSizer) recordDuration(size int, elapsed, latency, roundTripTime time.Duration) {
 	intended := min(max(minPartDuration+partRoundTripCount*roundTripTime, time.Since(p.startTime)/lossDivisor), maxPartDuration)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.timedSize = p.clampSize(max(float64(size)*min(intended.Seconds()/max(elapsed.Seconds(), 1e-6), 4), initialPartSize/4))
-	p.limit = p.clampSize(float64(p.limit + p.limit/16 + 1))
-}
-
-// recordInterruption records that a slice of size bytes was interrupted, and reports whether it should be split.
-func (p *partSizer) recordInterruption(size int) (isTooLarge bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.limit = p.clampSize(float64(min(p.limit, size)) * 3 / 4)
-	return size > 2*p.limit
+	p.latency.Store(int64(latency))
+	p.timedSize.Store(int64(transport.EstimateRate(int64(size), elapsed, latency) * transport.GetTransferTime(intended, latency).Seconds()))
 }

@@ -165,10 +165,11 @@ func (u *Uploader) Send(ctx context.Context, plan *Plan, expectedBytes int64) er
 		}
 	}
 	u.mutex.Unlock()
-	for _, next := range plan.steps {
-		err := u.sendStep(ctx, next, true)
+	for index, next := range plan.steps {
+		isLast := index == len(plan.steps)-1
+		err := u.sendStep(ctx, next, isLast, true)
 		if errors.Is(err, errUnreadablePath) {
-			err = u.sendStep(ctx, next, false)
+			err = u.sendStep(ctx, next, isLast, false)
 		}
 		if err != nil {
 			return err
@@ -178,7 +179,7 @@ func (u *Uploader) Send(ctx context.Context, plan *Plan, expectedBytes int64) er
 }
 
 // sendStep writes the upload of one head.
-func (u *Uploader) sendStep(ctx context.Context, next *step, usesReusePaths bool) error {
+func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePaths bool) error {
 	upload := &Upload{Name: next.Name, Head: next.Commit, Parents: next.parents, UnixTime: u.Now().Unix()}
 	builder := &sliceBuilder{Uploader: u, upload: upload}
 	selector := &objectSelector{Uploader: u, builder: builder, paths: map[codec.ID]reuse.Path{}, sent: objectSet{}, covered: objectSet{}}
@@ -196,15 +197,16 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, usesReusePaths bool
 		link.Commit = slice.Abbreviate(next.parents[index])
 		header.Links = append(header.Links, link)
 	}
+	var last *WrittenSlice
 	if err = selector.addCommits(ctx, next.commits); err == nil {
-		err = builder.finish(ctx, header)
+		last, err = builder.finish(ctx, header)
 	}
 	u.UpdateState(func(state *State) {
 		if err == nil {
 			for _, base := range next.bases {
 				upload.Bases = append(upload.Bases, *base)
 			}
-			upload.IsComplete, upload.HasDependents = true, selector.hasDependents
+			upload.Slices, upload.IsComplete, upload.HasDependents = append(upload.Slices, last), true, selector.hasDependents
 			next.result = upload.GetSource()
 			for _, t := range u.targets {
 				if digest := getObjectsDigest([]object.Hash{upload.Head}); t.getError() == nil {
@@ -216,6 +218,9 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, usesReusePaths bool
 			return other == upload && len(other.Slices) == 0 ||
 				err == nil && other != upload && (slices.Contains(interrupted, other) || slices.Contains(next.commits, other.Head))
 		})
+		if !isLast {
+			u.saveStateIfDue()
+		}
 	})
 	return err
 }
@@ -288,8 +293,8 @@ func (u *Uploader) Close() {
 	}
 }
 
-// addSlice adds a slice that some server has to upload.
-func (u *Uploader) addSlice(upload *Upload, written *WrittenSlice) {
+// addPart adds a part that some server has to upload.
+func (u *Uploader) addPart(upload *Upload, written *WrittenSlice) {
 	u.UpdateState(func(*State) {
 		upload.Slices = append(upload.Slices, written)
 		u.saveStateIfDue()

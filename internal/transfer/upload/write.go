@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/codec"
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
@@ -27,24 +25,19 @@ func GetWindowSize(byteCount int) int {
 	return windowSize
 }
 
-var (
-	// errTooLarge ends the retries of a slice that no connection seems to outlast.
-	errTooLarge = failure.Errorf(failure.ErrInvalid, "the slice is too large for the link")
-	errSkipped  = errors.New("the server has stalled")
-)
+var errSkipped = errors.New("the server has stalled")
 
 // write is the transfer of one slice to all servers.
 type write struct {
-	content
-	slice   *slice.Slice
-	written *WrittenSlice
+	recordCount int
+	hasParts    bool
+	slice       *slice.Slice
+	written     *WrittenSlice
 	// pack is nil for a part, which has a pack of its own.
 	pack *OpenPack
 	// results receives one value for each target.
-	results chan writeResult
-	// isSplittable is set while the builder can still replace the slice by smaller ones, and isReplaced once it does.
-	isSplittable, isReplaced atomic.Bool
-	startTime                time.Time
+	results   chan writeResult
+	startTime time.Time
 }
 
 type writeResult struct {
@@ -59,11 +52,10 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 	for _, part := range c.parts {
 		header.Links = append(header.Links, slice.Link{Address: part})
 	}
-	w := &write{content: c, results: make(chan writeResult, len(u.targets)), startTime: time.Now()}
+	w := &write{recordCount: len(c.records), hasParts: len(c.parts) > 0, results: make(chan writeResult, len(u.targets)), startTime: time.Now()}
 	if w.slice, err = slice.Encode(header, c.records); err != nil {
 		return nil, err
 	}
-	w.isSplittable.Store(len(c.records) > 1)
 
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -92,8 +84,8 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 			if t.isStalled = false; err == nil {
 				w.written.Acknowledged[t.index] = true
 				u.verified[w.written.Address.Digest] = addServer(u.verified[w.written.Address.Digest], t.index)
-				u.reportSent(len(w.records), w.written.Address.Length)
-			} else if !errors.Is(err, errTooLarge) {
+				u.reportSent(w.recordCount, w.written.Address.Length)
+			} else {
 				t.fail(err)
 			}
 			w.results <- writeResult{t, err, time.Since(w.startTime)}
@@ -115,23 +107,17 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 		validLength = w.pack.ValidLengths[t.index]
 		u.mutex.Unlock()
 	}
-	recordInterruption := func() error {
-		if u.sizer.recordInterruption(w.size) && w.isSplittable.Load() || w.isReplaced.Load() {
-			w.isReplaced.Store(true)
-			return errTooLarge
-		}
-		return nil
-	}
 	err := t.Prepare(t.ctx)
 	if err != nil {
 		return err
 	} else if validLength == address.Offset {
 		sentAt := u.Now()
 		options := packstore.AppendOptions{BytesPerSecond: u.initialRate, OnAppend: func(modTime time.Time) { t.OnAppend(modTime, sentAt) }}
-		if w.pack != nil && len(w.parts) == 0 {
+		if w.pack != nil && !w.hasParts {
 			options.WindowSize = GetWindowSize(len(w.slice.Data))
 		}
 		if err = t.Packs.Append(t.ctx, w.slice, options); err == nil {
+			u.sizer.RecordSuccess()
 			u.finishAppend(t, w)
 			return nil
 		}
@@ -143,19 +129,14 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 			return err
 		})
 	})
-	switch {
-	case errors.Is(err, transport.ErrNoSpace), errors.Is(err, transport.ErrRejected), t.ctx.Err() != nil:
+	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected) || t.ctx.Err() != nil {
 		return cmp.Or(context.Cause(t.ctx), err)
-	case reliable.IsInterruption(err) && !errors.Is(err, packstore.ErrDisplaced):
-		err = recordInterruption()
-	default:
-		err = nil
+	} else if reliable.IsInterruption(err) && !errors.Is(err, packstore.ErrDisplaced) {
+		u.sizer.RecordInterruption(len(w.slice.Data))
 	}
-	if err == nil {
-		err = t.Packs.WriteSideFileWhile(t.ctx, address, w.slice.Data, recordInterruption)
-	}
+	err = t.Packs.WriteSideFileWithSizer(t.ctx, address, w.slice.Data, u.sizer.WriteSizer)
 	// While a server is down, the other one keeps the pack. Otherwise each push of the outage would have its own.
-	if w.pack != nil && (err == nil || errors.Is(err, errTooLarge)) {
+	if w.pack != nil && err == nil {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		u.retirePack(w.pack, t)
@@ -208,7 +189,6 @@ func (u *Uploader) startUnlock(t *target, packID codec.ID) {
 
 // waitForWrite returns nil once one server has the slice of w, and each other one has it, has failed or has stalled.
 func (u *Uploader) waitForWrite(ctx context.Context, w *write) (err error) {
-	defer w.isSplittable.Store(false)
 	waitContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var slowest writeResult
@@ -220,16 +200,14 @@ func (u *Uploader) waitForWrite(ctx context.Context, w *write) (err error) {
 		case t := <-stalled:
 			u.mutex.Lock()
 			defer u.mutex.Unlock()
-			t.isStalled = !w.written.Acknowledged[t.index]
+			t.isStalled = t.writeCount > 0 && !w.written.Acknowledged[t.index]
 			return nil
 		case result := <-w.results:
-			if errors.Is(result.err, errTooLarge) {
-				return errTooLarge
-			} else if result.err != nil {
+			if result.err != nil {
 				err = cmp.Or(result.target.getError(), err, result.err)
 			} else if slowest = result; remainingCount > 1 {
 				go func() {
-					if peer := u.getPeer(result.target); peer.Packs.Client.WaitUntilStalled(waitContext, result.target.Packs.Client) == nil {
+					if peer := u.getPeer(result.target); u.IsStalled(peer.index) || peer.Err == nil && peer.Packs.Client.WaitUntilStalled(waitContext, result.target.Packs.Client) == nil {
 						stalled <- peer
 					}
 				}()
@@ -240,12 +218,16 @@ func (u *Uploader) waitForWrite(ctx context.Context, w *write) (err error) {
 		return err
 	}
 	roundTripTime := slowest.target.Packs.Client.GetTiming().GetRoundTripTime()
-	sharedSize := int64(w.size)
+	sharedSize := int64(len(w.slice.Data))
 	if w.pack == nil {
-		u.sizer.recordSuccess(w.size, slowest.elapsed, roundTripTime)
+		latency := roundTripTime
+		if !slowest.target.Packs.Client.CanPipeline() {
+			latency *= 3 // the directory, the data and the check
+		}
+		u.sizer.recordDuration(len(w.slice.Data), slowest.elapsed, latency, roundTripTime)
 		sharedSize *= windowPartCount
 	}
-	if w.size >= initialPartSize/4 {
+	if len(w.slice.Data) >= minPartSize {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		u.state.BytesPerSecond = int64(transport.EstimateRate(sharedSize, slowest.elapsed, roundTripTime))
