@@ -38,6 +38,8 @@ type PushOptions struct {
 	Branches []string
 	// Tags also pushes every tag.
 	Tags bool
+	// AllowLarge pushes more than the max-push-size of a remote of format 3, which is otherwise ErrInvalid.
+	AllowLarge bool
 }
 
 // PushResult describes a push.
@@ -75,7 +77,7 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})
 			}
 		}
-		pushed, err := t.tracker.Push(ctx, backend.PushRequest{Heads: heads})
+		pushed, err := t.tracker.Push(ctx, backend.PushRequest{Heads: heads, AllowsLarge: options.AllowLarge})
 		result.Status, result.Refs = pushed.Status, nil
 		for index, head := range heads {
 			if err == nil && pushed.GetStatus(index) == PushUpToDate && slices.Contains(mapped, store.Ref{Name: head.Name, Hash: head.Commit}) {

@@ -67,6 +67,7 @@ so run ` + "`bkv sync`" + `. 5: only one server of the pair has them. 6: the out
 		ValidArgsFunction: a.completeArguments(completeRemotes, completeRevisions),
 	}
 	command.Flags().BoolVar(&options.Tags, "tags", false, "also save every tag")
+	command.Flags().BoolVar(&options.AllowLarge, "allow-large", false, "push more than the remote's max-push-size")
 	pushesAll := command.Flags().Bool("all", false, "save every branch")
 	acceptGitFlag(command, "set-upstream", "u")
 	acceptGitFlag(command, "atomic", "")

@@ -158,7 +158,11 @@ func (l *lookup) storeRecord(query object.Hash, location objectindex.Location, r
 	} else if !hash.Matches(query) {
 		return false, nil
 	}
-	l.reader.session.RecordReceived(1, int64(len(record)))
+	if l.isStrict { // such a lookup only checks what a server has
+		l.reader.session.RecordHashed(int64(len(record)))
+	} else {
+		l.reader.session.RecordReceived(1, int64(len(record)))
+	}
 	if err := l.store(hash, record); errors.Is(err, objectcache.ErrRejectedCopy) {
 		return false, nil
 	} else if err != nil {

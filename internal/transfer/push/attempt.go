@@ -207,7 +207,8 @@ func newAttempt(ctx context.Context, p *push) (*attempt, error) {
 	a.ctx, a.cancel = context.WithCancel(ctx)
 	a.uploader = upload.New(ctx, upload.Config{
 		Servers: destinations, Local: a.local, Sizes: environment.Sizes, Now: environment.Now, GenerateID: p.session.GenerateID,
-		OnProgress: environment.OnProgress, OnSent: p.session.RecordSent, SaveState: func(*upload.State) { p.state.save(p.session.Config) },
+		OnProgress: environment.OnProgress, OnSent: p.session.RecordSent, OnRead: p.session.RecordHashed,
+		SaveState: func(*upload.State) { p.state.save(p.session.Config) },
 	}, &p.state.State, p.verified)
 	if err := a.initializeRefs(ctx); err != nil {
 		a.close()

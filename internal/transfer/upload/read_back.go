@@ -64,7 +64,7 @@ func (u *Uploader) completeSlice(ctx context.Context, t *target, next *WrittenSl
 	}
 	// Readable bytes may not be durable, but a side file with them is.
 	data, err := readSlice(ctx, t, next.Address)
-	if err == nil && mayCount {
+	if u.OnRead(int64(len(data))); err == nil && mayCount {
 		u.recordReadBack(next.Address.Digest, t.index)
 		return nil
 	}

@@ -55,6 +55,8 @@ type Config struct {
 	// OnProgress is backend.Environment.OnProgress. OnSent receives each slice that a server has acknowledged.
 	OnProgress func(transferredBytes, plannedBytes int64)
 	OnSent     func(objectCount int, byteCount int64)
+	// OnRead receives the length of each slice that has been read back.
+	OnRead func(byteCount int64)
 	// SaveState stores the state, which it must not retain, so that another command can resume the work.
 	SaveState func(*State)
 }
