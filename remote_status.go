@@ -134,13 +134,18 @@ type ReflogEntry struct {
 // not empty, are the names and globs to select; one that matches nothing is ErrRevisionNotFound. It skips a server that
 // has lost data. If it reads only one server of a pair, it returns the moves with ErrPartial.
 func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches ...string) ([]ReflogEntry, error) {
+	return r.ReadRecentReflog(ctx, remoteName, 0, branches...)
+}
+
+// ReadRecentReflog is ReadReflog for the newest maxCount moves, or for all if that is 0. It reads no older ones.
+func (r *Repository) ReadRecentReflog(ctx context.Context, remoteName string, maxCount int, branches ...string) ([]ReflogEntry, error) {
 	if err := validateBranchPatterns(branches); err != nil {
 		return nil, err
 	}
 	var moves []backend.Move
 	var partialErr error
 	err := r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
-		if moves, err = session.ListMoves(ctx, (&transfer{}).getPatterns(branches)); err == nil {
+		if moves, err = session.ListMoves(ctx, (&transfer{}).getPatterns(branches), max(maxCount, 0)); err == nil {
 			partialErr = session.CheckReadComplete()
 		}
 		return err
@@ -160,6 +165,9 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 		if !slices.ContainsFunc(entries, func(entry ReflogEntry) bool { return refname.Match(pattern, entry.Name) }) {
 			err = failure.Errorf(ErrRevisionNotFound, "no branch or tag matches %q; `bkv ls-remote` lists them", pattern)
 		}
+	}
+	if maxCount > 0 {
+		entries = entries[:min(len(entries), maxCount)]
 	}
 	return entries, errors.Join(err, partialErr)
 }

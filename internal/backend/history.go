@@ -10,8 +10,9 @@ import (
 // HistoryReader reads the earlier heads of refs. It succeeds if one server is usable, so its caller ends with
 // Session.CheckReadComplete.
 type HistoryReader interface {
-	// ListMoves returns the moves of the selected refs, newest first. A push that both servers have is one move.
-	ListMoves(ctx context.Context, patterns Patterns) ([]Move, error)
+	// ListMoves returns the moves of the selected refs, newest first. A push that both servers have is one move. Unless maxCount
+	// is 0, the moves after that many may be incomplete, and each ref then has at least one.
+	ListMoves(ctx context.Context, patterns Patterns, maxCount int) ([]Move, error)
 	// ListServerMoves returns what each of Config.URLs has recorded about all refs, for the search of the ref that had a commit first.
 	ListServerMoves(ctx context.Context) ([]ServerMoves, error)
 	// FindHeadAtDate returns the head that the branch name had at date, or zero if it did not exist. If the servers' records leave

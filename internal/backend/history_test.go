@@ -26,7 +26,7 @@ func TestMovesAndDatesFollowThePushes(t *testing.T) {
 				time.Sleep(time.Hour)
 
 				session := f.newClient().openSession(false)
-				moves := MustReturn(session.ListMoves(t.Context(), backend.Patterns{mainRef}))
+				moves := MustReturn(session.ListMoves(t.Context(), backend.Patterns{mainRef}, 0))
 				expectEqual(t, "the number of moves", len(moves), 3)
 				for index, move := range moves {
 					number := len(moves) - index

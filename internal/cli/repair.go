@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -201,7 +202,7 @@ func newReflogCommand(a *app) *cobra.Command {
 	command.Flags().UintVarP(&maxCount, "max-count", "n", 0, "show at most `N` moves")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		remoteName, branches := splitRemoteArgument(repository, args)
-		entries, err := repository.ReadReflog(ctx, remoteName, branches...)
+		entries, err := repository.ReadRecentReflog(ctx, remoteName, int(min(maxCount, math.MaxInt32)), branches...)
 		if command.Flags().Changed("max-count") {
 			entries = entries[:min(uint(len(entries)), maxCount)]
 		}

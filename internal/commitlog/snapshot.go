@@ -29,6 +29,13 @@ type Membership struct {
 	StaleReasons StaleReasons
 }
 
+// Loss says that pushes from before UnixTime may be missing from a member's records.
+type Loss struct {
+	UnixTime int64
+	// HadIntactPeer is set if the other member has supplied every saved push.
+	HadIntactPeer bool
+}
+
 // Snapshot is the payload of an entry in the record "state". The zero value is none, and precedes every snapshot.
 type Snapshot struct {
 	// Generation and Version order the snapshots, in that priority. Only an admission raises Generation.
@@ -37,8 +44,10 @@ type Snapshot struct {
 	// Members are one or two, in commit order.
 	Members                         []Membership
 	FeedGeneration, CollectionCount int64
-	Settings                        map[string]string
-	RequiredFeatures                []string
+	// Losses has an element for each return to service, oldest first.
+	Losses           []Loss
+	Settings         map[string]string
+	RequiredFeatures []string
 }
 
 // Compare orders snapshots by age. Two different ones can be equally old.
@@ -56,7 +65,7 @@ func (s Snapshot) NewVersion(id codec.ID) Snapshot {
 	settings := map[string]string{}
 	maps.Copy(settings, s.Settings)
 	s.Version, s.ID, s.Settings = s.Version+1, id, settings
-	s.Members, s.RequiredFeatures = slices.Clone(s.Members), slices.Clone(s.RequiredFeatures)
+	s.Members, s.Losses, s.RequiredFeatures = slices.Clone(s.Members), slices.Clone(s.Losses), slices.Clone(s.RequiredFeatures)
 	return s
 }
 
@@ -80,6 +89,9 @@ func (s Snapshot) Merge(other Snapshot) (merged Snapshot, hasSuccessor bool) {
 	merged = s.NewVersion(codec.ComputeDigest(slices.Concat(s.ID[:], other.ID[:])))
 	merged.FeedGeneration, merged.CollectionCount = max(s.FeedGeneration, other.FeedGeneration), max(s.CollectionCount, other.CollectionCount)
 	merged.RequiredFeatures = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.RequiredFeatures, other.RequiredFeatures))))
+	if len(other.Losses) > len(s.Losses) {
+		merged.Losses = slices.Clone(other.Losses)
+	}
 	for index, member := range other.Members {
 		if merged.Members[index].StaleReasons |= member.StaleReasons; member.Epoch != s.Members[index].Epoch {
 			merged.Members[index].StaleReasons |= StaleLoss
@@ -96,7 +108,11 @@ func (s Snapshot) Encode() []byte {
 		buffer = append(codec.AppendBytes(buffer, member.Directory), member.Epoch[:]...)
 		buffer = append(codec.AppendInt(buffer, member.EpochCount), byte(member.StaleReasons))
 	}
-	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, s.FeedGeneration), s.CollectionCount), len(s.Settings))
+	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, s.FeedGeneration), s.CollectionCount), len(s.Losses))
+	for _, loss := range s.Losses {
+		buffer = codec.AppendBool(codec.AppendInt(buffer, loss.UnixTime), loss.HadIntactPeer)
+	}
+	buffer = codec.AppendInt(buffer, len(s.Settings))
 	for _, name := range slices.Sorted(maps.Keys(s.Settings)) {
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, name), s.Settings[name])
 	}
@@ -115,6 +131,9 @@ func DecodeSnapshot(payload []byte) (Snapshot, error) {
 		s.Members = append(s.Members, Membership{string(decoder.ReadBytes()), decoder.ReadID(), decoder.ReadInt(), StaleReasons(decoder.ReadUint8())})
 	}
 	s.FeedGeneration, s.CollectionCount, s.Settings = decoder.ReadInt(), decoder.ReadInt(), map[string]string{}
+	for range decoder.ReadCount(2) {
+		s.Losses = append(s.Losses, Loss{decoder.ReadInt(), decoder.ReadBool()})
+	}
 	for range decoder.ReadCount(2) {
 		name := string(decoder.ReadBytes())
 		s.Settings[name] = string(decoder.ReadBytes())

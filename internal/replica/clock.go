@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"time"
 )
 
@@ -27,6 +28,17 @@ func (m *Member) ObserveClock(modTime, sentAt time.Time) {
 	if old := m.clock; old == nil || observed.high-observed.low < old.high-old.low || observed.low > old.high+skew || observed.high < old.low-skew {
 		m.clock = &observed
 	}
+}
+
+// MeasureClock observes the server's clock through a derived file, which needs write access.
+func (m *Member) MeasureClock(ctx context.Context) error {
+	clockPath, sentAt := m.GetPath(BucketDirectory+"/clock"), m.session.now()
+	if err := m.Client.Replace(ctx, clockPath, nil); err != nil {
+		return err
+	}
+	info, err := m.Client.Stat(ctx, clockPath)
+	m.ObserveClock(info.ModTime, sentAt)
+	return err
 }
 
 // GetTimeBounds returns bounds of the current time in Unix seconds. They are equal if two clocks agree, or if no server's clock has

@@ -3,19 +3,22 @@ package replica
 import (
 	"context"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/commitlog"
 )
 
-const maxScanSize = 1 << 20
+const (
+	// probeSize holds the starts of two ordinary entries.
+	probeSize   = 832
+	maxScanSize = 1 << 20
+)
 
 // readEntries returns the accepted entries that start in [start, end), oldest first.
 func (m *Member) readEntries(ctx context.Context, ref commitlog.RefID, start, end int64) (entries []Entry, _ error) {
 	offset := max(0, start-commitlog.LookbehindSize)
 	// The range is extended until it has the whole append, and the receipt, of an entry that starts at its end.
-	for margin := int64(tailReadSize / 2); ; margin *= 8 {
+	for margin := int64(512); ; margin *= 8 {
 		extent, err := m.ReadExtent(ctx, m.GetRecordPath(ref), offset, end-offset+margin)
 		if err != nil {
 			return nil, err
@@ -41,14 +44,14 @@ func (m *Member) readEntries(ctx context.Context, ref commitlog.RefID, start, en
 }
 
 // IterateEntries yields last, which is an entry of ref unless it is zero, and then the earlier accepted entries, newest first.
-// Its reads grow from 2 KiB to 1 MiB. It yields an error last.
+// Its reads grow from 2 KB to 1 MiB. It yields an error last.
 func (m *Member) IterateEntries(ctx context.Context, ref commitlog.RefID, last Entry) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		if last.Name == "" || !yield(last, nil) {
 			return
 		}
 		// No entry fits before one that starts in the first window.
-		for end, size := last.Start, int64(2<<10); end >= commitlog.WindowSize; end, size = end-size, min(4*size, maxScanSize) {
+		for end, size := last.Start, int64(2*probeSize); end >= commitlog.WindowSize; end, size = end-size, min(4*size, maxScanSize) {
 			entries, err := m.readEntries(ctx, ref, max(0, end-size), end)
 			if err != nil {
 				yield(Entry{}, err)
@@ -63,37 +66,60 @@ func (m *Member) IterateEntries(ctx context.Context, ref commitlog.RefID, last E
 	}
 }
 
-// SearchEntries returns the last entry up to last for which isEarly is true, or zero. isEarly must be true up to some entry, and false
-// after it. The search reads 2 KB at each step, and doubles its distance from last until it has passed the result.
-func (m *Member) SearchEntries(ctx context.Context, ref commitlog.RefID, last Entry, isEarly func(Entry) bool) (found Entry, _ error) {
-	if last.Name == "" || isEarly(last) {
-		return last, nil
+// SearchEntries returns the last entry up to last whose key is at most limit, and the entry after that. Either can be zero. The keys
+// must ascend. The search interpolates, and reads about 1.5 KB at each step.
+func (m *Member) SearchEntries(ctx context.Context, ref commitlog.RefID, last Entry, getKey func(Entry) int64, limit int64) (found, next Entry, _ error) {
+	if last.Name == "" || getKey(last) <= limit {
+		return last, next, nil
 	}
-	// The result is found, or starts in [low, high).
-	const probeSize = 1 << 10
-	low, high := int64(0), last.Start
-	for distance := int64(probeSize); low < high; distance = min(16*distance, math.MaxInt32<<8) {
-		start := max(low+(high-low-probeSize)/2, high-distance, low)
+	// interpolate returns the offset at which the line through two entries has the key limit, or -1.
+	interpolate := func(a, b Entry) int64 {
+		offset := float64(b.Start) - (float64(getKey(b))-float64(limit))/(float64(getKey(b))-float64(getKey(a)))*float64(b.Start-a.Start)
+		if offset >= 0 && offset <= float64(last.Start) {
+			return int64(offset)
+		}
+		return -1
+	}
+	// The result is found, or starts in [low, high). slowCount counts the recent steps that have not halved that range.
+	low, high, next, slowCount := int64(0), last.Start, last, 0
+	for low < high {
+		start, length := (low+high)/2, high-low
+		if next.Start == last.Start && found.Name == "" && slowCount < 3 {
+			start = high
+		} else if found.Name == "" && slowCount < 3 {
+			start = interpolate(next, last)
+		} else if slowCount < 3 {
+			start = interpolate(found, next)
+		}
+		start = max(low, min(start-probeSize/2, high-probeSize))
 		var entries []Entry
 		end := start
 		for size := int64(probeSize); len(entries) == 0 && end < high; size = min(4*size, maxScanSize) {
 			var err error
 			if entries, err = m.readEntries(ctx, ref, end, min(high, end+size)); err != nil {
-				return Entry{}, err
+				return Entry{}, Entry{}, err
 			}
 			end = min(high, end+size)
 		}
-		switch lateIndex := slices.IndexFunc(entries, func(entry Entry) bool { return !isEarly(entry) }); {
+		lateIndex := slices.IndexFunc(entries, func(entry Entry) bool { return getKey(entry) > limit })
+		switch {
 		case lateIndex > 0:
-			return entries[lateIndex-1], nil
-		case lateIndex == 0 || len(entries) == 0:
-			high = start
+			return entries[lateIndex-1], entries[lateIndex], nil
+		case lateIndex == 0:
+			next, high = entries[0], start
+		case len(entries) == 0:
+			high, slowCount = start, 2
 		default:
 			found, low = entries[len(entries)-1], end
 		}
+		if slowCount++; high-low <= length/2 {
+			slowCount = max(0, min(slowCount-2, 2))
+		}
 	}
-	return found, nil
+	return found, next, nil
 }
+
+func getFirstSequence(entry Entry) int64 { return entry.Moves[0].Sequence }
 
 // IterateMoves yields the moves of ref up to maxSequence, newest first. A move that an entry repeats is yielded once. It starts at
 // the cached record if that has reached maxSequence, and otherwise reads the record. It yields an error last.
@@ -105,7 +131,7 @@ func (m *Member) IterateMoves(ctx context.Context, ref commitlog.RefID, maxSeque
 		}
 		var last Entry
 		if err == nil {
-			last, err = m.SearchEntries(ctx, ref, record.Entry, func(entry Entry) bool { return entry.Moves[0].Sequence <= maxSequence })
+			last, _, err = m.SearchEntries(ctx, ref, record.Entry, getFirstSequence, maxSequence)
 		}
 		if err != nil {
 			yield(commitlog.Move{}, err)
@@ -134,7 +160,7 @@ func (m *Member) FindMove(ctx context.Context, ref commitlog.RefID, sequence int
 	if err != nil {
 		return commitlog.Move{}, err
 	}
-	entry, err := m.SearchEntries(ctx, ref, record.Entry, func(entry Entry) bool { return entry.Moves[0].Sequence <= sequence })
+	entry, _, err := m.SearchEntries(ctx, ref, record.Entry, getFirstSequence, sequence)
 	if index := slices.IndexFunc(entry.Moves, func(move commitlog.Move) bool { return move.Sequence == sequence }); index >= 0 {
 		return entry.Moves[index], nil
 	}

@@ -246,7 +246,7 @@ func (s *Session) GetSeenState() backend.SeenState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	seen := backend.SeenState{ServerCount: len(s.snapshot.Members), SentCommits: slices.Clone(s.State.SentCommits)}
-	seen.HasSeenLoss = slices.ContainsFunc(s.snapshot.Members, func(member commitlog.Membership) bool { return member.EpochCount > 1 })
+	seen.HasSeenLoss = len(s.snapshot.Losses) > 0
 	for _, m := range s.Members {
 		heads := make(map[string]object.Hash, len(m.seen))
 		for name, move := range m.seen {

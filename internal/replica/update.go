@@ -12,9 +12,12 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
+const maxLossCount = 500
+
 // appendToState makes one attempt at an append to "state", and reads the record back.
 func (m *Member) appendToState(ctx context.Context, retry *Retry, read logRead) (view logView, err error) {
 	var replies []transport.Reply
+	sentAt := m.session.now()
 	err = m.UseReserve(ctx, func() (err error) {
 		replies, err = m.runWriteBatch(ctx, retry.failureCount, append([]transport.Request{read.newAppend(false)}, read.listRequests()...)...)
 		return err
@@ -22,6 +25,7 @@ func (m *Member) appendToState(ctx context.Context, retry *Retry, read logRead) 
 	if err != nil {
 		return view, err
 	}
+	m.ObserveClock(replies[2].Info.ModTime, sentAt)
 	return m.finishStateView(ctx, read, replies[1:])
 }
 
@@ -210,6 +214,14 @@ func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, ta
 		member := &next.Members[index]
 		member.Epoch, member.EpochCount, member.StaleReasons = s.GenerateID(), member.EpochCount+1, 0
 	}
+	// A snapshot must fit in a frame. The first loss bounds the others, and one without an intact peer matters most.
+	if len(next.Losses) >= maxLossCount {
+		index := 1 + max(0, slices.IndexFunc(next.Losses[1:], func(loss commitlog.Loss) bool { return loss.HadIntactPeer }))
+		next.Losses = slices.Delete(next.Losses, index, index+1)
+	}
+	_, now := s.GetTimeBounds()
+	hasIntactPeer := slices.ContainsFunc(begun.Members, func(member commitlog.Membership) bool { return member.StaleReasons == 0 })
+	next.Losses = append(next.Losses, commitlog.Loss{UnixTime: max(0, now), HadIntactPeer: hasIntactPeer})
 	err := s.publishSnapshot(ctx, next, func() error {
 		// The bases follow the copy, so a disk snapshot from before this check lacks them, and makes the entries void.
 		if err := s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *Member) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/fetch"
 	"github.com/cuvela/bkv/internal/transfer/push"
+	"github.com/cuvela/bkv/internal/transfer/reflog"
 )
 
 // Version is the format version.
@@ -39,6 +40,7 @@ type Session struct {
 	*replica.Session
 	fetch.Client
 	*push.Pusher
+	reflog.Reader
 	unfinished
 }
 
@@ -48,7 +50,7 @@ func (Protocol) Open(config backend.Config) (backend.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{Session: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers)}, nil
+	return &Session{Session: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers), Reader: reflog.NewReader(servers)}, nil
 }
 
 // Create implements backend.Session.

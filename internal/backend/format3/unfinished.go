@@ -6,7 +6,6 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/loss"
-	"github.com/cuvela/bkv/internal/object"
 )
 
 // unfinished refuses the operations that format 3 lacks so far. Its methods are one level of embedding deeper than those of any other
@@ -17,18 +16,6 @@ type refusals struct{}
 
 func refuse(operation string) error {
 	return failure.Errorf(failure.ErrInvalid, "format 3 is under construction, and lacks %s", operation)
-}
-
-func (refusals) ListMoves(context.Context, backend.Patterns) ([]backend.Move, error) {
-	return nil, refuse("the reflog")
-}
-
-func (refusals) ListServerMoves(context.Context) ([]backend.ServerMoves, error) {
-	return nil, refuse("the reflog")
-}
-
-func (refusals) FindHeadAtDate(context.Context, string, backend.Date) (object.Hash, error) {
-	return object.Hash{}, refuse("dates")
 }
 
 func (refusals) ReadStatus(context.Context, []backend.Head) ([]backend.ServerStatus, error) {

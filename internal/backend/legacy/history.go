@@ -16,7 +16,7 @@ import (
 )
 
 // ListMoves implements backend.HistoryReader.
-func (s *Session) ListMoves(ctx context.Context, patterns backend.Patterns) (converted []backend.Move, err error) {
+func (s *Session) ListMoves(ctx context.Context, patterns backend.Patterns, _ int) (converted []backend.Move, err error) {
 	moves, err := fetch.ListRefMoves(ctx, s.Servers, patterns)
 	for _, move := range moves {
 		converted = append(converted, backend.Move{

@@ -1,0 +1,278 @@
+package reflog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transfer/fetch"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+const maxCandidateCount = 8
+
+// interval is a range of Unix times, with both ends.
+type interval struct{ earliest, latest int64 }
+
+// estimate is what one record shows about a date.
+type estimate struct {
+	member *replica.Member
+	// record has the entry of current.
+	record replica.Record
+	// current is the last move that may precede the date, and next the move after it. Either can be zero.
+	current, next move
+	// contradicted are the heads that an earlier run of ascending times shows for the date, although it ends after the date.
+	contradicted []object.Hash
+}
+
+// FindHeadAtDate implements backend.HistoryReader.
+func (r Reader) FindHeadAtDate(ctx context.Context, name string, date backend.Date) (head object.Hash, _ error) {
+	err := r.readRefs(ctx, backend.Patterns{name}, func(ctx context.Context, refs replica.Refs) error {
+		bounds, err := r.resolveDate(ctx, date)
+		if err != nil {
+			return err
+		}
+		var estimates sync.Map
+		if err := r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
+			found, err := searchRecord(ctx, m, refs[m][name], bounds.latest)
+			estimates.Store(m, found)
+			return err
+		}); err != nil {
+			return err
+		}
+		var usable []*estimate
+		for _, m := range r.session.ListUsable() {
+			found, _ := estimates.Load(m)
+			usable = append(usable, found.(*estimate))
+		}
+		var doubt doubt
+		if head, doubt, err = r.combineEstimates(ctx, usable, bounds); err != nil || doubt.cause == "" {
+			return err
+		}
+		if bounds.earliest != bounds.latest {
+			doubt.cause = fmt.Sprintf("no server's clock confirms this machine's, so that relative date lies between %s and %s",
+				time.Unix(bounds.earliest, 0).Format(time.RFC3339), time.Unix(bounds.latest, 0).Format(time.RFC3339))
+		}
+		return failure.Errorf(failure.ErrInvalid, "the head of branch %s at %q is ambiguous: %s. It may have been %s; "+
+			"choose a commit with `bkv reflog` or `bkv log`", strings.TrimPrefix(name, backend.BranchPrefix), date.Text, doubt.cause, strings.Join(doubt.candidates, " or "))
+	})
+	if err != nil {
+		return object.Hash{}, err
+	}
+	return head, nil
+}
+
+// resolveDate bounds date. For a relative one it reads the servers' clocks, or without write access the time of their last push.
+func (r Reader) resolveDate(ctx context.Context, date backend.Date) (interval, error) {
+	if date.IsNow() {
+		return interval{math.MaxInt64 / 2, math.MaxInt64 / 2}, nil
+	}
+	var err error
+	var mutex sync.Mutex
+	var lastPushTimes []int64
+	if date.IsRelative() {
+		err = r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
+			if err := m.MeasureClock(ctx); !errors.Is(err, transport.ErrRejected) && !errors.Is(err, transport.ErrNoSpace) && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			info, err := m.Client.Stat(ctx, m.GetWitnessPath())
+			if errors.Is(err, fs.ErrNotExist) {
+				info, err = m.Client.Stat(ctx, m.GetPath(replica.StatePath))
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				lastPushTimes = append(lastPushTimes, info.ModTime.Unix())
+			}
+			return err
+		})
+	}
+	earliest, latest := r.session.GetTimeBounds()
+	if len(lastPushTimes) == len(r.session.ListUsable()) && err == nil {
+		if lastPushTime := slices.Max(lastPushTimes); max(lastPushTime-earliest, earliest-lastPushTime) > replica.MaxClockSkew {
+			earliest, latest = min(earliest, lastPushTime), max(latest, lastPushTime)
+		}
+	} else if latest-earliest <= replica.MaxClockSkew {
+		latest = earliest
+	}
+	return interval{date.Resolve(time.Unix(earliest, 0)).Unix(), date.Resolve(time.Unix(latest, 0)).Unix()}, err
+}
+
+// searchRecord searches each run of ascending times for the last move whose time may precede date.
+func searchRecord(ctx context.Context, m *replica.Member, record replica.Record, date int64) (*estimate, error) {
+	result := &estimate{member: m, record: replica.Record{Ref: record.Ref}}
+	// findMove returns the last move up to the entry last whose key is at most limit, with its entry, and the move after it.
+	findMove := func(last replica.Entry, getKey func(commitlog.Move) int64, limit int64) (found replica.Entry, next commitlog.Move, _ error) {
+		found, following, err := m.SearchEntries(ctx, record.Ref, last, func(entry replica.Entry) int64 { return getKey(entry.Moves[0]) }, limit)
+		if index := slices.IndexFunc(found.Moves, func(candidate commitlog.Move) bool { return getKey(candidate) > limit }); index >= 0 {
+			following.Moves, found.Moves = found.Moves[index:], found.Moves[:index]
+		}
+		return found, append(slices.Clip(following.Moves), next)[0], err
+	}
+	for last := record.Entry; last.Name != ""; {
+		runStart := min(last.GetMove().RunStart, last.GetMove().Sequence)
+		if result.record.Name == "" || last.GetMove().EarliestTime > date {
+			found, next, err := findMove(last, func(candidate commitlog.Move) int64 {
+				if candidate.Sequence < runStart {
+					return math.MinInt64 / 2
+				}
+				return candidate.EarliestTime
+			}, date)
+			if err != nil {
+				return nil, err
+			}
+			if result.record.Name != "" {
+				result.contradicted = append(result.contradicted, found.GetMove().Head)
+			} else if result.next.Move = cmp.Or(next, result.next.Move); found.GetMove().Sequence >= runStart {
+				result.record.Entry, result.current.Move = found, found.GetMove()
+			}
+		}
+		if runStart <= 1 {
+			break
+		}
+		var err error
+		if last, _, err = findMove(last, func(candidate commitlog.Move) int64 { return candidate.Sequence }, runStart-1); err != nil {
+			return nil, err
+		}
+	}
+	// A push reads the record before it takes its time. A modification time counts unless it shows that the server's clock is slow.
+	result.current.tightenLatest(result.record.ArrivalTime)
+	if modTime := record.ModTime.Unix(); !result.next.Head.IsZero() && result.next.EarliestTime >= result.current.EarliestTime {
+		result.current.tightenLatest(result.next.EarliestTime)
+	} else if result.current.LatestTime == 0 && modTime+replica.MaxClockSkew >= result.current.EarliestTime {
+		result.current.tightenLatest(modTime)
+	}
+	return result, nil
+}
+
+// precedes reports whether m has certainly happened by date, to within the tolerance of clocks.
+func (m *move) precedes(date int64) bool {
+	return m.Head.IsZero() || date >= math.MaxInt64/2 ||
+		(m.LatestTime != 0 && (m.LatestTime <= date || (m.EarliestTime <= date && m.LatestTime-m.EarliestTime <= replica.MaxClockSkew)))
+}
+
+// doubt says why a date has several candidates. Its cause is empty if the date has one.
+type doubt struct {
+	cause      string
+	candidates []string
+}
+
+func (d *doubt) addCandidates(cause string, heads ...object.Hash) {
+	d.cause = cmp.Or(d.cause, cause)
+	for _, head := range heads {
+		name := fmt.Sprintf("%.12s", head)
+		if head.IsZero() {
+			name = "absent"
+		}
+		if !slices.Contains(d.candidates, name) {
+			d.candidates = append(d.candidates, name)
+		}
+	}
+}
+
+const (
+	clockCause = "the clocks of the machines that pushed around that time contradict each other, or the server's, or a push was delayed"
+	splitCause = "the two servers had diverged on it"
+	gapCause   = "after an outage or a restore, the usable servers have a gap in their record of that time"
+)
+
+// combineEstimates returns the newer head of the servers, as a fetch at date would have.
+func (r Reader) combineEstimates(ctx context.Context, estimates []*estimate, date interval) (_ object.Hash, result doubt, err error) {
+	slices.SortStableFunc(estimates, func(a, b *estimate) int { return cmp.Compare(b.current.Generation, a.current.Generation) })
+	newer, older := estimates[0], estimates[len(estimates)-1]
+	current := newer.current
+	if older.current.Head == current.Head {
+		current.tightenLatest(older.current.LatestTime)
+		current.Sequence = max(current.Sequence, older.current.Sequence)
+	} else if !older.current.Head.IsZero() {
+		history := fetch.NewHistory(r.session, []download.Target{download.NewTarget(newer.record.Ref, current.Move)})
+		defer history.Close()
+		if isContained, err := history.Contains(ctx, newer.member, newer.record, older.current.Head, older.current.Generation); err != nil {
+			return current.Head, result, err
+		} else if !isContained {
+			result.addCandidates(splitCause, current.Head, older.current.Head)
+		}
+	}
+	for _, next := range estimates {
+		if len(next.contradicted) > 0 {
+			result.addCandidates(clockCause, append(next.contradicted, current.Head)...)
+		}
+	}
+	if !current.precedes(date.earliest) {
+		candidates, err := r.listEarlierCandidates(ctx, estimates, current.Head, date.earliest)
+		if err != nil {
+			return current.Head, result, err
+		} else if len(candidates) > 1 {
+			result.addCandidates(clockCause, candidates...)
+		}
+	}
+	if afterGap, hasGap := r.findGap(estimates, current.Move, date); hasGap {
+		result.addCandidates(gapCause, current.Head)
+		if result.candidates = append(result.candidates, fmt.Sprintf("any commit up to %.12s", afterGap)); afterGap.IsZero() {
+			result.candidates[len(result.candidates)-1] = "a commit that the servers have lost"
+		}
+	}
+	return current.Head, result, nil
+}
+
+// listEarlierCandidates returns the heads from the last that has certainly preceded date up to head. An entry that a repeat follows
+// may show that head has.
+func (r Reader) listEarlierCandidates(ctx context.Context, estimates []*estimate, head object.Hash, date int64) (candidates []object.Hash, _ error) {
+	for _, next := range estimates {
+		if next.current.Head != head {
+			continue
+		}
+		var moves []*move
+		if err := next.member.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) (err error) {
+			moves, err = readMoves(ctx, m, next.record.Ref, next.record.Entry, func(count int, oldest *move) bool {
+				return oldest.precedes(date) || count >= maxCandidateCount
+			})
+			return err
+		}); err != nil {
+			return nil, fmt.Errorf("%s: %w", next.member.URL, err)
+		}
+		var heads []object.Hash
+		for index, candidate := range moves {
+			if heads = append(heads, candidate.Head); candidate.precedes(date) || (index > 0 && moves[index-1].EarliestTime <= date) {
+				break
+			} else if index == len(moves)-1 && index < maxCandidateCount {
+				heads = append(heads, object.Hash{})
+			}
+		}
+		if slices.Reverse(heads); candidates == nil || len(heads) < len(candidates) {
+			candidates = heads
+		}
+	}
+	return candidates, nil
+}
+
+// findGap reports whether a move that no usable server has may have followed current by date. afterGap is a later head, or zero.
+func (r Reader) findGap(estimates []*estimate, current commitlog.Move, date interval) (afterGap object.Hash, hasGap bool) {
+	nextTime, isContinued := int64(math.MaxInt64), false
+	for _, server := range estimates {
+		if next := server.next.Move; !next.Head.IsZero() && next.Head != current.Head {
+			afterGap, nextTime = next.Head, min(nextTime, next.EarliestTime)
+			// A server that had missed current has an older previous head.
+			before := server.current.Move
+			before.Sequence = current.Sequence
+			isContinued = isContinued || isSuccessor(before, next)
+		}
+	}
+	if hasLossBetween(r.session.GetSnapshot().Losses, max(date.earliest+1, current.EarliestTime), nextTime) {
+		return object.Hash{}, true
+	}
+	return afterGap, !afterGap.IsZero() && !isContinued
+}

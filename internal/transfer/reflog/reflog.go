@@ -1,0 +1,274 @@
+// Package reflog reads the earlier heads of the refs of a remote of format 3 from their records.
+package reflog
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// Reader implements backend.HistoryReader.
+type Reader struct{ session *replica.Session }
+
+var _ backend.HistoryReader = Reader{}
+
+// NewReader returns the Reader of session. It has no state of its own.
+func NewReader(session *replica.Session) Reader { return Reader{session} }
+
+// move is a commitlog.Move with what its entries, and those of the other server, add to it.
+type move struct {
+	commitlog.Move
+	name string
+	urls []string
+	// previous is the head before it, or zero. followsGap is set if the ref has had other heads between the two.
+	previous   object.Hash
+	followsGap bool
+}
+
+// tightenLatest lowers the upper bound of the time of m to unixTime, unless that is 0.
+func (m *move) tightenLatest(unixTime int64) {
+	if unixTime != 0 && (m.LatestTime == 0 || unixTime < m.LatestTime) {
+		m.LatestTime = unixTime
+	}
+}
+
+// readMoves returns the moves of one record from last backwards, up to the first for which isOldest is true. That is called with
+// the number of newer moves.
+func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last replica.Entry, isOldest func(int, *move) bool) (moves []*move, _ error) {
+	for entry, err := range m.IterateEntries(ctx, ref, last) {
+		if err != nil {
+			return nil, err
+		}
+		for _, stored := range slices.Backward(entry.Moves) {
+			if len(moves) == 0 || moves[len(moves)-1].Head != stored.Head {
+				moves = append(moves, &move{Move: stored, name: entry.Name, urls: []string{m.URL}})
+			}
+			// A repeat follows the original, whose bounds are at least as narrow.
+			current := moves[len(moves)-1]
+			current.tightenLatest(stored.LatestTime)
+			if current.tightenLatest(entry.ArrivalTime); isOldest(len(moves)-1, current) {
+				return moves, nil
+			}
+		}
+	}
+	return moves, nil
+}
+
+// readRefs runs an operation that passes the selected records to read, and then checks the servers for losses.
+func (r Reader) readRefs(ctx context.Context, patterns backend.Patterns, read func(context.Context, replica.Refs) error) error {
+	return r.session.RunOperation(ctx, func(ctx context.Context) error {
+		refs, err := r.session.ReadRefs(ctx, patterns)
+		if err == nil {
+			err = r.session.CheckLosses(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return read(ctx, refs)
+	})
+}
+
+// refMoves has the moves of each ref by name, newest first.
+type refMoves map[string][]*move
+
+// readAllMoves returns, for each usable member, the moves of refs up to the first of each ref for which isOldest is true.
+func (r Reader) readAllMoves(ctx context.Context, refs replica.Refs, isOldest func(int, *move) bool) (map[*replica.Member]refMoves, error) {
+	var mutex sync.Mutex
+	servers := map[*replica.Member]refMoves{}
+	err := r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
+		own := refMoves{}
+		err := replica.RunParallel(ctx, replica.Refs{m: refs[m]}.ListNames(), func(ctx context.Context, name string) error {
+			moves, err := readMoves(ctx, m, refs[m][name].Ref, refs[m][name].Entry, isOldest)
+			mutex.Lock()
+			defer mutex.Unlock()
+			own[name] = moves
+			return err
+		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil {
+			servers[m] = own
+		}
+		return err
+	})
+	return servers, err
+}
+
+// ListMoves implements backend.HistoryReader. With maxCount, it reads no record further back than the last move of that many refs.
+func (r Reader) ListMoves(ctx context.Context, patterns backend.Patterns, maxCount int) (listed []backend.Move, _ error) {
+	var all []*move
+	if err := r.readRefs(ctx, patterns, func(ctx context.Context, refs replica.Refs) error {
+		names, minTime := refs.ListNames(), int64(math.MinInt64)
+		lastTimes := make([]int64, len(names))
+		for index, name := range names {
+			for _, records := range refs {
+				lastTimes[index] = max(lastTimes[index], records[name].GetMove().EarliestTime)
+			}
+		}
+		if slices.Sort(lastTimes); maxCount > 0 && len(names) >= maxCount {
+			minTime = lastTimes[len(names)-maxCount]
+		}
+		servers, err := r.readAllMoves(ctx, refs, func(count int, oldest *move) bool {
+			return maxCount > 0 && (count >= maxCount || oldest.EarliestTime < minTime)
+		})
+		all = nil
+		for _, name := range names {
+			var lists [][]*move
+			for _, m := range r.session.ListUsable() {
+				lists = append(lists, servers[m][name])
+			}
+			all = append(all, mergeMoves(lists, r.session.GetSnapshot().Losses)...)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	for _, next := range sortNewestFirst(all) {
+		slices.SortFunc(next.urls, func(a, b string) int {
+			return slices.Index(r.session.Config.URLs, a) - slices.Index(r.session.Config.URLs, b)
+		})
+		listed = append(listed, backend.Move{
+			Head: backend.Head{Name: next.name, Commit: next.Head}, Previous: next.previous, Author: next.Author,
+			Time: time.Unix(next.EarliestTime, 0), URLs: next.urls, FollowsGap: next.followsGap,
+		})
+	}
+	shown := listed[:min(len(listed), cmp.Or(maxCount, len(listed)))]
+	if index := slices.IndexFunc(shown, func(next backend.Move) bool { return next.FollowsGap }); index >= 0 {
+		r.session.ListUsable()[0].Warnf("the reflog may omit pushes, most recently before the move of %s to %.12s", shown[index].Name, shown[index].Commit)
+	} else if slices.ContainsFunc(r.session.GetSnapshot().Losses, func(loss commitlog.Loss) bool { return !loss.HadIntactPeer }) {
+		r.session.ListUsable()[0].Warnf("the reflog may omit pushes: after a loss of data, no intact server has supplied the entries")
+	}
+	return listed, nil
+}
+
+// mergeMoves returns the union of the servers' moves of one ref, newest first, with their predecessors.
+func mergeMoves(lists [][]*move, losses []commitlog.Loss) (merged []*move) {
+	// After an accepted loss, a ref can have one head several times.
+	type key struct {
+		head      object.Hash
+		isHealing bool
+	}
+	moves := map[key]*move{}
+	for _, list := range lists {
+		for index, next := range list {
+			next.followsGap = next.Sequence > 1 || next.Kind == commitlog.MoveHealing && !isRecoveredName(next.name)
+			if index+1 < len(list) {
+				before := list[index+1]
+				next.previous, next.followsGap = before.Head, !isSuccessor(before.Move, next.Move) || hasLossBetween(losses, before.EarliestTime, next.EarliestTime)
+			}
+			known := moves[key{next.Head, next.Kind == commitlog.MoveHealing}]
+			if known == nil || slices.Contains(known.urls, next.urls[0]) {
+				moves[key{next.Head, next.Kind == commitlog.MoveHealing}], merged = next, append(merged, next)
+				continue
+			}
+			if known.urls = append(known.urls, next.urls...); known.followsGap && !next.followsGap {
+				known.previous, known.followsGap = next.previous, false
+			}
+			if next.EarliestTime < known.EarliestTime {
+				known.EarliestTime, known.Author = next.EarliestTime, next.Author
+			}
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b *move) int {
+		return cmp.Or(cmp.Compare(b.Sequence, a.Sequence), cmp.Compare(b.EarliestTime, a.EarliestTime))
+	})
+	return merged
+}
+
+func isRecoveredName(name string) bool {
+	return strings.HasPrefix(name, backend.BranchPrefix+"recovered/")
+}
+
+// isSuccessor reports whether a push has moved the ref from before to next, when no server had a later move.
+func isSuccessor(before, next commitlog.Move) bool {
+	return next.Kind != commitlog.MoveHealing && next.Sequence <= before.Sequence+1 && next.Previous == slice.Abbreviate(before.Head)
+}
+
+// hasLossBetween reports whether every server may have lost a push, and returned to service between the two times.
+func hasLossBetween(losses []commitlog.Loss, start, end int64) bool {
+	return slices.ContainsFunc(losses, func(loss commitlog.Loss) bool {
+		return !loss.HadIntactPeer && start <= loss.UnixTime && loss.UnixTime <= end
+	})
+}
+
+// sortNewestFirst orders moves by time. The moves of one ref, which are adjacent and newest first, keep their order whatever the clocks show.
+func sortNewestFirst(moves []*move) []*move {
+	times := make(map[*move]int64, len(moves))
+	for index, next := range moves {
+		if times[next] = next.EarliestTime; index > 0 && moves[index-1].name == next.name {
+			times[next] = min(times[next], times[moves[index-1]])
+		}
+	}
+	slices.SortStableFunc(moves, func(a, b *move) int { return cmp.Compare(times[b], times[a]) })
+	return moves
+}
+
+// ListServerMoves implements backend.HistoryReader. Only the bounds of their times order the moves of different refs.
+func (r Reader) ListServerMoves(ctx context.Context) ([]backend.ServerMoves, error) {
+	var servers map[*replica.Member]refMoves
+	if err := r.readRefs(ctx, backend.Patterns{"*"}, func(ctx context.Context, refs replica.Refs) (err error) {
+		servers, err = r.readAllMoves(ctx, refs, func(int, *move) bool { return false })
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	// The first server's entry of a push has no upper bound, and the second's has.
+	latestTimes := map[backend.Head]int64{}
+	for _, refs := range servers {
+		for _, next := range slices.Concat(slices.Collect(maps.Values(refs))...) {
+			head := backend.Head{Name: next.name, Commit: next.Head}
+			latestTimes[head] = max(latestTimes[head], next.LatestTime)
+		}
+	}
+	results := make([]backend.ServerMoves, len(r.session.Members))
+	for index, m := range r.session.Members {
+		var all []*move
+		for _, name := range slices.Sorted(maps.Keys(servers[m])) {
+			latest := int64(math.MaxInt64 / 2)
+			for _, next := range servers[m][name] {
+				next.tightenLatest(latestTimes[backend.Head{Name: name, Commit: next.Head}])
+				next.LatestTime, latest, all = cmp.Or(next.LatestTime, latest), next.EarliestTime, append(all, next)
+			}
+		}
+		if servers[m] != nil {
+			results[index] = orderMoves(sortNewestFirst(all), r.session.GetSnapshot().Losses)
+		}
+	}
+	return results, nil
+}
+
+// orderMoves gives moves, which are newest first, a greater order wherever all earlier ones have certainly ended.
+func orderMoves(moves []*move, losses []commitlog.Loss) backend.ServerMoves {
+	result := backend.ServerMoves{IsUsable: true, LossCount: len(losses)}
+	order, latest := 0, int64(math.MinInt64/2)
+	for _, next := range slices.Backward(moves) {
+		if next.EarliestTime > latest+replica.MaxClockSkew {
+			order++
+		}
+		latest = max(latest, next.LatestTime)
+		ordered := backend.OrderedMove{Head: backend.Head{Name: next.name, Commit: next.Head}, Order: order}
+		// The push that has replaced a lost one may have gone to the other server long before the repair.
+		for _, loss := range losses {
+			if next.EarliestTime >= loss.UnixTime {
+				ordered.LossCount += 2
+			}
+		}
+		if len(losses) > 0 && ordered.LossCount == 0 && !next.IsMirrored {
+			ordered.LossCount = 1
+		}
+		result.Moves = append(result.Moves, ordered)
+	}
+	result.LossCount *= 2
+	return result
+}
