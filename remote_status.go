@@ -54,6 +54,8 @@ type RepairProgress struct {
 	// ReplicatedPercent is the part of the other server's length record that has been copied. It is 100
 	// if the server lacks no head.
 	ReplicatedPercent int `json:"replicated_percent"`
+	// RemainingSeconds estimates how long the rest of that copy takes, or is 0.
+	RemainingSeconds int64 `json:"remaining_seconds,omitempty"`
 	// ScrubbedPercent is the part of the server's own length record whose objects the current scrub has hashed.
 	ScrubbedPercent int `json:"scrubbed_percent"`
 	// LastScrubTime is when a scrub last completed, on the clock of the client that completed it.

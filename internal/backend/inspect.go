@@ -70,6 +70,8 @@ type Usage struct {
 type RepairProgress struct {
 	// ReplicatedPercent is the part of the other server that has been copied. It is 100 if the server lacks no head.
 	ReplicatedPercent int
+	// RemainingSeconds estimates how long the rest of that copy takes, or is 0.
+	RemainingSeconds int64
 	// ScrubbedPercent is the part of the server whose objects the current scrub has hashed.
 	ScrubbedPercent int
 	// LastScrubTime is when a scrub last completed, on the clock of the client that completed it.

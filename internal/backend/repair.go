@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"time"
 
 	"github.com/cuvela/bkv/internal/loss"
 )
@@ -21,6 +22,20 @@ type Repairer interface {
 	ReadLosses(ctx context.Context) ([]loss.Entry, error)
 	// DownloadRestored stores the objects of the clone's accepted losses that a server has again.
 	DownloadRestored(ctx context.Context) error
+}
+
+// GarbageCollector is implemented by the sessions of a format that can free unsaved uploads.
+type GarbageCollector interface {
+	// CollectGarbage deletes the uploads that no accepted move reaches, and returns their bytes on all servers. It needs every server
+	// in service, and is safe beside any operation. A push whose upload it deletes sends that again.
+	CollectGarbage(ctx context.Context, request CollectRequest) (freedBytes int64, err error)
+}
+
+// CollectRequest is the argument of GarbageCollector.CollectGarbage.
+type CollectRequest struct {
+	IsDryRun bool
+	// MinAge keeps the uploads that have been written more recently.
+	MinAge time.Duration
 }
 
 // RepairMode selects how much a repair does.

@@ -81,6 +81,13 @@ func (a *Absent) ListEntries() []loss.Entry {
 	return slices.Clone(a.entries)
 }
 
+// ListAddresses returns the slices of the moves that are no evidence.
+func (a *Absent) ListAddresses() []slice.Address {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Clone(a.addresses)
+}
+
 // HasSlice reports whether a move that names address is no evidence.
 func (a *Absent) HasSlice(address slice.Address) bool { return a.has(address) }
 

@@ -250,3 +250,19 @@ func TestRangeFileIsSplitIfNoConnectionOutlastsIt(t *testing.T) {
 	MustSucceed(t, f.catchUp(f.newCopier(), mainRef))
 	f.expectMoves(mainRef, pushes...)
 }
+
+// A record is read backwards in ranges, one of which can end just behind the start of the first entry.
+func TestFirstMoveIsCopiedAtEveryLengthOfTheRecord(t *testing.T) {
+	f := newFixture(t)
+	for authorSize := 0; authorSize < 120; authorSize += 8 {
+		name := fmt.Sprint("heads/lab", authorSize)
+		var pushes []testPush
+		for index := range 5 {
+			next := f.prepare(name, pushes[max(index-1, 0):]...)
+			next.Author = strings.Repeat("a", 60+authorSize)
+			pushes = append(pushes, f.push(next, 0))
+		}
+		MustSucceed(t, f.catchUp(f.newCopier(), name))
+		f.expectMoves(name, pushes...)
+	}
+}

@@ -70,6 +70,13 @@ func SelectUnproven(ctx context.Context, m *replica.Member, absent *Absent, link
 	}), err
 }
 
+// CopySlices writes to the target those of addresses, which are sorted by location, that no side file or range file there has. It
+// follows no link, and returns the headers as RewriteRun does.
+func (c *Copier) CopySlices(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+	defer c.releaseLease()
+	return c.copySlices(ctx, addresses)
+}
+
 // copySlices makes each of addresses durable on the target, and returns its header, or nil if it has no intact copy.
 func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 	headers, err := c.findMirrored(ctx, addresses)

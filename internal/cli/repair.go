@@ -177,6 +177,9 @@ func (a *app) printRepairProgress(server bkv.ServerStatus) {
 		lastPass = "the last pass ended " + server.LastScrubTime.Local().Format(time.DateTime)
 	}
 	a.printf("  %d%% replicated, %d%% scrubbed; %s\n", server.ReplicatedPercent, server.ScrubbedPercent, lastPass)
+	if server.RemainingSeconds > 0 {
+		a.printf("  the copy needs about %s more\n", time.Duration(server.RemainingSeconds)*time.Second)
+	}
 	if server.MissingCommitCount > 0 {
 		a.printf("  %s without an intact copy; run `bkv verify` on the remote\n", formatCount(server.MissingCommitCount, "commit"))
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/remotepath"
 )
 
 // maxIndexSize bounds the bytes that are read of a pack's index file.
@@ -110,6 +111,18 @@ func (s Store) ListDirectory(ctx context.Context, name string) (Directory, error
 		directory[packID] = p
 	}
 	return directory, err
+}
+
+// RemoveTemporaryFiles deletes what interrupted replaces have left in a directory of the store before a time on the server's clock.
+// A replace whose file disappears only fails.
+func (s Store) RemoveTemporaryFiles(ctx context.Context, name string, before time.Time) error {
+	entries, err := s.list(remotepath.WithTemporaryFiles(ctx), name)
+	for _, entry := range entries {
+		if err == nil && remotepath.IsTemporary(entry.Name) && entry.ModTime.Before(before) {
+			err = s.Client.Delete(ctx, path.Join(s.Directory, name, entry.Name))
+		}
+	}
+	return err
 }
 
 // ListIDs returns the packs of d in order.

@@ -106,6 +106,18 @@ func (m *Member) checkInvalidTail(ctx context.Context, ref commitlog.RefID, view
 	return nil
 }
 
+// HasSyncFailure reports whether m is out of service because an fsync has failed.
+func (m *Member) HasSyncFailure() bool {
+	defer m.lock()()
+	return m.getMembership().StaleReasons&commitlog.StaleSyncFailure != 0 || (m.finding != nil && m.finding.Reason == commitlog.StaleSyncFailure)
+}
+
+// ForbidFlags keeps the operations from recording their findings on the servers, until allow is called.
+func (s *Session) ForbidFlags() (allow func()) {
+	s.forbidsFlags = true
+	return func() { s.forbidsFlags = false }
+}
+
 // flagFindings records the findings in the snapshot. A client without write access cannot, and still does not use the member.
 func (s *Session) flagFindings(ctx context.Context) {
 	isUnflagged := func(m *Member) bool {

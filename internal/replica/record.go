@@ -52,6 +52,9 @@ type Record struct {
 // GetOwnEnd returns the end of this clone's last acknowledged append to r, for a witness.
 func (r Record) GetOwnEnd() commitlog.Position { return r.view.own }
 
+// GetEntryBase returns the offset by which a note names the entry of r.
+func (r Record) GetEntryBase() int64 { return r.view.entry.Base.Offset }
+
 // decodeEntry checks that the untrusted payload of entry belongs in the record of ref.
 func decodeEntry(ref commitlog.RefID, entry commitlog.Entry, arrivalTime int64) (Entry, error) {
 	if entry.Payload == nil {

@@ -51,7 +51,7 @@ func (m *Member) IterateEntries(ctx context.Context, ref commitlog.RefID, last E
 			return
 		}
 		// No entry fits before one that starts in the first window.
-		for end, size := last.Start, int64(2*probeSize); end >= commitlog.WindowSize; end, size = end-size, min(4*size, maxScanSize) {
+		for end, size := last.Start, int64(2*probeSize); end > 0 && last.Start >= commitlog.WindowSize; end, size = end-size, min(4*size, maxScanSize) {
 			entries, err := m.readEntries(ctx, ref, max(0, end-size), end)
 			if err != nil {
 				yield(Entry{}, err)

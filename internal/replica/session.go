@@ -69,8 +69,9 @@ type Member struct {
 	// Random is separate for each member, so that a simulation does not depend on the order of their goroutines.
 	*Random
 
-	session    *Session
-	probeMutex sync.Mutex
+	session      *Session
+	probeMutex   sync.Mutex
+	witnessCount atomic.Int64
 	serverState
 	// failure excludes the server from the rest of the operation, and staleness says why the snapshots exclude it.
 	failure, staleness error

@@ -121,6 +121,9 @@ func (m *Member) getWitnessSource() *lossCheck {
 	return nil
 }
 
+// GetWitnessCount returns about the number of pushes that were saved before the last operation.
+func (m *Member) GetWitnessCount() int64 { return m.witnessCount.Load() }
+
 func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witness, _ error) {
 	snapshot, index := m.session.GetSnapshot(), m.GetIndex()
 	if index < 0 || (len(snapshot.Members) == 2 && m.GetPeer() == nil) {
@@ -132,6 +135,7 @@ func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witne
 		return nil, err
 	}
 	size := replies[0].Info.Size
+	m.witnessCount.Store(size / commitlog.WitnessSize)
 	for _, length := range []int64{min(size, witnessReadSize), min(size, witnessSearchSize)} {
 		if length == 0 {
 			break

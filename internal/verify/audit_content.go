@@ -16,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/store"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 // that a push could still link to.
 type contentAudit struct {
 	*audit
-	metadata     *inventory
+	metadata     *store.Temporary
 	deltaChecker *fetch.DeltaChecker
 	// hasEntry has the remote.GetSliceID of each committed slice, and isHeld the remote.GetCommitID of each commit that
 	// has passed the closure check.
@@ -55,11 +56,11 @@ type contentAudit struct {
 
 // checkContent sets problems for the slices and refs of the record up to endOffset.
 func (a *audit) checkContent(ctx context.Context, endOffset int64, temporaryDirectory string) error {
-	metadata, err := openInventory(temporaryDirectory)
+	metadata, err := store.OpenTemporary(temporaryDirectory)
 	if err != nil {
 		return err
 	}
-	defer metadata.remove()
+	defer metadata.Remove()
 	entries, _, err := a.server.ReadLosses(ctx, 0)
 	if err != nil {
 		return err
@@ -155,11 +156,11 @@ func (a *contentAudit) addSlice(checked *download.CheckedSlice) error {
 		if !pack.IsDelta(next.Record) {
 			continue
 		}
-		if err := a.metadata.addRecord(next.Hash, next.Record); err != nil {
+		if err := a.metadata.AddRecord(next.Hash, next.Record); err != nil {
 			return err
 		}
 	}
-	return closure.StoreMetadata(checked.Records, a.metadata.addRecord)
+	return closure.StoreMetadata(checked.Records, a.metadata.AddRecord)
 }
 
 // listSliceProblems returns what makes any of selected unreadable.

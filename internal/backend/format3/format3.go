@@ -6,6 +6,7 @@ import (
 	"context"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/heal"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/fetch"
 	"github.com/cuvela/bkv/internal/transfer/push"
@@ -41,7 +42,10 @@ type Session struct {
 	fetch.Client
 	*push.Pusher
 	reflog.Reader
+	*heal.Healer
 	unfinished
+	// hasWritten is set once the session has pushed or synced.
+	hasWritten bool
 }
 
 // Open implements backend.Protocol.
@@ -50,8 +54,22 @@ func (Protocol) Open(config backend.Config) (backend.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{Session: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers), Reader: reflog.NewReader(servers)}, nil
+	return &Session{Session: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers), Reader: reflog.NewReader(servers), Healer: heal.New(servers)}, nil
 }
 
 // Create implements backend.Session.
 func (s *Session) Create(ctx context.Context, _ int) error { return s.Session.Create(ctx) }
+
+// Push implements backend.Pusher.
+func (s *Session) Push(ctx context.Context, request backend.PushRequest) (backend.PushResult, error) {
+	s.hasWritten = true
+	return s.Pusher.Push(ctx, request)
+}
+
+// FinishTransfer implements backend.Maintainer.
+func (s *Session) FinishTransfer(context.Context) backend.MaintenanceNeed {
+	if !s.hasWritten {
+		return backend.MaintenanceNeed{}
+	}
+	return s.GetNeed()
+}

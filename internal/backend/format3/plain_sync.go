@@ -12,7 +12,10 @@ import (
 type plainSync struct{ backend.Pusher }
 
 // BeginSync implements backend.Syncer.
-func (s *Session) BeginSync(string, rules.Set) backend.BranchSync { return plainSync{s} }
+func (s *Session) BeginSync(string, rules.Set) backend.BranchSync {
+	s.hasWritten = true
+	return plainSync{s}
+}
 
 func (plainSync) IsOnlyWriter(object.Hash) bool { return false }
 

@@ -162,7 +162,7 @@ func (t *Transport) List(ctx context.Context, name string) ([]transport.FileInfo
 		}
 		entries = make([]transport.FileInfo, 0, len(infos))
 		for _, info := range infos {
-			if !remotepath.IsTemporary(info.Name()) {
+			if !remotepath.IsTemporary(info.Name()) || remotepath.ShowsTemporaryFiles(ctx) {
 				entries = append(entries, convertFileInfo(info))
 			}
 		}

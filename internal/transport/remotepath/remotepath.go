@@ -2,6 +2,7 @@
 package remotepath
 
 import (
+	"context"
 	"crypto/rand"
 	"io/fs"
 	"path"
@@ -42,6 +43,16 @@ func ValidateRange(offset, length int64) error {
 func NewTemporary(name string) string {
 	return path.Join(path.Dir(name), temporaryPrefix+rand.Text())
 }
+
+type showsTemporaryKey struct{}
+
+// WithTemporaryFiles returns a context in which a List of a local or SFTP directory includes temporary files.
+func WithTemporaryFiles(ctx context.Context) context.Context {
+	return context.WithValue(ctx, showsTemporaryKey{}, true)
+}
+
+// ShowsTemporaryFiles reports whether ctx is from WithTemporaryFiles.
+func ShowsTemporaryFiles(ctx context.Context) bool { return ctx.Value(showsTemporaryKey{}) != nil }
 
 // IsTemporary reports whether a directory entry was named by NewTemporary. Listings omit such
 // entries, and they do not prevent the deletion of their directory.

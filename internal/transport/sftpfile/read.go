@@ -61,6 +61,8 @@ func (t *Transport) List(ctx context.Context, name string) (entries []transport.
 	})
 	if err != nil {
 		return nil, err
+	} else if remotepath.ShowsTemporaryFiles(ctx) {
+		return entries, nil
 	}
 	return omitTemporaryFiles(entries), nil
 }

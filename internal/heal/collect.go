@@ -1,0 +1,170 @@
+package heal
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+)
+
+// collection is one attempt at `remote gc`. Its arrays are in commit order.
+type collection struct {
+	*task
+	// packs are those that were listed, and are old enough on every server.
+	packs [2]packstore.Directory
+	marks [2]*marks
+}
+
+// CollectGarbage deletes the packs that no accepted move reaches, and rolls back the torn slices of the others.
+func (h *Healer) CollectGarbage(ctx context.Context, request backend.CollectRequest) (freedBytes int64, _ error) {
+	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
+		c := &collection{task: t}
+		if err := c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error { return c.listPacks(ctx, m, request.MinAge) }); err != nil {
+			return err
+		}
+		// A new count makes every client send its unsaved uploads again, so a first pass looks whether that frees anything.
+		if err := c.markMoves(ctx, false); err != nil {
+			return err
+		}
+		// The second fenced pass finds a push that links to an entry which has vanished during the first.
+		for passCount := 0; passCount < 2 && !request.IsDryRun && c.hasGarbage(); passCount++ {
+			if err := c.raiseCollectionCount(ctx); err != nil {
+				return err
+			} else if err := c.markMoves(ctx, true); err != nil {
+				return err
+			}
+		}
+		var byteCount atomic.Int64
+		defer func() { freedBytes += byteCount.Load() }()
+		return c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error {
+			return replica.RunParallel(ctx, c.packs[m.GetIndex()].ListIDs(), func(ctx context.Context, packID codec.ID) error {
+				size, err := c.freePack(ctx, m, packID, request.IsDryRun)
+				byteCount.Add(size)
+				return err
+			})
+		})
+	})
+	if err == nil {
+		_, err = t.finish(ctx, nil, "collected")
+	}
+	return freedBytes, err
+}
+
+// runOnAll runs step on every member, and fails unless each is in service before and after it.
+func (c *collection) runOnAll(ctx context.Context, step replica.Step) (err error) {
+	if c.IsEveryServerUsable() {
+		err = c.runOn(ctx, c.ListUsable(), step)
+	}
+	if err != nil || c.IsEveryServerUsable() {
+		return err
+	}
+	cause := failure.Errorf(failure.ErrInvalid, "the URL of the other server was not given")
+	if len(c.ListUsable()) < len(c.Members) {
+		cause = c.GetFailure(ctx)
+	}
+	return failure.Errorf(cause, "`remote gc` needs every server in service: %v", cause)
+}
+
+func (c *collection) listPacks(ctx context.Context, m *replica.Member, minAge time.Duration) error {
+	now, err := readServerTime(ctx, c.Session, m)
+	if err != nil {
+		return err
+	}
+	if c.marks[m.GetIndex()], err = c.newMarks(ctx, m); err != nil {
+		return err
+	}
+	names, err := m.GetPacks().ListDirectoryNames(ctx)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	c.packs[m.GetIndex()] = packstore.Directory{}
+	return replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
+		directory, err := m.GetPacks().ListDirectory(ctx, name)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for packID, listed := range directory {
+			if listed.ByteCount > 0 && (minAge == 0 || now.Sub(listed.ModTime) >= minAge) {
+				c.packs[m.GetIndex()][packID] = listed
+			}
+		}
+		return err
+	})
+}
+
+// raiseCollectionCount ends the evidence that clones remember. A push that takes its base after this checks its links again, and
+// sends its unsaved uploads again.
+func (t *task) raiseCollectionCount(ctx context.Context) error {
+	return t.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
+		next.CollectionCount++
+		return nil
+	})
+}
+
+// markMoves marks what the accepted moves reach. With isFenced, no entry whose base precedes the call is accepted later.
+func (c *collection) markMoves(ctx context.Context, isFenced bool) error {
+	return c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error {
+		sizes, err := listRecordSizes(ctx, m)
+		if err == nil && isFenced {
+			err = fenceRecords(ctx, m, sortRefs(sizes))
+		}
+		if err != nil {
+			return err
+		}
+		records, err := readRecords(ctx, m, sortRefs(sizes))
+		reached := c.marks[m.GetIndex()]
+		if err == nil {
+			err = reached.run(ctx, records)
+		}
+		if err == nil && len(reached.lost) > 0 {
+			err = failure.Errorf(failure.ErrCorrupt, "the header of %s is unreadable, so what it reaches is unknown; run `bkv repair` first", reached.lost[0])
+		}
+		return err
+	})
+}
+
+// getReachedEnd returns the end of the last slice of a pack that a move on either server reaches, or 0.
+func (c *collection) getReachedEnd(packID codec.ID) (end int64) {
+	for _, reached := range c.marks[:len(c.Members)] {
+		end = max(end, reached.ends[packID])
+	}
+	return end
+}
+
+func (c *collection) hasGarbage() bool {
+	return slices.ContainsFunc(c.packs[:], func(packs packstore.Directory) bool {
+		return slices.ContainsFunc(packs.ListIDs(), func(packID codec.ID) bool { return c.getReachedEnd(packID) == 0 })
+	})
+}
+
+// freePack deletes an unreached pack, or rolls back a sealed one whose torn slice no move reaches. It returns the bytes that this frees.
+func (c *collection) freePack(ctx context.Context, m *replica.Member, packID codec.ID, isDryRun bool) (int64, error) {
+	packs, listed, end := m.GetPacks(), c.packs[m.GetIndex()][packID], c.getReachedEnd(packID)
+	if end == 0 {
+		for _, path := range append(listed.Paths, packs.GetLockPath(packID)) {
+			if isDryRun {
+				break
+			} else if err := m.Client.Delete(ctx, path); err != nil {
+				return 0, err
+			}
+		}
+		return listed.ByteCount, nil
+	} else if !listed.IsSealed || listed.DataSize <= end {
+		return 0, nil
+	}
+	offset, err := packs.FindTornSlice(ctx, packID, listed.DataSize)
+	if err != nil || offset < end {
+		return 0, err
+	} else if isDryRun || offset == listed.DataSize {
+		return listed.DataSize - offset, nil
+	}
+	return packs.RollBackFrom(ctx, packID, offset)
+}

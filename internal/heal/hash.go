@@ -1,0 +1,158 @@
+package heal
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// hashSlices returns the header of each of addresses of which m has an intact copy, and nil for the others. consume, if not nil,
+// is called concurrently with each intact slice.
+func (t *task) hashSlices(ctx context.Context, m *replica.Member, addresses []slice.Address, consume func(slice.Address, []byte) error,
+) ([]*slice.Header, error) {
+	headers, extents := make([]*slice.Header, len(addresses)), make([]*download.Extent, len(addresses))
+	var byteCount int64
+	for index, address := range addresses {
+		byteCount += address.Length
+		extents[index] = &download.Extent{Address: address, Length: address.Length, Consume: func(data []byte) (err error) {
+			t.RecordHashed(address.Length)
+			if headers[index], err = catchup.VerifySlice(address, data); err == nil && consume != nil {
+				err = consume(address, data)
+			}
+			return err
+		}}
+	}
+	err := download.NewReader(t.Session, m).Read(ctx, extents)
+	if err == nil && slices.Contains(headers, nil) {
+		err = m.CheckDirectory(ctx)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.totals[m].CheckedBytes += byteCount
+	return headers, err
+}
+
+// newRewritingVisitor returns a visitor that hashes the slices on m, and writes each damaged one again.
+func (t *task) newRewritingVisitor(m *replica.Member, c *catchup.Copier) visitor {
+	return func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		headers, err := t.hashSlices(ctx, m, addresses, nil)
+		if err != nil {
+			return nil, err
+		}
+		return headers, t.rewriteSlices(ctx, m, c, addresses, headers)
+	}
+}
+
+// rewriteSlices writes to m each of addresses whose header is nil, and sets the header unless the slice is lost.
+func (t *task) rewriteSlices(ctx context.Context, m *replica.Member, c *catchup.Copier, addresses []slice.Address, headers []*slice.Header) error {
+	var pacer catchup.Pacer
+	return pacer.ForEachRun(ctx, catchup.SplitRuns(addresses, func(index int) bool { return headers[index] != nil }), func(run catchup.Run) error {
+		written, err := c.RewriteRun(ctx, run.Addresses)
+		copy(headers[run.Index:], written)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.totals[m].ReplacedCount += len(slices.DeleteFunc(written, func(header *slice.Header) bool { return header == nil }))
+		return err
+	})
+}
+
+// newRebuilder returns the catchup.Copier.Rebuild of c. Its result lacks only values whose loss has been accepted.
+func (t *task) newRebuilder(c *catchup.Copier) func(context.Context, slice.Address) ([]byte, error) {
+	return func(ctx context.Context, address slice.Address) ([]byte, error) {
+		data, lost, err := t.reassemble(ctx, t.listMembers(), address, true)
+		if err != nil || slices.ContainsFunc(lost, func(entry pack.Entry) bool { return !c.Absent.HasValue(entry.Hash) }) {
+			return nil, err
+		}
+		return data, nil
+	}
+}
+
+// reassemble returns the slice at address from the intact pieces of all its copies on members, of the packs' index files and, with
+// usesClone, of the clone's objects. lost are the records that none has. data is nil if the header or the table is lost.
+func (t *task) reassemble(ctx context.Context, members []*replica.Member, address slice.Address, usesClone bool) (data []byte, lost []pack.Entry, err error) {
+	data = make([]byte, address.Length)
+	copy(data, slice.EncodeMarker(address))
+	copy(data[address.Length-slice.TrailerSize:], slice.EncodeTrailer(address))
+	reader := download.NewReader(t.Session, members...)
+	newExtent := func(offset, length int64, verify func([]byte) error) *download.Extent {
+		return &download.Extent{Address: address, Offset: offset, Length: length, Consume: func(read []byte) error {
+			copy(data[offset:], read)
+			return verify(data[offset:][:length])
+		}}
+	}
+	// readPiece also tries the index files, where the piece is at indexOffset from the marker.
+	readPiece := func(offset, indexOffset, length int64, verify func([]byte) error) (bool, error) {
+		extent := newExtent(offset, length, verify)
+		err := reader.Read(ctx, []*download.Extent{extent})
+		for _, m := range members {
+			if err != nil || extent.IsRead {
+				break
+			}
+			var index []byte
+			index, err = m.GetPacks().ReadIndex(ctx, address.Pack)
+			if start := int64(bytes.Index(index, data[:slice.MarkerSize])); start >= 0 && start+indexOffset+length <= int64(len(index)) {
+				extent.IsRead = extent.Consume(index[start+indexOffset:][:length]) == nil
+			}
+		}
+		return extent.IsRead && err == nil, err
+	}
+	var header *slice.Header
+	var entries []pack.Entry
+	start := address.GetRecordsOffset()
+	found, err := readPiece(slice.MarkerSize, slice.MarkerSize, address.HeaderLength, func([]byte) (err error) {
+		header, err = slice.DecodeHeader(address, data)
+		return err
+	})
+	if found {
+		found, err = readPiece(start+header.GetRecordsLength(), start, header.TableLength, func(table []byte) (err error) {
+			entries, err = header.DecodeTable(table)
+			return err
+		})
+	}
+	if !found {
+		return nil, nil, err
+	}
+	extents := make([]*download.Extent, len(entries))
+	for index, entry := range entries {
+		extents[index] = newExtent(start+entry.Offset, int64(entry.Length), func(record []byte) error {
+			if hash, base := pack.IdentifyRecord(record); hash != entry.Hash || base != entry.Base {
+				return failure.ErrCorrupt
+			}
+			return nil
+		})
+	}
+	if err := reader.Read(ctx, extents); err != nil {
+		return nil, nil, err
+	}
+	for index, entry := range entries {
+		if !extents[index].IsRead && (!usesClone || !t.restoreRecord(ctx, entry, extents[index])) {
+			lost = append(lost, entry)
+		}
+	}
+	return data, lost, reader.GetFailure()
+}
+
+// restoreRecord passes the clone's record of entry to extent, and reports whether that has accepted one. The table fixes its length.
+func (t *task) restoreRecord(ctx context.Context, entry pack.Entry, extent *download.Extent) bool {
+	store := t.Config.Local.Store
+	if store == nil {
+		return false
+	}
+	stored, _ := store.AppendRecord(nil, entry.Hash) // The clone need not have the object.
+	candidates := [][]byte{stored, store.ReadDelta(entry.Hash)}
+	if kind, body, err := store.Read(ctx, entry.Hash); err == nil {
+		candidates = append(candidates, pack.AppendRecord(nil, kind, body), pack.AppendPlainRecord(nil, kind, body))
+		if _, base, err := store.Read(ctx, entry.Base); err == nil {
+			target := pack.Blob{Hash: entry.Hash, Body: body}
+			candidates = append(candidates, pack.EncodeDelta(target, pack.Blob{Hash: entry.Base, Body: base}, store.ReadDelta(entry.Base), len(stored)))
+		}
+	}
+	return slices.ContainsFunc(candidates, func(record []byte) bool { return len(record) == entry.Length && extent.Consume(record) == nil })
+}

@@ -1,0 +1,316 @@
+// Package heal keeps two intact copies of a remote of format 3: the maintenance step, repair, verification and `remote gc`.
+//
+// A slice has one address on both servers, so all healing is the copying of package catchup. Three searches find what to copy, each
+// at a cost that follows its kind of damage: the change feeds name the refs that a server has missed (replicate.go), the listings
+// show short and missing files (ranges.go), and hashing finds bit rot (hash.go). Healer.heal in repair.go puts them in order.
+//
+// Only a rollback and `remote gc` remove bytes, and both first rule out that an accepted move reaches them. Every file under buckets/
+// only saves work. docs/format/remote-3.md gives the rules, and journal/format-3-healing.md the reasons.
+package heal
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// Healer implements backend.Repairer, backend.Maintainer and the verification of backend.Inspector. It runs one operation at a time.
+type Healer struct {
+	session *replica.Session
+	// copiers, by their target, keep the plan of one step for the next. They belong to the snapshot with snapshotID.
+	copiers    map[*replica.Member]*catchup.Copier
+	snapshotID codec.ID
+}
+
+// New returns a Healer. It performs no I/O.
+func New(session *replica.Session) *Healer { return &Healer{session: session} }
+
+// task is one attempt at an operation.
+type task struct {
+	*Healer
+	*replica.Session
+	// duration bounds each part of the work, unless it is 0. hasMore is set once that has left work.
+	duration time.Duration
+	hasMore  atomic.Bool
+	// respectsLease leaves a large backlog to the client that is copying it.
+	respectsLease bool
+	// hasVoidedEvidence is set once a move on a member in service has been listed as absent.
+	hasVoidedEvidence bool
+	// request has no heads in maintenance.
+	request backend.RepairRequest
+
+	// mutex guards problems and totals.
+	mutex    sync.Mutex
+	problems []backend.Problem
+	// broken has the addresses of the moves on each member that reach a lost slice.
+	broken map[*replica.Member]map[slice.Address]bool
+	totals map[*replica.Member]*backend.ServerRepair
+	splits []string
+}
+
+// runTask runs work once the snapshots have been read and the members checked for losses. No member may be usable then.
+func (h *Healer) runTask(ctx context.Context, work func(context.Context, *task) error) (t *task, _ error) {
+	t = &task{Healer: h, Session: h.session}
+	return t, h.session.RunOperation(ctx, func(ctx context.Context) error {
+		t.problems, t.splits, t.totals = nil, nil, map[*replica.Member]*backend.ServerRepair{}
+		t.broken = map[*replica.Member]map[slice.Address]bool{}
+		for _, m := range t.Members {
+			t.totals[m], t.broken[m] = &backend.ServerRepair{URL: m.URL}, map[slice.Address]bool{}
+		}
+		for _, c := range h.copiers {
+			c.Absent = nil
+		}
+		err := t.Refresh(ctx, nil)
+		if err == nil {
+			err = t.CheckLosses(ctx)
+		}
+		if isFatal(ctx, err) || (err != nil && !slices.ContainsFunc(t.Members, func(m *replica.Member) bool { return !m.HasFailed() })) {
+			return err
+		}
+		usable := t.ListUsable()
+		if err = work(ctx, t); errors.Is(err, failure.ErrServerLost) && slices.ContainsFunc(usable, isStale) {
+			return replica.ErrChanged // The work has found a loss, and the next attempt starts with that.
+		}
+		return err
+	})
+}
+
+// isFatal reports whether err ends the attempt, and not only the work on one server.
+func isFatal(ctx context.Context, err error) bool {
+	return err != nil && (ctx.Err() != nil || errors.Is(err, replica.ErrChanged) || errors.Is(err, failure.ErrInvalid))
+}
+
+// isDeferred reports whether err leaves the work to a later step, or to another client.
+func isDeferred(err error) bool {
+	return errors.Is(err, catchup.ErrStopped) || errors.Is(err, catchup.ErrBusy) || errors.Is(err, errNeedsRepair)
+}
+
+// isStale reports whether m is a member that answers, and is out of service.
+func isStale(m *replica.Member) bool {
+	return !m.HasFailed() && m.GetIndex() >= 0 && m.GetError() != nil
+}
+
+// listMembers returns the members that answer, in service or not, in commit order.
+func (t *task) listMembers() []*replica.Member {
+	members := slices.DeleteFunc(t.ListReachable(), func(m *replica.Member) bool { return m.GetIndex() < 0 })
+	slices.SortFunc(members, func(a, b *replica.Member) int { return a.GetIndex() - b.GetIndex() })
+	return members
+}
+
+// getSource returns the other member if it answers, and otherwise nil.
+func getSource(m *replica.Member) *replica.Member {
+	if peer := m.GetPeer(); peer != nil && !peer.HasFailed() && peer.GetIndex() >= 0 {
+		return peer
+	}
+	return nil
+}
+
+// runOn runs step on members at once. An error of step makes the server that has caused it fail, and the first one is returned.
+func (t *task) runOn(ctx context.Context, members []*replica.Member, step replica.Step) error {
+	errs := make([]error, len(members))
+	err := t.RunOn(ctx, members, func(ctx context.Context, m *replica.Member) error {
+		err := step(ctx, m)
+		errs[slices.Index(members, m)] = err
+		if errors.Is(err, catchup.ErrSourceFailed) && !isFatal(ctx, err) {
+			m.GetPeer().SetError(err)
+			return nil
+		} else if isDeferred(err) {
+			t.hasMore.CompareAndSwap(false, errors.Is(err, catchup.ErrStopped))
+			return nil
+		}
+		return err
+	})
+	if ctx.Err() != nil || errors.Is(err, replica.ErrChanged) {
+		return err
+	}
+	for index, m := range members {
+		if m.HasFailed() {
+			return m.GetError()
+		} else if errs[index] != nil {
+			return fmt.Errorf("%s: %w", m.URL, errs[index])
+		}
+	}
+	return nil
+}
+
+// getCopier returns the Copier to m, whose Absent has been read.
+func (t *task) getCopier(ctx context.Context, m *replica.Member) (_ *catchup.Copier, err error) {
+	t.mutex.Lock()
+	id := t.GetSnapshot().ID
+	if t.snapshotID != id || t.copiers == nil {
+		t.snapshotID, t.copiers = id, map[*replica.Member]*catchup.Copier{}
+	}
+	c := t.copiers[m]
+	if c == nil || c.GetSource() != getSource(m) {
+		c = catchup.New(t.Session, getSource(m), m)
+		c.Rebuild = t.newRebuilder(c)
+		t.copiers[m] = c
+	}
+	t.mutex.Unlock()
+	if c.IgnoresLease = !t.respectsLease; c.Absent == nil {
+		c.Absent, err = catchup.ReadAbsent(ctx, m)
+	}
+	return c, err
+}
+
+// startTimer returns a function that reports whether t.duration has passed since the call.
+func (t *task) startTimer() (isExpired func() bool) {
+	deadline := time.Now().Add(t.duration)
+	return func() bool { return t.duration > 0 && time.Now().After(deadline) }
+}
+
+// listRecords returns the records of m that have an entry, in order. It lists them, so it also finds those without a note.
+func listRecords(ctx context.Context, m *replica.Member) ([]replica.Record, error) {
+	sizes, err := listRecordSizes(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	return readRecords(ctx, m, sortRefs(sizes))
+}
+
+func listRecordSizes(ctx context.Context, m *replica.Member) (map[commitlog.RefID]int64, error) {
+	sizes := map[commitlog.RefID]int64{}
+	for _, isTag := range []bool{false, true} {
+		listed, err := m.ListRecords(ctx, isTag)
+		if err != nil {
+			return nil, err
+		}
+		for ref, info := range listed {
+			sizes[ref] = info.Size
+		}
+	}
+	return sizes, nil
+}
+
+func sortRefs[V any](refs map[commitlog.RefID]V) []commitlog.RefID {
+	return slices.SortedFunc(maps.Keys(refs), commitlog.RefID.Compare)
+}
+
+// readRecords returns the records of those of refs, which are sorted, that have an entry.
+func readRecords(ctx context.Context, m *replica.Member, refs []commitlog.RefID) ([]replica.Record, error) {
+	records := make([]replica.Record, len(refs))
+	err := replica.RunParallel(ctx, refs, func(ctx context.Context, ref commitlog.RefID) (err error) {
+		index, _ := slices.BinarySearchFunc(refs, ref, commitlog.RefID.Compare)
+		records[index], err = m.ReadRecord(ctx, ref)
+		return err
+	})
+	return slices.DeleteFunc(records, func(record replica.Record) bool { return record.Name == "" }), err
+}
+
+// maxProblemCount bounds the problems that an operation keeps.
+const maxProblemCount = 100_000
+
+func (t *task) addProblem(m *replica.Member, path string, hash object.Hash, format string, args ...any) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.problems) < maxProblemCount {
+		t.problems = append(t.problems, backend.Problem{URL: m.URL, Path: path, Object: hash, Message: fmt.Sprintf(format, args...)})
+	}
+}
+
+func getDataPath(m *replica.Member, address slice.Address) string {
+	return m.GetPacks().GetPackPath(address.Pack, ".data")
+}
+
+// finish returns the problems in order, and the error of an operation that has them. action is a past participle.
+func (t *task) finish(ctx context.Context, err error, action string) ([]backend.Problem, error) {
+	slices.SortStableFunc(t.problems, func(a, b backend.Problem) int {
+		return cmp.Or(slices.Index(t.Config.URLs, a.URL)-slices.Index(t.Config.URLs, b.URL), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Message, b.Message))
+	})
+	problems := slices.Compact(t.problems)
+	hasFailed := slices.ContainsFunc(t.Members, (*replica.Member).HasFailed)
+	switch usable := t.ListUsable(); {
+	case isFatal(ctx, err) || (err != nil && !hasFailed):
+		return problems, err
+	case len(problems) > 0:
+		return problems, failure.Errorf(failure.ErrCorrupt, "the remote has problems, %d in all; the first is on %s: %s", len(problems), problems[0].URL, problems[0].Message)
+	case len(usable) == 0:
+		return nil, t.GetFailure(ctx)
+	case !t.IsEveryServerUsable():
+		if peer := usable[0].GetPeer(); peer != nil && errors.Is(peer.GetError(), transport.ErrNoSpace) {
+			return nil, peer.GetError()
+		}
+		return nil, t.NewPartialError(usable[0], "%s only %s", action, usable[0].URL)
+	}
+	return nil, nil
+}
+
+const maxDerivedFileSize = 256 << 20
+
+// readDerivedFile returns the zero value if the file buckets/name of m is absent or corrupt.
+func readDerivedFile[T any](ctx context.Context, m *replica.Member, name string) (value T, _ error) {
+	data, err := m.Client.ReadReplaceable(ctx, m.GetPath(replica.BucketDirectory+"/"+name), 0, maxDerivedFileSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return value, nil
+	}
+	var decoded T
+	if len(data) > 2*codec.IDSize && codec.ComputeDigest(data[2*codec.IDSize:]).String() == string(data[:2*codec.IDSize]) &&
+		json.Unmarshal(data[2*codec.IDSize:], &decoded) == nil {
+		value = decoded
+	}
+	return value, err
+}
+
+// writeDerivedFile replaces buckets/name by the digest of the JSON encoding of value, and that encoding.
+func writeDerivedFile(ctx context.Context, m *replica.Member, name string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	data, path := append([]byte(codec.ComputeDigest(encoded).String()), encoded...), m.GetPath(replica.BucketDirectory+"/"+name)
+	if err = m.Client.Replace(ctx, path, data); errors.Is(err, fs.ErrNotExist) {
+		if err = m.RestoreLayout(ctx); err == nil {
+			err = m.Client.Replace(ctx, path, data)
+		}
+	}
+	if errors.Is(err, transport.ErrNoSpace) {
+		return nil // The work is repeated.
+	}
+	return err
+}
+
+// readServerTime returns the clock of m, from the time of a file that it has just written. If the disk is full, it returns the client's.
+func readServerTime(ctx context.Context, session *replica.Session, m *replica.Member) (time.Time, error) {
+	path := m.GetPath(replica.BucketDirectory + "/clock")
+	err := m.Client.Replace(ctx, path, nil)
+	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, fs.ErrNotExist) {
+		return session.Config.Environment.Now(), nil
+	} else if err != nil {
+		return time.Time{}, err
+	}
+	info, err := m.Client.Stat(ctx, path)
+	return info.ModTime, err
+}
+
+// fenceRecords voids every entry for refs that is in transit to m.
+func fenceRecords(ctx context.Context, m *replica.Member, refs []commitlog.RefID) error {
+	return replica.RunParallel(ctx, refs, func(ctx context.Context, ref commitlog.RefID) error {
+		return m.UseReserve(ctx, func() error {
+			_, err := m.Fence(ctx, ref)
+			return err
+		})
+	})
+}
+
+// getLocalFileName returns the name of one of the clone's files for this remote.
+func (h *Healer) getLocalFileName(kind string) string {
+	return kind + "-" + codec.ComputeDigest([]byte(h.session.Config.Name)).String()
+}

@@ -1,0 +1,62 @@
+package heal
+
+import (
+	"context"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/replica"
+)
+
+// copyProgress is the file with the backlog of a server, in moves. It is zero without one.
+type copyProgress struct {
+	MissedCount int64
+	// StartCount is the largest MissedCount of this backlog, and StartTime and Time are when that and the last one were found.
+	StartCount      int64
+	StartTime, Time time.Time
+}
+
+const (
+	copyFileName = "copy"
+	// minReportedMoveCount is the backlog below which a file would cost more than the copy.
+	minReportedMoveCount = 64
+)
+
+// newProgressWriter returns the catchup.Copier.AfterWindow of one catch-up of m. A failed request only leaves an older estimate.
+func newProgressWriter(session *replica.Session, m *replica.Member) func(context.Context, int64) {
+	var progress copyProgress
+	return func(ctx context.Context, missedCount int64) {
+		if progress.StartCount == 0 {
+			if missedCount == 0 {
+				return
+			} else if progress, _ = readDerivedFile[copyProgress](ctx, m, copyFileName); progress.StartCount == 0 && missedCount < minReportedMoveCount {
+				return
+			}
+		}
+		progress.MissedCount, progress.Time = missedCount, session.Config.Environment.Now()
+		if missedCount == 0 {
+			progress = copyProgress{}
+		} else if missedCount > progress.StartCount {
+			progress.StartCount, progress.StartTime = missedCount, progress.Time
+		}
+		_ = writeDerivedFile(ctx, m, copyFileName, progress)
+	}
+}
+
+// ReadProgress returns how far the healing and the scrub of m have come. isBehind says whether m lacks a head, or is out of service.
+func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result backend.RepairProgress, _ error) {
+	scrub, err := readDerivedFile[scrubProgress](ctx, m, scrubFileName)
+	if scrub.Epoch == m.GetMembership().Epoch {
+		result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: scrub.LastHashEnd, MissingCommitCount: scrub.LostCount}
+	}
+	if err != nil || !isBehind {
+		result.ReplicatedPercent = 100
+		return result, err
+	}
+	progress, err := readDerivedFile[copyProgress](ctx, m, copyFileName)
+	if copiedCount := progress.StartCount - progress.MissedCount; copiedCount > 0 {
+		result.ReplicatedPercent = int(100 * copiedCount / progress.StartCount)
+		result.RemainingSeconds = int64(progress.Time.Sub(progress.StartTime).Seconds() * float64(progress.MissedCount) / float64(copiedCount))
+	}
+	return result, err
+}

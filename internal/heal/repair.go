@@ -1,0 +1,302 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/loss"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// Repair implements backend.Repairer.
+func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (result backend.RepairResult, err error) {
+	losses := map[*replica.Member]string{}
+	h.copiers = nil
+	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
+		t.request = request
+		for _, m := range t.Members {
+			if err := m.GetError(); err != nil && !m.HasFailed() && losses[m] == "" {
+				losses[m] = errors.Unwrap(err).Error()
+			}
+		}
+		if request.Admits || request.Mode == backend.RepairStart {
+			if _, err := t.Admit(ctx, request.AcceptsLoss); err != nil || request.Mode == backend.RepairStart {
+				return err
+			}
+		}
+		if err := t.runOn(ctx, t.ListUsable(), checkWitnesses); err != nil && (isFatal(ctx, err) || errors.Is(err, failure.ErrServerLost)) {
+			return err
+		}
+		if err := t.heal(ctx, t.listMembers()); err != nil {
+			return err
+		}
+		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return t.tidyUp(ctx, m, true) })
+	})
+	if request.Mode != backend.RepairStart {
+		t.reportUnusable()
+	}
+	if request.Mode != backend.RepairStart || err != nil || len(t.listMembers()) < len(t.Members) {
+		result.Problems, err = t.finish(ctx, err, "repaired")
+	}
+	for _, m := range t.Members {
+		server := backend.ServerRepair{URL: m.URL}
+		if total := t.totals[m]; total != nil {
+			server = *total
+		}
+		server.Loss, server.IsInService = losses[m], m.GetError() == nil
+		result.Servers = append(result.Servers, server)
+	}
+	result.Splits = slices.Sorted(slices.Values(t.splits))
+	return result, err
+}
+
+// reportUnusable adds a problem for each server that answers and is out of service, unless it has one.
+func (t *task) reportUnusable() {
+	for _, m := range t.Members {
+		hasProblem := slices.ContainsFunc(t.problems, func(problem backend.Problem) bool { return problem.URL == m.URL })
+		if err := m.GetError(); err != nil && !m.HasFailed() && !hasProblem && t.GetSnapshot().Generation > 0 {
+			t.addProblem(m, "", object.Hash{}, "%v", errors.Unwrap(err))
+		}
+	}
+}
+
+// heal makes each of members hold everything that an accepted move on either server reaches, and returns the stale ones to service.
+func (t *task) heal(ctx context.Context, members []*replica.Member) (err error) {
+	// Only the other member knows what was saved, so a stale one waits for it.
+	if len(t.listMembers()) < len(t.GetSnapshot().Members) {
+		members = slices.DeleteFunc(members, isStale)
+	}
+	stale := slices.DeleteFunc(slices.Clone(members), func(m *replica.Member) bool { return !isStale(m) })
+
+	// 1. Record on both servers that the stale members are out of service. Every saved push precedes that snapshot.
+	var begun commitlog.Snapshot
+	if len(stale) > 0 {
+		if begun, err = t.BeginRepair(ctx, commitlog.StaleLoss, stale...); err != nil {
+			return err
+		}
+	}
+	// 2. Find the accepted moves that a member cannot serve, and replace those that are heads.
+	returns := map[*replica.Member]*returnProgress{}
+	for _, m := range members {
+		returns[m] = &returnProgress{}
+	}
+	if err := t.checkMembers(ctx, members, func(ctx context.Context, m *replica.Member) ([]brokenRef, error) {
+		return t.prepareMember(ctx, m, begun.ID, returns[m])
+	}); err != nil {
+		return err
+	}
+	// 3. Copy the moves that each member has missed. Then restore the heads that only the clone has.
+	if err := t.replicateAll(ctx, slices.Concat(stale, slices.DeleteFunc(slices.Clone(members), isStale))); err != nil {
+		return err
+	}
+	if err := t.restoreTracked(ctx, members); err != nil {
+		return err
+	}
+	// 4. Copy the slices of older moves that short or missing files have lost.
+	if err := t.checkMembers(ctx, members, func(ctx context.Context, m *replica.Member) ([]brokenRef, error) {
+		return t.completeFiles(ctx, m, returns[m])
+	}); err != nil {
+		return err
+	}
+	// 5. Clear the reasons, unless anything is still missing.
+	for _, m := range members {
+		t.reportBlocked(m)
+	}
+	if len(stale) > 0 && len(t.problems) == 0 {
+		err = t.FinishRepair(ctx, begun, stale...)
+	}
+	if err == nil && t.hasVoidedEvidence { // A new epoch has the same effect on a member that was stale.
+		err = t.raiseCollectionCount(ctx)
+	}
+	return err
+}
+
+// returnProgress is the file from which a step continues a return to service. It is on the stale member, so a restore removes it too.
+type returnProgress struct {
+	// SnapshotID is that of step 1. Directory tells the file from one that was copied with the other server's.
+	SnapshotID codec.ID
+	Directory  string
+	// NeedsHash is set for a member whose files may differ from what was written. It outlasts the snapshot.
+	NeedsHash  bool
+	IsPrepared bool
+	// NextDirectory is the first pack directory that has not been compared.
+	NextDirectory string
+
+	isHashed bool
+}
+
+const returnFileName = "return"
+
+// prepareMember returns the refs of m with moves that reach a lost slice. It looks at all of them if it hashes m, and otherwise at
+// those of a stale member that the other one lacks.
+func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID codec.ID, progress *returnProgress) (broken []brokenRef, err error) {
+	if isStale(m) {
+		if *progress, err = readDerivedFile[returnProgress](ctx, m, returnFileName); err != nil {
+			return nil, err
+		}
+		if progress.SnapshotID != snapshotID {
+			*progress = returnProgress{SnapshotID: snapshotID, Directory: m.GetDirectory(), NeedsHash: progress.NeedsHash && progress.Directory == m.GetDirectory()}
+		}
+	}
+	if err := errors.Join(m.RestoreFormat(ctx), m.RestoreLayout(ctx)); err != nil {
+		return nil, err
+	}
+	c, err := t.getCopier(ctx, m)
+	if err == nil {
+		err = copyAbsent(ctx, m, c)
+	}
+	if err == nil && isStale(m) && !progress.IsPrepared {
+		broken, err = t.prepareStale(ctx, m, c, progress)
+	}
+	if err != nil || (!progress.NeedsHash && t.request.Mode != backend.RepairFull) {
+		return broken, err
+	}
+	progress.isHashed = true
+	return t.hashMember(ctx, m)
+}
+
+// prepareStale keeps the requests from before the loss from changing m, and checks the heads that only m has.
+func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.Copier, progress *returnProgress) (broken []brokenRef, _ error) {
+	reasons, peer := m.GetMembership().StaleReasons, getSource(m)
+	sizes, err := listRecordSizes(ctx, m)
+	// After a restore under a new name, each earlier request fails. Otherwise a paused entry can still arrive.
+	hasKeptIdentity := reasons != commitlog.StaleAdmission
+	if err == nil && hasKeptIdentity {
+		err = fenceRecords(ctx, m, sortRefs(sizes))
+	}
+	if err != nil {
+		return nil, err
+	}
+	records, err := readRecords(ctx, m, sortRefs(sizes))
+	var lastSlices []slice.Address
+	for _, record := range records {
+		lastSlices = append(lastSlices, record.GetMove().Slice)
+		// An entry with the other member's epoch shows that the directory was seeded by a file copy.
+		progress.NeedsHash = progress.NeedsHash || (peer != nil && record.Epoch == peer.GetMembership().Epoch)
+	}
+	progress.NeedsHash = progress.NeedsHash || reasons&commitlog.StaleSyncFailure != 0 || peer == nil || isStale(peer)
+	if err == nil && hasKeptIdentity {
+		// Such an entry may have arrived already, and its slice may be unsynced or await a late truncate.
+		slices.SortFunc(lastSlices, catchup.CompareLocations)
+		_, err = c.CopySlices(ctx, slices.DeleteFunc(slices.Compact(lastSlices), slice.Address.IsZero))
+	}
+	if err == nil && !progress.NeedsHash {
+		broken, err = t.findBroken(ctx, m, records, peer, t.newRewritingVisitor(m, c))
+	}
+	if progress.IsPrepared = len(broken) == 0; err == nil {
+		err = writeDerivedFile(ctx, m, returnFileName, progress)
+	}
+	return broken, err
+}
+
+// hashMember hashes every slice that a move on m reaches, writes the damaged ones again, and returns the refs that reach a lost one.
+func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, error) {
+	if t.duration > 0 {
+		return nil, errNeedsRepair
+	}
+	c, err := t.getCopier(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	records, err := listRecords(ctx, m)
+	walk := storeWalk{member: m, absent: c.Absent, visit: t.newRewritingVisitor(m, c)}
+	if err == nil {
+		err = walk.run(ctx, records)
+	}
+	if err == nil && len(walk.lost) > 0 && t.request.AcceptsLoss {
+		if err = t.acceptLostValues(ctx, m, c, walk.lost); err == nil {
+			walk = storeWalk{member: m, absent: c.Absent, visit: walk.visit}
+			err = walk.run(ctx, records)
+		}
+	}
+	hasListedHead := slices.ContainsFunc(records, func(record replica.Record) bool { return c.Absent.HasSlice(record.GetMove().Slice) })
+	if err != nil || (len(walk.lost) == 0 && !hasListedHead) {
+		return nil, err
+	}
+	slices.SortFunc(walk.lost, catchup.CompareLocations)
+	return t.findBroken(ctx, m, records, nil, func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		headers, err := t.newHeaderVisitor(m)(ctx, addresses)
+		for index, address := range addresses {
+			if _, isLost := slices.BinarySearchFunc(walk.lost, address, catchup.CompareLocations); isLost {
+				headers[index] = nil
+			}
+		}
+		return headers, err
+	})
+}
+
+// completeFiles copies to m the slices that the listings show only on the other member. A hashed member needs none of those.
+func (t *task) completeFiles(ctx context.Context, m *replica.Member, progress *returnProgress) ([]brokenRef, error) {
+	peer := getSource(m)
+	if progress.isHashed || peer == nil {
+		return nil, nil
+	}
+	names, err := peer.GetPacks().ListDirectoryNames(ctx)
+	if err != nil {
+		return nil, catchup.WrapSourceError(err)
+	}
+	start, _ := slices.BinarySearch(names, progress.NextDirectory)
+	isExpired := t.startTimer()
+	for batch := range slices.Chunk(names[start:], directoryBatchSize) {
+		if progress.NextDirectory = batch[0]; isExpired() && batch[0] != names[start] {
+			return nil, errors.Join(writeDerivedFile(ctx, m, returnFileName, progress), catchup.ErrStopped)
+		}
+		if _, hasUnreadable, err := t.copyRanges(ctx, m, batch, nil); err != nil {
+			return nil, err
+		} else if hasUnreadable {
+			return t.hashMember(ctx, m)
+		}
+	}
+	return nil, nil
+}
+
+// checkMembers runs check on all members at once, and then settles the broken refs of one after the other.
+func (t *task) checkMembers(ctx context.Context, members []*replica.Member, check func(context.Context, *replica.Member) ([]brokenRef, error)) error {
+	broken := make([][]brokenRef, len(members))
+	err := t.runOn(ctx, members, func(ctx context.Context, m *replica.Member) (err error) {
+		broken[slices.Index(members, m)], err = check(ctx, m)
+		return err
+	})
+	for index := 0; err == nil && index < len(members); index++ {
+		err = t.runOn(ctx, members[index:index+1], func(ctx context.Context, m *replica.Member) error { return t.settleBroken(ctx, m, broken[index]) })
+	}
+	return err
+}
+
+// AdoptRepair implements backend.Repairer. The new epochs end what the clone knew of the repaired servers.
+func (h *Healer) AdoptRepair(ctx context.Context, _ backend.Session) error {
+	_, _ = h.runTask(ctx, func(context.Context, *task) error { return nil }) // The repair has reported a server that fails.
+	return context.Cause(ctx)
+}
+
+// ReadLosses implements backend.Repairer.
+func (h *Healer) ReadLosses(ctx context.Context) ([]loss.Entry, error) {
+	usable := h.session.ListUsable()
+	if len(usable) == 0 {
+		return nil, nil
+	}
+	absent, err := catchup.ReadAbsent(ctx, usable[0])
+	return absent.ListEntries(), err
+}
+
+// DownloadRestored implements backend.Repairer.
+func (h *Healer) DownloadRestored(ctx context.Context) error {
+	local := h.session.Config.Local
+	if local.IsLazy {
+		return nil
+	}
+	err := download.NewDownloader(h.session, local.Store, download.Options{IsQuiet: true}).Prefetch(ctx, local.Graph.GetLosses().ListLostObjects())
+	if err != nil && !failure.IsUnavailable(err) {
+		return err
+	}
+	return local.Store.Flush()
+}

@@ -1,0 +1,132 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+)
+
+// movesPerSecond sizes the windows of a bounded step, so that a typical link completes one.
+const movesPerSecond = 800
+
+// catchUp brings refs on m up to the other member, and settles those that have diverged. It returns the refs that a lost slice blocks.
+func (t *task) catchUp(ctx context.Context, m *replica.Member, refs []commitlog.RefID) (blocked []commitlog.RefID, _ error) {
+	c, err := t.getCopier(ctx, m)
+	if err == nil {
+		err = copyAbsent(ctx, m, c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	isExpired, copiedBytes, movedCount := t.startTimer(), c.CopiedBytes.Load(), c.MovedRefCount.Load()
+	// A step that has only found earlier copies has made no progress.
+	c.ShouldStop = func() bool { return isExpired() && c.CopiedBytes.Load() > copiedBytes }
+	c.AfterWindow = newProgressWriter(t.Session, m)
+	if t.duration > 0 {
+		c.WindowSize = min(c.WindowSize, max(int(movesPerSecond*t.duration/time.Second), 256))
+	}
+	err = c.CatchUp(ctx, refs)
+	if c.ShouldStop, c.AfterWindow = nil, nil; errors.Is(err, catchup.ErrNoCopy) {
+		err = catchup.WrapSourceError(m.GetPeer().CheckDirectory(ctx))
+	}
+	for ; err == nil && len(c.Diverged) > 0; c.Diverged = c.Diverged[1:] {
+		if err = t.settleDivergence(ctx, m, c, c.Diverged[0]); errors.Is(err, catchup.ErrNoCopy) {
+			c.Blocked[c.Diverged[0]], err = err, nil
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.totals[m].MovedRefCount += int(c.MovedRefCount.Load() - movedCount)
+	return sortRefs(c.Blocked), err
+}
+
+// copyAbsent gives m the lost values that the other member lists. The listed moves are each server's own.
+func copyAbsent(ctx context.Context, m *replica.Member, c *catchup.Copier) error {
+	if getSource(m) == nil {
+		return nil
+	}
+	absent, err := catchup.ReadAbsent(ctx, m.GetPeer())
+	if err != nil {
+		return catchup.WrapSourceError(err)
+	}
+	return c.Absent.Append(ctx, m, absent.ListEntries(), nil)
+}
+
+// settleDivergence gives m a recovered/ branch for each head of ref that would otherwise be on one server only, or on none.
+func (t *task) settleDivergence(ctx context.Context, m *replica.Member, c *catchup.Copier, ref commitlog.RefID) error {
+	peer := m.GetPeer()
+	own, err := m.ReadRecord(ctx, ref)
+	if err != nil {
+		return err
+	}
+	other, err := peer.ReadRecord(ctx, ref)
+	ownMove, otherMove := own.GetMove(), other.GetMove()
+	if err != nil || ownMove.Head == otherMove.Head || ownMove.Head.IsZero() || otherMove.Head.IsZero() {
+		return catchup.WrapSourceError(err)
+	}
+	// A stale member yields to one in service. Of two tags the second wins, as the first server's was never final.
+	yields, peerYields := isStale(m) && !isStale(peer), isStale(peer) && !isStale(m)
+	if ref.IsTag && yields == peerYields {
+		yields, peerYields = m.GetIndex() == 0, m.GetIndex() == 1
+	}
+	keep := func(move commitlog.Move) error {
+		if c.Absent.HasSlice(move.Slice) {
+			return nil
+		}
+		return c.SetHead(ctx, backend.GetRecoveredName(backend.Head{Name: own.Name, Commit: move.Head}), object.Hash{}, ref, move)
+	}
+	switch {
+	case peerYields:
+		return keep(otherMove)
+	case yields:
+		if err := keep(ownMove); err != nil {
+			return err
+		}
+		return c.SetHead(ctx, own.Name, ownMove.Head, ref, otherMove)
+	}
+	t.mutex.Lock()
+	if !slices.Contains(t.splits, own.Name) {
+		t.splits = append(t.splits, own.Name)
+	}
+	t.mutex.Unlock()
+	return errors.Join(keep(ownMove), keep(otherMove))
+}
+
+// replicateAll brings every ref of each of targets up to the other member, one target after the other. A blocked ref is a problem.
+func (t *task) replicateAll(ctx context.Context, targets []*replica.Member) error {
+	for _, m := range targets {
+		if getSource(m) == nil {
+			continue
+		}
+		if err := t.runOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) error {
+			sizes, err := listRecordSizes(ctx, m.GetPeer())
+			if err != nil {
+				return catchup.WrapSourceError(err)
+			}
+			_, err = t.catchUp(ctx, m, sortRefs(sizes))
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportBlocked adds a problem for each ref that m still lacks, and reports whether there is one.
+func (t *task) reportBlocked(m *replica.Member) bool {
+	c := t.copiers[m]
+	if c == nil {
+		return false
+	}
+	for _, ref := range sortRefs(c.Blocked) {
+		t.addProblem(m, m.GetRecordPath(ref), object.Hash{}, "cannot copy %v", c.Blocked[ref])
+	}
+	return len(c.Blocked) > 0
+}

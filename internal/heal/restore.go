@@ -1,0 +1,382 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/loss"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/upload"
+)
+
+// brokenRef is a ref with accepted moves that reach a lost slice.
+type brokenRef struct {
+	replica.Record
+	// addresses are those of the broken moves. cause is a lost slice that the head reaches, or zero.
+	addresses []slice.Address
+	cause     slice.Address
+	// fallback is the newest complete move, or zero.
+	fallback commitlog.Move
+}
+
+// findBroken walks the moves of records, which are on m, back to those that an accepted move on trusted names. trusted may be nil.
+func (t *task) findBroken(ctx context.Context, m *replica.Member, records []replica.Record, trusted *replica.Member, visit visitor) (broken []brokenRef, _ error) {
+	c, err := t.getCopier(ctx, m)
+	selectLinks := func(_ context.Context, links []slice.Link) ([]slice.Link, error) { return links, nil }
+	if err == nil && trusted != nil {
+		var absent *catchup.Absent
+		absent, err = catchup.ReadAbsent(ctx, trusted)
+		selectLinks = func(ctx context.Context, links []slice.Link) ([]slice.Link, error) {
+			links, err := catchup.SelectUnproven(ctx, trusted, absent, links)
+			return links, catchup.WrapSourceError(err)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	var roots []slice.Link
+	moves := map[commitlog.RefID][]commitlog.Move{}
+	if err := replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
+		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
+			if err != nil {
+				return err
+			}
+			unproven, err := selectLinks(ctx, []slice.Link{catchup.NewLink(record.Ref, move)})
+			mutex.Lock()
+			if moves[record.Ref] = append(moves[record.Ref], move); len(unproven) > 0 && !c.Absent.HasSlice(move.Slice) {
+				roots = append(roots, slice.Link{Address: move.Slice})
+			}
+			if mutex.Unlock(); err != nil || len(unproven) == 0 {
+				return err
+			}
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	closure, err := catchup.Walk{SelectLinks: selectLinks, Visit: visit}.Run(ctx, roots)
+	for _, record := range records {
+		next := brokenRef{Record: record}
+		for index, move := range moves[record.Ref] {
+			cause := closure[move.Slice]
+			if c.Absent.HasSlice(move.Slice) {
+				cause = move.Slice
+			} else if !cause.IsZero() {
+				next.addresses = append(next.addresses, move.Slice)
+			} else if next.fallback.Head.IsZero() {
+				next.fallback = move
+			}
+			if t.broken[m][move.Slice] = !cause.IsZero(); index == 0 {
+				next.cause = cause
+			}
+		}
+		if len(next.addresses) > 0 || !next.cause.IsZero() {
+			broken = append(broken, next)
+		}
+	}
+	return broken, err
+}
+
+// settleBroken gives each of broken a complete head on m, or reports a problem. An accepted move cannot be removed, so the broken
+// moves are listed as absent, which keeps later pushes from linking to them.
+func (t *task) settleBroken(ctx context.Context, m *replica.Member, broken []brokenRef) error {
+	c, err := t.getCopier(ctx, m)
+	if peer := getSource(m); err == nil && peer != nil && len(broken) > 0 {
+		err = catchup.WrapSourceError(peer.CheckDirectory(ctx)) // A restore of that server has lost no slice.
+	}
+	for _, next := range broken {
+		var replacement commitlog.Move
+		if err == nil && !next.cause.IsZero() {
+			if replacement, err = t.findReplacement(ctx, m, c, next); err == nil && replacement.Head.IsZero() {
+				t.addProblem(m, getDataPath(m, next.cause), next.GetMove().Head, "%s needs %s, which has no intact copy; "+
+					"run `bkv repair` in a clone that has commit %.12s, or give the data up with --accept-loss", next.Name, next.cause, next.GetMove().Head)
+				continue
+			}
+		}
+		if err == nil {
+			err, t.hasVoidedEvidence = c.Absent.Append(ctx, m, nil, next.addresses), t.hasVoidedEvidence || !isStale(m)
+		}
+		if err == nil && !next.cause.IsZero() {
+			if err = c.SetHead(ctx, next.Name, next.GetMove().Head, next.Ref, replacement); replacement.Head != next.GetMove().Head {
+				m.Warnf("%s has moved from commit %.12s, which is incomplete, to %.12s", next.Name, next.GetMove().Head, replacement.Head)
+			}
+		}
+	}
+	return err
+}
+
+// findReplacement returns a complete move to follow the broken head of ref on m, or zero.
+func (t *task) findReplacement(ctx context.Context, m *replica.Member, c *catchup.Copier, ref brokenRef) (commitlog.Move, error) {
+	last, peer := ref.GetMove(), getSource(m)
+	var isUnsaved bool
+	if peer != nil {
+		record, err := peer.ReadRecord(ctx, ref.Ref)
+		var common commitlog.Move
+		if err == nil {
+			common, err = peer.FindMove(ctx, ref.Ref, last.Sequence)
+		}
+		if err != nil {
+			return commitlog.Move{}, catchup.WrapSourceError(err)
+		}
+		// A member in service has every saved move.
+		other := record.GetMove()
+		isUnsaved = isStale(m) && !isStale(peer) && common.Head != last.Head
+		if (isUnsaved || other.Head == last.Head) && !other.Head.IsZero() && !t.broken[peer][other.Slice] && !t.broken[m][other.Slice] {
+			if err := c.CopyClosure(ctx, []slice.Link{catchup.NewLink(ref.Ref, other)}); !errors.Is(err, catchup.ErrNoCopy) {
+				return other, err
+			}
+		}
+	}
+	var err error
+	if last.Slice, err = t.uploadHead(ctx, m, c, backend.Head{Name: ref.Name, Commit: last.Head}); err != nil || !last.Slice.IsZero() {
+		last.IsMirrored = false
+		return last, err
+	}
+	switch {
+	case !ref.fallback.Head.IsZero() && (isUnsaved || t.request.AcceptsLoss):
+		return t.newHealingMove(ref.Record, ref.fallback.Head, ref.fallback.Generation, ref.fallback.Slice), nil
+	case t.request.AcceptsLoss:
+		return t.writeLostHistory(ctx, m, ref.Record)
+	}
+	return commitlog.Move{}, nil
+}
+
+func (t *task) newHealingMove(previous replica.Record, head object.Hash, generation int64, address slice.Address) commitlog.Move {
+	move := t.NewMove(backend.Head{Commit: head}, generation, previous)
+	move.Kind, move.Slice = commitlog.MoveHealing, address
+	return move
+}
+
+// writeLostHistory returns a move to the commit without keys. A record cannot be removed, so a ref without a complete move needs one.
+func (t *task) writeLostHistory(ctx context.Context, m *replica.Member, previous replica.Record) (commitlog.Move, error) {
+	body := backend.NewLostHistoryCommit().Encode()
+	hash := object.ComputeHash(object.KindCommit, body)
+	encoded, err := slice.Encode(slice.Header{Nonce: t.GenerateID()}, []slice.Record{{Hash: hash, Kind: object.KindCommit, Data: pack.AppendRecord(nil, object.KindCommit, body)}})
+	if err != nil {
+		return commitlog.Move{}, err
+	}
+	encoded.SetLocation(t.GenerateID(), 0)
+	return t.newHealingMove(previous, hash, 1, encoded.Address), m.GetPacks().WriteSideFile(ctx, encoded.Address, encoded.Data)
+}
+
+// uploadHead sends to m, from the clone, what head adds to the complete moves there. It returns zero if the clone lacks any of that.
+func (t *task) uploadHead(ctx context.Context, m *replica.Member, c *catchup.Copier, head backend.Head) (slice.Address, error) {
+	local, environment := t.Config.Local, t.Config.Environment
+	if local.Graph == nil || t.duration > 0 || !local.Graph.Contains(head.Commit) {
+		return slice.Address{}, nil
+	}
+	records, err := listRecords(ctx, m)
+	request := upload.PlanRequest{Heads: []backend.Head{head}}
+	for _, record := range records {
+		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
+			if err != nil {
+				return slice.Address{}, err
+			}
+			isBroken := t.broken[m][move.Slice] || c.Absent.HasSlice(move.Slice)
+			if !isBroken && local.Graph.Contains(move.Head) {
+				link := slice.Link{Address: move.Slice, Ref: record.Ref.Digest, IsTag: record.Ref.IsTag, Sequence: move.Sequence}
+				request.Known = append(request.Known, upload.Source{Head: move.Head, Link: link})
+				break
+			} else if !isBroken && record.Name != head.Name {
+				break
+			}
+		}
+	}
+	var plan *upload.Plan
+	if err == nil {
+		plan, err = upload.NewPlan(ctx, local, request)
+	}
+	if err == nil {
+		var state upload.State
+		uploader := upload.New(ctx, upload.Config{
+			// No earlier bytes count as readable, so the upload omits nothing of a changed value.
+			Servers: []upload.Server{{
+				Packs: m.GetPacks(), Prepare: m.ProbeStorage, UseReserve: m.UseReserve, OnAppend: m.ObserveClock,
+				ListUnreadable: func(_ context.Context, hashes []object.Hash) ([]object.Hash, error) { return hashes, nil },
+			}},
+			Local: local, Sizes: environment.Sizes, Now: environment.Now, GenerateID: t.GenerateID,
+			OnProgress: environment.OnProgress, OnSent: t.RecordSent, SaveState: func(*upload.State) {},
+		}, &state, upload.Verified{})
+		if err = uploader.Send(ctx, plan, 0); err == nil {
+			err = uploader.Wait(ctx, 0)
+		}
+		if uploader.Close(); err == nil && state.Pack.Length > 0 {
+			err = m.GetPacks().Unlock(ctx, state.Pack.ID)
+		}
+	}
+	if failure.IsUnavailable(err) && ctx.Err() == nil {
+		return slice.Address{}, nil
+	} else if err != nil {
+		return slice.Address{}, err
+	}
+	address := plan.GetSource(head.Name).Link.Address
+	c.AddAcknowledged(address)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.totals[m].ReplacedCount++
+	return address, nil
+}
+
+// restoreTracked gives members the heads that the clone has seen, and that no server has.
+func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) error {
+	heads := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(t.request.Tracked, t.request.SavedHeads)), backend.Head.Compare))
+	if len(members) < len(t.GetSnapshot().Members) || len(heads) == 0 {
+		return nil
+	}
+	lost, err := t.selectLost(ctx, members, heads)
+	if err != nil || len(lost) == 0 {
+		return err
+	}
+	if err := t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) error {
+		for _, head := range lost {
+			isRestored, err := t.restoreHead(ctx, m, head)
+			if err != nil {
+				return err
+			}
+			// A head that a member in service lacks was never saved.
+			if mayBeSaved := len(t.ListUsable()) == 0 || slices.Contains(t.request.SavedHeads, head); !isRestored && mayBeSaved && !t.request.AcceptsLoss {
+				t.addProblem(m, m.GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit, "no server has commit %.12s of %s, and this clone lacks "+
+					"some of its objects; run `bkv repair` in a clone that has them, or give them up with --accept-loss", head.Commit, head.Name)
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return t.replicateAll(ctx, members[1:])
+}
+
+// restoreHead makes head the head of its ref on m if that is a fast-forward, and otherwise that of a recovered/ branch.
+func (t *task) restoreHead(ctx context.Context, m *replica.Member, head backend.Head) (isRestored bool, _ error) {
+	c, err := t.getCopier(ctx, m)
+	if err != nil {
+		return false, err
+	}
+	address, err := t.uploadHead(ctx, m, c, head)
+	if err != nil || address.IsZero() {
+		return false, err
+	}
+	record, err := m.ReadRecord(ctx, commitlog.GetRefID(head.Name))
+	current, history := record.GetMove().Head, t.Config.Local.Graph
+	isForward := current.IsZero() || backend.Head{Name: head.Name, Commit: current}.IsEmptiedTag()
+	if err == nil && !isForward && !record.Ref.IsTag && history.Contains(current) {
+		isForward, err = history.IsAncestor(ctx, current, head.Commit)
+	}
+	if err != nil {
+		return false, err
+	} else if !isForward {
+		head.Name, record = backend.GetRecoveredName(head), replica.Record{}
+	}
+	move := t.newHealingMove(record, head.Commit, t.readGeneration(ctx, head.Commit), address)
+	return true, c.SetHead(ctx, head.Name, record.GetMove().Head, commitlog.GetRefID(head.Name), move)
+}
+
+// readGeneration returns 0 unless the clone has commit.
+func (t *task) readGeneration(ctx context.Context, commit object.Hash) int64 {
+	if store := t.Config.Local.Store; store != nil {
+		if decoded, err := object.ReadCommit(ctx, store, commit); err == nil {
+			return decoded.Generation
+		}
+	}
+	return 0
+}
+
+// selectLost returns those of heads that neither their ref nor their recovered/ branch contains on any of members.
+func (t *task) selectLost(ctx context.Context, members []*replica.Member, heads []backend.Head) ([]backend.Head, error) {
+	var isFound sync.Map
+	selectRemaining := func() []backend.Head {
+		return slices.DeleteFunc(slices.Clone(heads), func(head backend.Head) bool {
+			_, found := isFound.Load(head)
+			return found
+		})
+	}
+	for index := range members {
+		if err := t.runOn(ctx, members[index:index+1], func(ctx context.Context, m *replica.Member) error {
+			return replica.RunParallel(ctx, selectRemaining(), func(ctx context.Context, head backend.Head) error {
+				found, err := t.containsHead(ctx, m, head)
+				if found {
+					isFound.Store(head, true)
+				}
+				return err
+			})
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return selectRemaining(), nil
+}
+
+func (t *task) containsHead(ctx context.Context, m *replica.Member, head backend.Head) (bool, error) {
+	ref, generation := commitlog.GetRefID(head.Name), t.readGeneration(ctx, head.Commit)
+	var last commitlog.Move
+	isForward := true // Each later move is a fast-forward, unless a repair has written it.
+	for move, err := range m.IterateMoves(ctx, ref, math.MaxInt64) {
+		if err != nil || (move.Head == head.Commit && isForward) {
+			return err == nil, err
+		} else if last.Head.IsZero() {
+			last = move
+		}
+		if isForward = move.Kind != commitlog.MoveHealing; !isForward || ref.IsTag || move.Generation <= generation {
+			break
+		}
+	}
+	recovered, err := m.ReadRecord(ctx, commitlog.GetRefID(backend.GetRecoveredName(head)))
+	if err != nil || recovered.Name != "" || last.Head.IsZero() || ref.IsTag {
+		return recovered.Name != "", err
+	}
+	found, err := catchup.IsAncestor(ctx, t.Session, m, head.Commit, generation, last)
+	if errors.Is(err, catchup.ErrNoCopy) {
+		return false, nil
+	}
+	return found, err
+}
+
+// acceptLostValues lists as absent on m the values in lost that have no copy, with the commits that have added them. It skips a slice
+// that has lost more than values.
+func (t *task) acceptLostValues(ctx context.Context, m *replica.Member, c *catchup.Copier, lost []slice.Address) error {
+	var entries []loss.Entry
+	isLost := map[object.Hash]bool{}
+	for _, address := range lost {
+		data, records, err := t.reassemble(ctx, t.listMembers(), address, true)
+		if err != nil {
+			return err
+		}
+		header, err := slice.DecodeHeader(address, data)
+		if err != nil || slices.ContainsFunc(records, func(entry pack.Entry) bool { return entry.Offset < header.CommitLength+header.NodeLength }) {
+			continue
+		}
+		for _, record := range records {
+			entries, isLost[record.Hash] = append(entries, loss.Entry{Object: record.Hash}), true
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	// The closure check finds the commits, and the deltas whose base is lost.
+	check, err := t.checkServer(ctx, m, true, "")
+	if err != nil {
+		return err
+	}
+	defer check.objects.Remove()
+	for _, delta := range check.deltas {
+		isLost[delta.Hash] = true
+	}
+	for _, next := range check.gaps {
+		if isLost[next.hash] {
+			m.Warnf("the value %.12s of commit %.12s is lost", next.hash, next.commit)
+			entries = append(entries, loss.Entry{Object: next.hash}, loss.Entry{Commit: next.commit}, loss.Entry{Commit: next.commit, Object: next.hash})
+		}
+	}
+	return c.Absent.Append(ctx, m, entries, nil)
+}

@@ -1,0 +1,219 @@
+package heal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+const (
+	// maxIdleDuration is the time after which the pack of a clone that may never return is closed.
+	maxIdleDuration = 24 * time.Hour
+	// defaultRollbackReplay is the total size of the records up to which a bounded step walks all moves: about 2,000 pushes.
+	defaultRollbackReplay = 1 << 20
+)
+
+// marks is a walk that records how far accepted moves reach into each pack.
+type marks struct {
+	storeWalk
+	ends map[codec.ID]int64
+}
+
+// newMarks returns the marks of m, before any move has been visited. Headers come from either server.
+func (t *task) newMarks(ctx context.Context, m *replica.Member) (*marks, error) {
+	absent, err := catchup.ReadAbsent(ctx, m)
+	members := []*replica.Member{m}
+	if peer := getSource(m); peer != nil {
+		members = append(members, peer)
+	}
+	reached, readHeaders := &marks{ends: map[codec.ID]int64{}}, t.newHeaderVisitor(members...)
+	mark := func(addresses []slice.Address) {
+		for _, address := range addresses {
+			reached.ends[address.Pack] = max(reached.ends[address.Pack], address.GetEnd())
+		}
+	}
+	mark(absent.ListAddresses())
+	reached.storeWalk = storeWalk{member: m, absent: absent, visit: func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		mark(addresses)
+		return readHeaders(ctx, addresses)
+	}}
+	return reached, err
+}
+
+// markReached returns the marks of all moves on m. With isBounded, it returns nil for a large remote.
+func (t *task) markReached(ctx context.Context, m *replica.Member, isBounded bool) (*marks, error) {
+	sizes, err := listRecordSizes(ctx, m)
+	var totalSize int64
+	for _, size := range sizes {
+		totalSize += size
+	}
+	if err != nil || (isBounded && totalSize > cmp.Or(t.Config.Environment.Sizes.RollbackReplay, defaultRollbackReplay)) {
+		return nil, err
+	}
+	records, err := readRecords(ctx, m, sortRefs(sizes))
+	if err != nil {
+		return nil, err
+	}
+	reached, err := t.newMarks(ctx, m)
+	if err == nil {
+		err = reached.run(ctx, records)
+	}
+	return reached, err
+}
+
+// sweepLocks rolls back the abandoned pushes on m, and closes the idle packs. It skips a pack that was idle at the sweep at
+// previous, and returns the time of this one, on the server's clock, and the number of locks.
+func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.Time) (now time.Time, lockCount int, _ error) {
+	packs, timeout := m.GetPacks(), t.Config.Environment.LockTimeout
+	locks, err := packs.ListLocks(ctx)
+	if err == nil && len(locks) > 0 {
+		now, err = readServerTime(ctx, t.Session, m)
+	}
+	if err != nil {
+		return now, 0, err
+	}
+	closePack := func(ctx context.Context, packID codec.ID) error {
+		if err := m.UseReserve(ctx, func() error { return packs.Seal(ctx, packID) }); err != nil {
+			return err
+		}
+		return packs.Unlock(ctx, packID)
+	}
+	var mutex sync.Mutex
+	tornOffsets := map[codec.ID]int64{}
+	err = replica.RunParallel(ctx, locks, func(ctx context.Context, packID codec.ID) error {
+		info, err := m.Client.Stat(ctx, packs.GetPackPath(packID, packstore.DataSuffix))
+		if errors.Is(err, fs.ErrNotExist) {
+			if info, err = m.Client.Stat(ctx, packs.GetLockPath(packID)); errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+		}
+		idleDuration := now.Sub(info.ModTime)
+		if err != nil || idleDuration < timeout || (previous.Sub(info.ModTime) >= timeout && idleDuration < maxIdleDuration) {
+			return err
+		}
+		offset := info.Size
+		if info.Size > 0 {
+			offset, err = packs.FindTornSlice(ctx, packID, info.Size)
+		}
+		if err == nil && offset < info.Size {
+			mutex.Lock()
+			defer mutex.Unlock()
+			tornOffsets[packID] = offset
+		} else if err == nil && (info.Size == 0 || idleDuration >= maxIdleDuration) {
+			err = closePack(ctx, packID)
+		}
+		return err
+	})
+	if err != nil || len(tornOffsets) == 0 {
+		return now, len(locks), err
+	}
+	// A saved slice that damage has shortened looks torn too, and its remaining bytes may be the last copy. Unless a walk of all
+	// moves rules that out, the bytes stay. `remote gc` makes that walk.
+	reached, err := t.markReached(ctx, m, t.duration > 0)
+	if err != nil {
+		return now, 0, err
+	}
+	return now, len(locks), replica.RunParallel(ctx, locks, func(ctx context.Context, packID codec.ID) error {
+		offset, isTorn := tornOffsets[packID]
+		if !isTorn {
+			return nil
+		} else if reached == nil || len(reached.lost) > 0 || reached.ends[packID] > offset {
+			return closePack(ctx, packID)
+		}
+		return m.UseReserve(ctx, func() error {
+			_, err := packs.RollBackFrom(ctx, packID, offset)
+			return err
+		})
+	})
+}
+
+// noteSweep is the file with what the last search for missing notes has seen on one server.
+type noteSweep struct {
+	Epoch      codec.ID
+	Generation int64
+	// FeedSizes were read before the records were listed.
+	FeedSizes [commitlog.FeedCount]int64
+	Refs      []commitlog.RefID
+	Sizes     []int64
+}
+
+const (
+	noteSweepFileName = "notes"
+	// maxSweptFeedSize bounds the bytes that are read of one feed. A note beyond them is repeated.
+	maxSweptFeedSize = 4 << 20
+)
+
+// sweepNotes appends a note for each record on m that has changed without one since the last sweep: its writer was killed, or damage
+// has shortened it. It returns the number of records.
+func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount int, _ error) {
+	previous, err := readDerivedFile[noteSweep](ctx, m, noteSweepFileName)
+	if err != nil {
+		return 0, err
+	}
+	next := noteSweep{Epoch: m.GetMembership().Epoch, Generation: t.GetSnapshot().FeedGeneration}
+	if previous.Epoch != next.Epoch || previous.Generation != next.Generation || len(previous.Refs) != len(previous.Sizes) {
+		previous = noteSweep{}
+	}
+	type notedEntry struct {
+		ref        commitlog.RefID
+		baseOffset int64
+	}
+	var isNoted sync.Map
+	feeds := make([]int, commitlog.FeedCount)
+	for index := range feeds {
+		feeds[index] = index
+	}
+	if err := replica.RunParallel(ctx, feeds, func(ctx context.Context, index int) error {
+		info, err := m.Client.Stat(ctx, m.GetFeedPath(index))
+		if next.FeedSizes[index] = info.Size; errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size <= previous.FeedSizes[index]) {
+			return nil
+		}
+		start := max(previous.FeedSizes[index]-commitlog.NoteSize, info.Size-maxSweptFeedSize, 0)
+		extent, readErr := m.ReadExtent(ctx, m.GetFeedPath(index), start, info.Size-start)
+		for _, note := range commitlog.IterateNotes(extent.Data) {
+			isNoted.Store(notedEntry{note.Ref, note.BaseOffset}, true)
+		}
+		return cmp.Or(err, readErr)
+	}); err != nil {
+		return 0, err
+	}
+	sizes, err := listRecordSizes(ctx, m)
+	if err != nil {
+		return 0, err
+	}
+	next.Refs = sortRefs(sizes)
+	for _, ref := range next.Refs {
+		next.Sizes = append(next.Sizes, sizes[ref])
+	}
+	for index, ref := range previous.Refs {
+		if size := sizes[ref]; size == previous.Sizes[index] {
+			delete(sizes, ref)
+		} else {
+			sizes[ref] = size // also of a record that has vanished
+		}
+	}
+	if err := replica.RunParallel(ctx, sortRefs(sizes), func(ctx context.Context, ref commitlog.RefID) error {
+		record, err := m.ReadRecord(ctx, ref)
+		if _, found := isNoted.Load(notedEntry{ref, record.GetEntryBase()}); err != nil || found {
+			return err
+		}
+		return m.AppendNote(ctx, ref.GetFeed(), commitlog.Note{Ref: ref, BaseOffset: record.GetEntryBase()})
+	}); err != nil {
+		return 0, err
+	}
+	if len(sizes) == 0 && slices.Equal(next.FeedSizes[:], previous.FeedSizes[:]) {
+		return len(next.Refs), nil
+	}
+	return len(next.Refs), writeDerivedFile(ctx, m, noteSweepFileName, next)
+}

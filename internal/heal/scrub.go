@@ -1,0 +1,291 @@
+package heal
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// ScrubLimitSetting names the setting of a remote with the bytes that each clone's bounded steps may read in a day for the scrub.
+const ScrubLimitSetting = "scrub-bytes-per-day"
+
+const (
+	// defaultScrubLimit lets 600 clones hash two copies of 1.5 TB in 20 days.
+	defaultScrubLimit = 256 << 20
+	// A pass begins at the earliest so long after the previous one has begun.
+	hashPassInterval    = 7 * 24 * time.Hour
+	listingPassInterval = 24 * time.Hour
+	maxTemporaryFileAge = time.Hour
+	// The batches of a step double from minScrubBatchSize, so that a slow link completes one.
+	minScrubBatchSize, maxScrubBatchSize = 1 << 20, 64 << 20
+	// listedFileSize and scrubbedMoveSize are about what one name of a listing, and one move with its links, cost to read.
+	listedFileSize, scrubbedMoveSize = 129, 2 << 10
+	maxWitnessReadSize               = 1 << 20
+
+	scrubLease, scrubFileName, digestsFileName = "scrub", "scrub", "digests"
+)
+
+// scrubProgress is the file with the two passes over one server: one compares the listings, and the other hashes.
+type scrubProgress struct {
+	// Epoch starts both passes again after a return to service.
+	Epoch codec.ID
+	// NextDirectory is empty between two passes of the listings.
+	ListingStart  time.Time
+	NextDirectory string
+
+	HashStart, LastHashEnd time.Time
+	IsHashing              bool
+	// The pass continues with Pending, from its end, and then with the moves of Ref up to Sequence and those of the later refs.
+	Pending  []slice.Address
+	Ref      commitlog.RefID
+	Sequence int64
+	Percent  int
+	// LostCount is the number of slices without an intact copy in the current or last pass.
+	LostCount int
+}
+
+// scrubBudget is a clone's file with the bytes that it has read on Day.
+type scrubBudget struct {
+	Day       int64
+	ByteCount int64
+
+	limit int64
+	spent atomic.Int64
+}
+
+func (t *task) readScrubBudget() *scrubBudget {
+	budget, day := &scrubBudget{limit: defaultScrubLimit}, t.Config.Environment.Now().Unix()/(24*60*60)
+	if files := t.Config.Files; files != nil {
+		if data, err := files.ReadFile(t.getLocalFileName("scrub")); err != nil || json.Unmarshal(data, budget) != nil || budget.Day != day {
+			budget.Day, budget.ByteCount = day, 0
+		}
+	}
+	if limit, err := strconv.ParseInt(t.GetSnapshot().Settings[ScrubLimitSetting], 10, 64); t.duration == 0 {
+		budget.limit = math.MaxInt64
+	} else if err == nil {
+		budget.limit = limit
+	}
+	return budget
+}
+
+func (b *scrubBudget) getRemaining() int64 { return b.limit - b.ByteCount - b.spent.Load() }
+
+func (t *task) writeScrubBudget(budget *scrubBudget) {
+	if budget.ByteCount += budget.spent.Load(); budget.spent.Load() > 0 && t.Config.Files != nil && t.duration > 0 {
+		encoded, _ := json.Marshal(budget)                                        // no field can fail
+		_ = t.Config.Files.WriteFile(t.getLocalFileName("scrub"), encoded, false) // the clone then reads more today
+	}
+}
+
+// scrub continues the passes over m that are due, within budget.
+func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget) error {
+	progress, err := readDerivedFile[scrubProgress](ctx, m, scrubFileName)
+	if err != nil || budget.getRemaining() <= 0 {
+		return err
+	}
+	now, isExpired := t.Config.Environment.Now(), t.startTimer()
+	if epoch := m.GetMembership().Epoch; progress.Epoch != epoch {
+		progress = scrubProgress{Epoch: epoch}
+	}
+	if progress.NextDirectory == "" && (t.duration == 0 || now.Sub(progress.ListingStart).Abs() >= listingPassInterval) {
+		progress.ListingStart, progress.NextDirectory = now, "000"
+	}
+	if !progress.IsHashing && (now.Sub(progress.HashStart).Abs() >= hashPassInterval || (t.duration == 0 && progress.LostCount > 0)) {
+		progress.HashStart, progress.IsHashing, progress.Ref, progress.Sequence, progress.LostCount = now, true, commitlog.RefID{}, math.MaxInt64, 0
+		if err := checkWitnesses(ctx, m); err != nil {
+			return err
+		}
+	}
+	// Each batch is stored, as the step may yield to a transfer at any time.
+	finishBatch := func(byteCount int64) (continues bool, _ error) {
+		budget.spent.Add(byteCount)
+		return !isExpired() && budget.getRemaining() > 0, writeDerivedFile(ctx, m, scrubFileName, &progress)
+	}
+	continues := true
+	if progress.NextDirectory != "" {
+		continues, err = t.compareListings(ctx, m, &progress, finishBatch)
+	}
+	if err == nil && continues && progress.IsHashing {
+		err = t.hashMoves(ctx, m, &progress, budget, finishBatch)
+	}
+	t.hasMore.CompareAndSwap(false, (progress.IsHashing || progress.NextDirectory != "") && budget.getRemaining() > 0)
+	return err
+}
+
+type batchFinisher = func(byteCount int64) (continues bool, err error)
+
+// compareListings copies to m what its short or missing files lack, removes old temporary files, and stores its bucket digests.
+func (t *task) compareListings(ctx context.Context, m *replica.Member, progress *scrubProgress, finishBatch batchFinisher) (continues bool, _ error) {
+	names, err := m.GetPacks().ListDirectoryNames(ctx)
+	if err != nil {
+		return false, err
+	}
+	digests, err := readDerivedFile[map[string]codec.ID](ctx, m, digestsFileName)
+	if digests == nil {
+		digests = map[string]codec.ID{}
+	}
+	var ownTime, peerTime time.Time
+	if err == nil {
+		ownTime, err = readServerTime(ctx, t.Session, m)
+	}
+	if err == nil {
+		err = m.GetPacks().RemoveTemporaryFiles(ctx, replica.BucketDirectory, ownTime.Add(-maxTemporaryFileAge))
+	}
+	peer := m.GetPeer()
+	hasPeer := peer != nil && peer.GetError() == nil
+	if err == nil && hasPeer {
+		peerTime, err = readServerTime(ctx, t.Session, peer)
+		err = catchup.WrapSourceError(err)
+	}
+	start, _ := slices.BinarySearch(names, progress.NextDirectory)
+	byteCount := int64(len(names)) * listedFileSize
+	for batchSize := 8; err == nil; batchSize = min(2*batchSize, directoryBatchSize) {
+		batch := names[start:min(start+batchSize, len(names))]
+		var result comparison
+		if hasPeer {
+			result, _, err = t.copyRanges(ctx, m, batch, selectDamaged(peerTime, t.Config.Environment.LockTimeout))
+		}
+		if err == nil {
+			err = replica.RunParallel(ctx, batch, func(ctx context.Context, name string) error {
+				return m.GetPacks().RemoveTemporaryFiles(ctx, packstore.PackDirectory+"/"+name, ownTime.Add(-maxTemporaryFileAge))
+			})
+		}
+		if err != nil {
+			break
+		}
+		maps.Copy(digests, result.digests)
+		if start, progress.NextDirectory = start+len(batch), ""; start < len(names) {
+			progress.NextDirectory = names[start]
+		}
+		if continues, err = finishBatch(byteCount + int64(result.fileCount)*listedFileSize); err == nil && (!continues || start == len(names)) {
+			return continues, writeDerivedFile(ctx, m, digestsFileName, digests)
+		}
+		byteCount = 0
+	}
+	return false, err
+}
+
+// hashMoves hashes the slices that the moves on m reach, and writes the damaged ones again.
+func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrubProgress, budget *scrubBudget, finishBatch batchFinisher) error {
+	c, err := t.getCopier(ctx, m)
+	if err != nil {
+		return err
+	}
+	sizes, err := listRecordSizes(ctx, m)
+	refs, visit, isVisited := sortRefs(sizes), t.newRewritingVisitor(m, c), map[slice.Address]bool{}
+	byteCount := int64(len(refs)) * listedFileSize
+	for continues, batchSize := true, int64(minScrubBatchSize); err == nil && continues && progress.IsHashing; batchSize = min(2*batchSize, maxScrubBatchSize) {
+		batchSize = min(batchSize, max(budget.getRemaining()/2, 1)) // The other server has the same budget.
+		if len(progress.Pending) == 0 {
+			if err := progress.takeMoves(ctx, m, c.Absent, refs, batchSize); err != nil {
+				return err
+			}
+		}
+		start, size := len(progress.Pending), int64(0)
+		for ; start > 0 && size < batchSize; start-- {
+			size += progress.Pending[start-1].Length + scrubbedMoveSize
+		}
+		batch := slices.SortedFunc(slices.Values(progress.Pending[start:]), catchup.CompareLocations)
+		headers, visitErr := visit(ctx, batch)
+		if visitErr != nil {
+			return visitErr
+		}
+		if len(isVisited) > moveBatchSize {
+			clear(isVisited)
+		}
+		for _, address := range batch {
+			isVisited[address] = true
+		}
+		var links []slice.Link
+		for index, header := range headers {
+			if header == nil {
+				progress.LostCount++
+				m.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", batch[index])
+				continue
+			}
+			for _, link := range header.Links {
+				if !isVisited[link.Address] && !link.Address.IsZero() {
+					isVisited[link.Address], links = true, append(links, link)
+				}
+			}
+		}
+		// A slice that a move names has its own turn.
+		if links, err = catchup.SelectUnproven(ctx, m, c.Absent, links); err != nil {
+			return err
+		}
+		progress.Pending = progress.Pending[:start]
+		for _, link := range links {
+			progress.Pending = append(progress.Pending, link.Address)
+		}
+		if index, _ := slices.BinarySearchFunc(refs, progress.Ref, commitlog.RefID.Compare); len(progress.Pending) > 0 || progress.Sequence > 0 {
+			progress.Percent = 100 * index / (len(refs) + 1)
+		} else {
+			progress.IsHashing, progress.Percent, progress.LastHashEnd = false, 100, t.Config.Environment.Now()
+		}
+		continues, err = finishBatch(byteCount + size)
+		byteCount = 0
+	}
+	return err
+}
+
+// takeMoves adds the slices of the next moves to p.Pending, up to about size bytes. It sets p.Sequence to 0 after the last of refs.
+func (p *scrubProgress) takeMoves(ctx context.Context, m *replica.Member, absent *catchup.Absent, refs []commitlog.RefID, size int64) error {
+	index, _ := slices.BinarySearchFunc(refs, p.Ref, commitlog.RefID.Compare)
+	for ; index < len(refs) && p.Sequence > 0; index++ {
+		if refs[index] != p.Ref {
+			p.Ref, p.Sequence = refs[index], math.MaxInt64
+		}
+		for move, err := range m.IterateMoves(ctx, p.Ref, p.Sequence) {
+			if err != nil || size <= 0 {
+				p.Sequence = max(move.Sequence, 1)
+				return err
+			}
+			if size -= move.Slice.Length + scrubbedMoveSize; !move.Slice.IsZero() && !absent.HasSlice(move.Slice) {
+				p.Pending = append(p.Pending, move.Slice)
+			}
+		}
+	}
+	p.Sequence = 0
+	return nil
+}
+
+// checkWitnesses reports a loss unless m has the position of the newest recent witness of each ref. A command checks only the last one.
+func checkWitnesses(ctx context.Context, m *replica.Member) error {
+	keeper := m
+	if peer := getSource(m); peer != nil {
+		keeper = peer
+	}
+	info, err := keeper.Client.Stat(ctx, keeper.GetWitnessPath())
+	var extent commitlog.Extent
+	if err == nil {
+		extent, err = keeper.ReadExtent(ctx, keeper.GetWitnessPath(), max(0, info.Size-maxWitnessReadSize), maxWitnessReadSize)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil && keeper != m {
+		return catchup.WrapSourceError(err)
+	} else if err != nil {
+		return err
+	}
+	positions := map[commitlog.RefID]commitlog.Position{}
+	for _, witness := range commitlog.IterateWitnesses(extent.Data) {
+		if witness.Epochs[m.GetIndex()] == m.GetMembership().Epoch {
+			positions[witness.Ref] = witness.Positions[m.GetIndex()]
+		}
+	}
+	return replica.RunParallel(ctx, sortRefs(positions), func(ctx context.Context, ref commitlog.RefID) error { return m.CheckPosition(ctx, ref, positions[ref]) })
+}

@@ -1,0 +1,247 @@
+package heal
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/indexer"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+const (
+	// A step is due after every pushesPerStep saved pushes of all clients, and after a push of largePushSize bytes.
+	pushesPerStep = 16
+	largePushSize = 16 << 20
+	// sweptItemsPerTimeout spaces the sweeps, so that their cost over time does not grow with the locks and records.
+	sweptItemsPerTimeout = 100
+	// maxNoteCount is the number of unread notes beyond which the records are listed instead.
+	maxNoteCount = 1 << 18
+
+	stepLease = "step"
+)
+
+// errNeedsRepair ends a bounded step that would have to hash a whole server.
+var errNeedsRepair = errors.New("the server must be hashed; run `bkv repair --quick`")
+
+// GetNeed is backend.Maintainer.FinishTransfer for a session that has pushed or synced. It sends no request.
+func (h *Healer) GetNeed() backend.MaintenanceNeed {
+	s := h.session
+	usable := s.ListUsable()
+	if len(usable) == 0 {
+		return backend.MaintenanceNeed{}
+	}
+	first, peer := usable[0], usable[0].GetPeer()
+	isDue := s.GetCounters().DataBytes >= largePushSize || (peer != nil && canReturn(peer))
+	if s.IsEveryServerUsable() {
+		isDue = isDue || first.GetWitnessCount()%pushesPerStep == pushesPerStep-1
+	}
+	return backend.MaintenanceNeed{IsDue: (len(usable) == 2 && h.recordLag()) || isDue}
+}
+
+// recordLag reports whether the heads that the clone has seen differ between the servers, other than at the previous call. A
+// difference stays until that ref is fetched again.
+func (h *Healer) recordLag() (isNew bool) {
+	seen, files, name := h.session.GetSeenState().Servers, h.session.Config.Files, h.getLocalFileName("lag")
+	var differences []string
+	for index, heads := range seen {
+		for ref, head := range heads {
+			if seen[1-index][ref] != head {
+				differences = append(differences, ref+head.String())
+			}
+		}
+	}
+	if len(differences) == 0 || files == nil {
+		return len(differences) > 0
+	}
+	slices.Sort(differences)
+	digest := codec.ComputeDigest([]byte(strings.Join(differences, "")))
+	if stored, _ := files.ReadFile(name); bytes.Equal(stored, digest[:]) {
+		return false
+	}
+	_ = files.WriteFile(name, digest[:], false) // The next push then requests a step too.
+	return true
+}
+
+// SelectWork implements backend.Maintainer. Format 3 has no urgent work, and the lease admits one step at a time.
+func (h *Healer) SelectWork(context.Context) (runsUrgentStep, runsBoundedStep bool) {
+	return false, true
+}
+
+// canReturn reports whether maintenance may return m to service. A failed fsync needs a remount, and a loss on every server the clones.
+func canReturn(m *replica.Member) bool {
+	peer := m.GetPeer()
+	return isStale(m) && !m.HasSyncFailure() && peer != nil && peer.GetError() == nil
+}
+
+// RunStep implements backend.Maintainer.
+func (h *Healer) RunStep(ctx context.Context, step backend.Step) (hasMore bool, _ error) {
+	if step.Kind == backend.StepUrgent {
+		return false, nil
+	}
+	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
+		t.request, t.respectsLease = backend.RepairRequest{Mode: backend.RepairQuick}, step.Kind == backend.StepBounded
+		if step.Kind != backend.StepComplete {
+			t.duration = max(step.Duration, time.Nanosecond)
+		}
+		return t.runStep(ctx, step)
+	})
+	isRejected := slices.ContainsFunc(t.Members, func(m *replica.Member) bool {
+		return errors.Is(m.GetError(), transport.ErrRejected) && m.GetIndex() >= 0
+	})
+	if (isRejected || isDeferred(err)) && ctx.Err() == nil {
+		return t.hasMore.Load(), nil
+	}
+	if step.Kind == backend.StepComplete {
+		t.reportUnusable()
+	}
+	if _, err = t.finish(ctx, err, "maintained"); errors.Is(err, failure.ErrPartial) && step.Kind != backend.StepComplete {
+		err = nil
+	}
+	return t.hasMore.Load() && err == nil, err
+}
+
+// runStep does the work in the order of its urgency. With nothing to do, it reads a constant number of small files.
+func (t *task) runStep(ctx context.Context, step backend.Step) error {
+	usable := t.ListUsable()
+	if len(usable) == 0 {
+		return nil
+	}
+	release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, usable[0], stepLease)
+	if release == nil && t.respectsLease {
+		return nil
+	} else if release == nil {
+		release = func() {}
+	}
+	var err error
+	if peer := usable[0].GetPeer(); peer != nil && canReturn(peer) {
+		err = t.heal(ctx, []*replica.Member{peer})
+	} else if len(usable) == 2 {
+		err = t.replicateChanges(ctx)
+	}
+	// The work on one server does not depend on the other.
+	if !isFatal(ctx, err) && step.Kind != backend.StepHealing {
+		err = errors.Join(err, t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return t.tidyUp(ctx, m, t.duration == 0) }))
+	}
+	// The scrub has its own leases, so that it never delays the work above.
+	if release(); err != nil || step.Kind == backend.StepHealing || t.hasMore.Load() {
+		return err
+	}
+	budget := t.readScrubBudget()
+	defer t.writeScrubBudget(budget)
+	return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, m, scrubLease)
+		if release == nil && t.respectsLease {
+			return nil
+		} else if release != nil {
+			defer release()
+		}
+		return t.scrub(ctx, m, budget)
+	})
+}
+
+// replication is the file on the first server with the refs that may differ: those with notes after Cursors, and Blocked.
+type replication struct {
+	Cursors [2]replica.Cursors
+	Blocked []commitlog.RefID
+}
+
+const replicationFileName = "replication"
+
+// replicateChanges catches up, in both directions, the refs that either server's feeds have named since the last call.
+func (t *task) replicateChanges(ctx context.Context) error {
+	members := t.ListUsable()
+	var previous, next replication
+	if err := t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) (err error) {
+		if t.duration > 0 {
+			previous, err = readDerivedFile[replication](ctx, m, replicationFileName)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	var changed [2][]commitlog.RefID
+	if err := t.runOn(ctx, members, func(ctx context.Context, m *replica.Member) (err error) {
+		index, isComplete := m.GetIndex(), false
+		if changed[index], next.Cursors[index], isComplete, err = m.ReadFeeds(ctx, previous.Cursors[index], maxNoteCount); err == nil && !isComplete {
+			var sizes map[commitlog.RefID]int64
+			sizes, err = listRecordSizes(ctx, m)
+			changed[index] = sortRefs(sizes)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	refs := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(changed[0], changed[1], previous.Blocked)), commitlog.RefID.Compare))
+	if len(refs) > 0 {
+		var blocked [2][]commitlog.RefID
+		if err := t.runOn(ctx, members, func(ctx context.Context, m *replica.Member) (err error) {
+			blocked[m.GetIndex()], err = t.catchUp(ctx, m, refs)
+			return err
+		}); err != nil {
+			return err
+		}
+		next.Blocked = slices.Concat(blocked[:]...)
+		for _, m := range members {
+			t.reportBlocked(m)
+		}
+	}
+	if reflect.DeepEqual(previous, next) {
+		return nil
+	}
+	return t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) error {
+		return writeDerivedFile(ctx, m, replicationFileName, next)
+	})
+}
+
+// sweepTimes is the file that says when the sweeps of one server have run, by the clients' clocks, and how long they then pause.
+type sweepTimes struct {
+	Locks, Notes           time.Time
+	LocksPause, NotesPause time.Duration
+	// LocksServerTime is the result of sweepLocks.
+	LocksServerTime time.Time
+}
+
+const sweepsFileName = "sweeps"
+
+// tidyUp rolls back the abandoned pushes of m, adds its missing notes, and updates its object index. isComplete repeats what is not due.
+func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete bool) error {
+	previous, err := readDerivedFile[sweepTimes](ctx, m, sweepsFileName)
+	if isComplete {
+		previous = sweepTimes{}
+	}
+	next, now, count := previous, t.Config.Environment.Now().UTC().Round(0), 0
+	getPause := func() time.Duration {
+		return t.Config.Environment.LockTimeout * time.Duration(1+count/sweptItemsPerTimeout)
+	}
+	if err == nil && now.Sub(previous.Locks).Abs() >= previous.LocksPause {
+		next.LocksServerTime, count, err = t.sweepLocks(ctx, m, previous.LocksServerTime)
+		next.Locks, next.LocksPause = now, getPause()
+	}
+	if err == nil && now.Sub(previous.Notes).Abs() >= previous.NotesPause {
+		count, err = t.sweepNotes(ctx, m)
+		next.Notes, next.NotesPause = now, getPause()
+	}
+	if err == nil && next != previous {
+		if err = m.RestoreReserve(ctx); err == nil || errors.Is(err, transport.ErrNoSpace) {
+			err = errors.Join(m.RestoreFormat(ctx), writeDerivedFile(ctx, m, sweepsFileName, next))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	hasMore, err := indexer.Update(ctx, t.Session, m, indexer.Options{Duration: t.duration, ListsRecords: isComplete, Verifies: t.request.Mode == backend.RepairFull})
+	t.hasMore.CompareAndSwap(false, hasMore)
+	return err
+}

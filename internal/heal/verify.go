@@ -1,0 +1,386 @@
+package heal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/objectwalk"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// Verify implements backend.Inspector.
+func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (result backend.VerifyResult, _ error) {
+	defer h.session.ForbidFlags()()
+	t, err := h.runTask(ctx, func(ctx context.Context, t *task) (err error) {
+		result = backend.VerifyResult{}
+		if err = t.runOn(ctx, t.ListUsable(), checkWitnesses); isFatal(ctx, err) {
+			return err
+		} else if request.IsQuick {
+			result.Comparison, err = t.compareQuickly(ctx)
+		} else {
+			err = t.verifyObjects(ctx, request, &result)
+		}
+		if err == nil && t.IsEveryServerUsable() {
+			err = t.verifyExpectedHeads(ctx, request.ExpectedHeads)
+		}
+		return err
+	})
+	t.reportUnusable()
+	result.Problems, err = t.finish(ctx, err, "checked")
+	return result, err
+}
+
+func (t *task) verifyObjects(ctx context.Context, request backend.VerifyRequest, result *backend.VerifyResult) error {
+	usable := t.ListUsable()
+	checks := make([]*serverCheck, len(usable))
+	err := t.runOn(ctx, usable, func(ctx context.Context, m *replica.Member) (err error) {
+		checks[slices.Index(usable, m)], err = t.checkServer(ctx, m, false, request.TemporaryDirectory)
+		return err
+	})
+	var sets []objectindex.Set
+	for _, check := range checks {
+		if check != nil {
+			defer check.objects.Remove()
+			check.report()
+			result.ObjectCount, result.CommitCount = result.ObjectCount+check.objectCount.Load(), result.CommitCount+check.commitCount
+			sets = append(sets, objectindex.NewSortedSet(iterateHashes(ctx, check.objects.Store)))
+		}
+	}
+	if err != nil || !t.IsEveryServerUsable() || (len(sets) == 1 && request.LocalHashes == nil) {
+		return err
+	}
+	result.Comparison = &backend.Comparison{First: usable[0].URL}
+	if len(sets) == 1 {
+		sets = append(sets, objectindex.NewSortedSet(request.LocalHashes))
+	} else {
+		result.Comparison.Second = usable[1].URL
+	}
+	return objectindex.Compare(ctx, sets[0], sets[1], func(difference objectindex.Difference) error {
+		if difference.IsInLeft {
+			result.Comparison.OnlyFirstCount++
+		} else {
+			result.Comparison.OnlySecondCount++
+		}
+		return nil
+	})
+}
+
+var errIterationEnded = errors.New("the caller has ended the iteration")
+
+func iterateHashes(ctx context.Context, objects *store.Store) iter.Seq2[object.Hash, error] {
+	return func(yield func(object.Hash, error) bool) {
+		if err := objects.WalkHashes(ctx, func(hash object.Hash) error {
+			if !yield(hash, nil) {
+				return errIterationEnded
+			}
+			return nil
+		}); err != nil && !errors.Is(err, errIterationEnded) {
+			yield(object.Hash{}, err)
+		}
+	}
+}
+
+// verifyExpectedHeads adds a problem for each saved head that no server has, and warns of any other of expected.
+func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head) error {
+	heads, usable := slices.Clone(expected), t.ListUsable()
+	for _, saved := range []map[string]object.Hash{t.State.SavedHeads, t.State.CommonHeads} {
+		for name, commit := range saved {
+			heads = append(heads, backend.Head{Name: name, Commit: commit})
+		}
+	}
+	slices.SortFunc(heads, backend.Head.Compare)
+	lost, err := t.selectLost(ctx, usable, slices.Compact(heads))
+	for _, head := range lost {
+		if t.State.SavedHeads[head.Name] == head.Commit || t.State.CommonHeads[head.Name] == head.Commit {
+			t.addProblem(usable[0], usable[0].GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit,
+				"no server has commit %.12s, which was saved on %s; `bkv sync` in this clone pushes it back", head.Commit, head.Name)
+		} else {
+			usable[0].Warnf("no server has commit %.12s, which this clone has seen on %s", head.Commit, head.Name)
+		}
+	}
+	return err
+}
+
+// serverCheck is the hash of every slice that a move on one server reaches, and the closure check of its heads. That check
+// trusts no link: each object that an ancestor of a head adds to its parents must be among the intact ones.
+type serverCheck struct {
+	*task
+	member *replica.Member
+	absent *catchup.Absent
+	// objects has the commits, tree nodes and chunk lists, and a placeholder for each blob.
+	objects     *store.Temporary
+	objectCount atomic.Int64
+	commitCount int64
+
+	mutex sync.Mutex
+	// deltas are those whose base has not been found. damage has the slices that are not intact.
+	deltas []pack.Entry
+	damage []sliceDamage
+	gaps   []gap
+}
+
+type sliceDamage struct {
+	address slice.Address
+	// isUnreadable is set if the header or the table is lost. lost are the records that are.
+	isUnreadable bool
+	lost         []pack.Entry
+}
+
+// gap is an object that commit adds, and that the server lacks.
+type gap struct {
+	commit, hash object.Hash
+}
+
+// checkServer returns the check of m, whose objects the caller removes. With usesOtherCopies, a damaged slice
+// counts as far as the other server and the clone complete it.
+func (t *task) checkServer(ctx context.Context, m *replica.Member, usesOtherCopies bool, temporaryDirectory string) (_ *serverCheck, err error) {
+	check := &serverCheck{task: t, member: m}
+	if check.absent, err = catchup.ReadAbsent(ctx, m); err != nil {
+		return nil, err
+	}
+	records, err := listRecords(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	if check.objects, err = store.OpenTemporary(temporaryDirectory); err != nil {
+		return nil, err
+	}
+	walk := storeWalk{member: m, absent: check.absent, visit: func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		return check.addSlices(ctx, addresses, usesOtherCopies)
+	}}
+	if err = walk.run(ctx, records); err == nil {
+		err = check.resolveDeltas()
+	}
+	if err == nil {
+		err = check.findGaps(ctx, records)
+	}
+	if err != nil {
+		check.objects.Remove()
+		return nil, err
+	}
+	return check, nil
+}
+
+func (c *serverCheck) addSlices(ctx context.Context, addresses []slice.Address, usesOtherCopies bool) ([]*slice.Header, error) {
+	headers, err := c.hashSlices(ctx, c.member, addresses, func(address slice.Address, data []byte) error { return c.addRecords(address, data, nil) })
+	members := []*replica.Member{c.member}
+	if usesOtherCopies {
+		members = c.listMembers()
+	}
+	if err != nil {
+		return nil, err
+	}
+	var pacer catchup.Pacer
+	return headers, pacer.ForEachRun(ctx, catchup.SplitRuns(addresses, func(index int) bool { return headers[index] != nil }), func(run catchup.Run) error {
+		for offset, address := range run.Addresses {
+			data, lost, err := c.reassemble(ctx, members, address, usesOtherCopies)
+			if err == nil && data != nil {
+				headers[run.Index+offset], _ = slice.DecodeHeader(address, data) // reassemble has verified it
+				err = c.addRecords(address, data, lost)
+			}
+			if err != nil {
+				return err
+			}
+			c.mutex.Lock()
+			c.damage = append(c.damage, sliceDamage{address, data == nil, lost})
+			c.mutex.Unlock()
+		}
+		return nil
+	})
+}
+
+var blobPlaceholder = pack.AppendPlainRecord(nil, object.KindBlob, nil)
+
+// addRecords stores the objects of the verified slice data, except for lost.
+func (c *serverCheck) addRecords(address slice.Address, data []byte, lost []pack.Entry) error {
+	_, entries, records, err := slice.Decode(address, data)
+	isLost := map[int64]bool{}
+	for _, entry := range lost {
+		isLost[entry.Offset] = true
+	}
+	for _, entry := range entries {
+		record := records[entry.Offset:][:entry.Length]
+		if err != nil || isLost[entry.Offset] {
+			continue
+		} else if c.objectCount.Add(1); !entry.Base.IsZero() {
+			c.mutex.Lock()
+			c.deltas = append(c.deltas, entry)
+			c.mutex.Unlock()
+			continue
+		} else if pack.GetRecordKind(record) == object.KindBlob {
+			record = blobPlaceholder
+		}
+		err = c.objects.AddRecord(entry.Hash, record)
+	}
+	return err
+}
+
+// resolveDeltas adds the target of each delta whose chain of bases is intact.
+func (c *serverCheck) resolveDeltas() (err error) {
+	for previousCount := -1; len(c.deltas) != previousCount && err == nil; {
+		previousCount = len(c.deltas)
+		c.deltas = slices.DeleteFunc(c.deltas, func(delta pack.Entry) bool {
+			hasBase, hasErr := c.objects.Has(delta.Base)
+			if err = cmp.Or(err, hasErr); hasBase && err == nil {
+				err = c.objects.AddRecord(delta.Hash, blobPlaceholder)
+			}
+			return hasBase
+		})
+	}
+	return cmp.Or(err, c.objects.Flush())
+}
+
+// findGaps walks what each ancestor of the heads of records adds to its parents.
+func (c *serverCheck) findGaps(ctx context.Context, records []replica.Record) error {
+	addGap := func(next gap) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.gaps = append(c.gaps, next)
+	}
+	commits := func(yield func(object.Hash, error) bool) {
+		isVisited := map[codec.ID]bool{}
+		var stack []object.Hash
+		for _, record := range records {
+			stack = append(stack, record.GetMove().Head)
+		}
+		for len(stack) > 0 {
+			hash := stack[len(stack)-1]
+			if stack = stack[:len(stack)-1]; isVisited[slice.Abbreviate(hash)] {
+				continue
+			}
+			isVisited[slice.Abbreviate(hash)] = true
+			commit, err := object.ReadCommit(ctx, c.objects, hash)
+			if errors.Is(err, object.ErrMissing) {
+				addGap(gap{hash, hash})
+				continue
+			} else if !yield(hash, err) || err != nil {
+				return
+			}
+			c.commitCount, stack = c.commitCount+1, append(stack, commit.Parents...)
+		}
+	}
+	return pipeline.ForEach(ctx, commits, func(ctx context.Context, commit object.Hash) error {
+		reader := &missRecorder{Reader: c.objects}
+		err := objectwalk.WalkCommit(ctx, reader, commit, func(hash object.Hash, _ object.Kind) error {
+			found, err := c.objects.Has(hash)
+			if err == nil && !found {
+				addGap(gap{commit, hash})
+			}
+			return err
+		})
+		if missing := reader.missing.Load(); missing != nil && errors.Is(err, object.ErrMissing) {
+			addGap(gap{commit, *missing})
+			return nil
+		}
+		return err
+	})
+}
+
+// missRecorder is a reader that records the first object that was missing.
+type missRecorder struct {
+	object.Reader
+	missing atomic.Pointer[object.Hash]
+}
+
+func (r *missRecorder) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	kind, body, err := r.Reader.Read(ctx, hash)
+	if errors.Is(err, object.ErrMissing) {
+		r.missing.CompareAndSwap(nil, &hash)
+	}
+	return kind, body, err
+}
+
+// report adds the problems of c to its task, one for each object.
+func (c *serverCheck) report() {
+	isReported := map[object.Hash]bool{}
+	reportObject := func(path string, hash object.Hash, message string) {
+		if c.absent.HasValue(hash) {
+			message = fmt.Sprintf("object %s is an accepted loss; `bkv repair` in a clone that has it restores it", hash)
+		}
+		if !isReported[hash] {
+			isReported[hash] = true
+			c.addProblem(c.member, path, hash, "%s", message)
+		}
+	}
+	for _, damage := range c.damage {
+		path := getDataPath(c.member, damage.address)
+		if damage.isUnreadable || len(damage.lost) == 0 {
+			c.addProblem(c.member, path, object.Hash{}, "%s is corrupt or missing; run `bkv repair`", damage.address)
+		}
+		for _, entry := range damage.lost {
+			reportObject(path, entry.Hash, fmt.Sprintf("object %s in %s is corrupt or missing; run `bkv repair`", entry.Hash, damage.address))
+		}
+	}
+	slices.SortFunc(c.gaps, func(a, b gap) int { return cmp.Or(a.hash.Compare(b.hash), a.commit.Compare(b.commit)) })
+	for _, next := range c.gaps {
+		reportObject("", next.hash, fmt.Sprintf("commit %.12s needs object %s, which the server lacks; run `bkv repair`", next.commit, next.hash))
+	}
+}
+
+// maxListedDirectoryCount is the number of pack directories up to which a quick verification lists all.
+const maxListedDirectoryCount = 256
+
+// compareQuickly counts the objects in the slices that only one server has. It lists the directories whose bucket digests differ.
+func (t *task) compareQuickly(ctx context.Context) (*backend.Comparison, error) {
+	usable := t.ListUsable()
+	if len(usable) < 2 {
+		return nil, nil
+	}
+	var names [2][]string
+	var digests [2]map[string]codec.ID
+	if err := t.runOn(ctx, usable, func(ctx context.Context, m *replica.Member) (err error) {
+		if names[m.GetIndex()], err = m.GetPacks().ListDirectoryNames(ctx); err == nil && len(names[m.GetIndex()]) > maxListedDirectoryCount {
+			digests[m.GetIndex()], err = readDerivedFile[map[string]codec.ID](ctx, m, digestsFileName)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	var counts [2]int64
+	err := t.runOn(ctx, usable, func(ctx context.Context, m *replica.Member) error {
+		peer := m.GetPeer()
+		differing := slices.DeleteFunc(names[peer.GetIndex()], func(name string) bool {
+			return !digests[0][name].IsZero() && digests[0][name] == digests[1][name]
+		})
+		result, err := t.compareDirectories(ctx, m, differing, nil)
+		if err != nil || len(result.missing) == 0 {
+			return err
+		}
+		reader := download.NewReader(t.Session, peer)
+		tables, err := reader.ReadHeaders(ctx, result.missing)
+		if err = cmp.Or(err, reader.ReadEntries(ctx, tables)); err != nil {
+			return catchup.WrapSourceError(err)
+		}
+		for _, table := range tables {
+			counts[peer.GetIndex()] += int64(len(table.Entries))
+		}
+		reached, err := t.markReached(ctx, m, true)
+		if err == nil && reached == nil {
+			m.Warnf("%d slices are only on the other server; `bkv repair --quick` copies them", len(result.missing))
+		}
+		for _, address := range result.missing {
+			if reached != nil && reached.isQueued[getKey(address)] {
+				t.addProblem(m, getDataPath(m, address), object.Hash{}, "%s is missing; run `bkv repair --quick`", address)
+			}
+		}
+		return err
+	})
+	return &backend.Comparison{First: usable[0].URL, Second: usable[1].URL, OnlyFirstCount: counts[0], OnlySecondCount: counts[1]}, err
+}

@@ -1,0 +1,129 @@
+package heal
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// moveBatchSize is the number of moves whose slices are visited together.
+const moveBatchSize = 1 << 14
+
+// visitor is catchup.Walk.Visit.
+type visitor = func(context.Context, []slice.Address) ([]*slice.Header, error)
+
+// storeWalk visits every slice that the accepted moves of one server reach. It keeps 8 bytes for each slice.
+type storeWalk struct {
+	member *replica.Member
+	// absent lists moves whose closure is known to be lost. Their slices are not visited.
+	absent *catchup.Absent
+	visit  visitor
+
+	// isQueued has the slices that have been visited, or will be as those of moves.
+	isQueued map[codec.ID]bool
+	// starts has the last entry that run has visited in each record.
+	starts map[commitlog.RefID]int64
+	// lost are the slices for which visit has returned no header.
+	lost []slice.Address
+}
+
+func getKey(address slice.Address) codec.ID {
+	return codec.ComputeDigest(slice.AppendAddress(nil, address))
+}
+
+// run visits the slices of the moves up to the last entries of records. A later call continues with newer moves.
+func (w *storeWalk) run(ctx context.Context, records []replica.Record) error {
+	if w.isQueued == nil {
+		w.isQueued, w.starts = map[codec.ID]bool{}, map[commitlog.RefID]int64{}
+	}
+	// Knowing the slices of all moves ends the walk of each batch at its own uploads.
+	err := w.forEachBatch(ctx, records, func(links []slice.Link) error {
+		for _, link := range links {
+			w.isQueued[getKey(link.Address)] = true
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = w.forEachBatch(ctx, records, func(roots []slice.Link) error {
+		isFirstLevel := true
+		closure, err := catchup.Walk{Visit: w.visit, SelectLinks: func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
+			defer func() { isFirstLevel = false }()
+			return slices.DeleteFunc(links, func(link slice.Link) bool {
+				key := getKey(link.Address)
+				wasQueued := w.isQueued[key]
+				w.isQueued[key] = true
+				return wasQueued && !isFirstLevel
+			}), nil
+		}}.Run(ctx, roots)
+		for address, cause := range closure {
+			if address == cause && !address.IsZero() {
+				w.lost = append(w.lost, address)
+			}
+		}
+		return err
+	})
+	for _, record := range records {
+		w.starts[record.Ref] = record.Start
+	}
+	return err
+}
+
+// forEachBatch passes the slices of the new moves of records to visit, one call at a time.
+func (w *storeWalk) forEachBatch(ctx context.Context, records []replica.Record, visit func([]slice.Link) error) error {
+	var mutex sync.Mutex
+	var batch []slice.Link
+	add := func(moves []commitlog.Move) (err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, move := range moves {
+			if !w.absent.HasSlice(move.Slice) {
+				batch = append(batch, slice.Link{Address: move.Slice})
+			}
+		}
+		if len(batch) >= moveBatchSize {
+			batch, err = nil, visit(batch)
+		}
+		return err
+	}
+	err := replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
+		for entry, err := range w.member.IterateEntries(ctx, record.Ref, record.Entry) {
+			// The last entry of an earlier call was provisional, so another one can have replaced it.
+			if err != nil || entry.End <= w.starts[record.Ref] {
+				return err
+			} else if err := add(entry.Moves); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return visit(batch)
+}
+
+// newHeaderVisitor returns a visitor that only reads the headers, from any of members.
+func (t *task) newHeaderVisitor(members ...*replica.Member) visitor {
+	return func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		headers, extents := make([]*slice.Header, len(addresses)), make([]*download.Extent, len(addresses))
+		for index, address := range addresses {
+			extents[index] = &download.Extent{Address: address, Length: address.GetRecordsOffset(), Consume: func(data []byte) error {
+				header, err := slice.DecodeHeader(address, data)
+				if err == nil {
+					headers[index] = header
+				}
+				return err
+			}}
+		}
+		return headers, download.NewReader(t.Session, members...).Read(ctx, extents)
+	}
+}
