@@ -33,6 +33,8 @@ type Entry struct {
 	Size int64 `json:"size"`
 	// Hash is equal for two values exactly if their bytes are.
 	Hash Hash `json:"hash"`
+	// SegmentTree is the tree in which Repository.ReadRanges finds the segments of an append-only file. It is zero for any other value.
+	SegmentTree Hash `json:"segment_tree,omitzero"`
 }
 
 // OpenSnapshot returns the keys and values at revision, which may be Staged.
@@ -80,8 +82,11 @@ func (s *Snapshot) findContent(ctx context.Context, key string) (*segment.Reader
 
 // Stat describes key without reading its value. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) Stat(ctx context.Context, key string) (Entry, error) {
-	_, ref, err := s.findContent(ctx, key)
-	return Entry{Key: key, Size: ref.Size, Hash: ref.Hash}, err
+	ref, err := s.core.FindValue(ctx, key)
+	if err != nil {
+		return Entry{Key: key}, err
+	}
+	return s.repository.describeContent(ctx, s.core.Root, key, ref)
 }
 
 // Get returns the value of key, in memory that the caller owns. If key does not exist, it returns ErrKeyNotFound.
@@ -115,7 +120,17 @@ func (s *Snapshot) ListMatching(ctx context.Context, prefix string, patterns ...
 	if err != nil {
 		return pipeline.Fail[Entry](err)
 	}
-	return pipeline.Convert(s.core.NewValueReader().ResolveEach(ctx, s.core.ScanSelection(ctx, selection)), describeEntry)
+	return func(yield func(Entry, error) bool) {
+		for stored, err := range s.core.ScanSelection(ctx, selection) {
+			var entry Entry
+			if err == nil {
+				entry, err = s.repository.describeContent(ctx, s.core.Root, string(stored.Key), stored.Value)
+			}
+			if !yield(entry, err) || err != nil {
+				return
+			}
+		}
+	}
 }
 
 func describeEntry(entry tree.Entry) Entry {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -36,14 +38,24 @@ func (s *Snapshot) StatKeys(ctx context.Context, keys []string) ([]Entry, error)
 
 func (s *Snapshot) describeKeys(ctx context.Context, keys []string) ([]Entry, error) {
 	refs, err := tree.GetMany(ctx, s.core.Objects, s.core.Root, keys)
-	if err != nil {
-		return nil, err
-	}
 	entries := make([]Entry, len(keys))
-	for index, key := range keys {
-		entries[index] = describeEntry(tree.Entry{Key: []byte(key), Value: refs[key]})
+	for index := 0; err == nil && index < len(keys); index++ {
+		entries[index], err = s.repository.describeContent(ctx, s.core.Root, keys[index], refs[keys[index]])
 	}
-	return entries, nil
+	return entries, err
+}
+
+// describeContent returns the Entry of key, which has the value stored in the tree root, and may be segmented.
+func (r *Repository) describeContent(ctx context.Context, root Hash, key string, stored value.Ref) (Entry, error) {
+	if stored.Size != segment.ManifestSize {
+		return Entry{Key: key, Size: stored.Size, Hash: stored.Hash}, nil
+	}
+	content, err := segment.NewReader(r.objects, root).Resolve(ctx, tree.Entry{Key: []byte(key), Value: stored})
+	entry := Entry{Key: key, Size: content.Size, Hash: content.Hash}
+	if content != stored {
+		entry.SegmentTree = root
+	}
+	return entry, err
 }
 
 // ListLevel treats keys as paths, and returns those that start with prefix and have no further "/". All others are
@@ -57,15 +69,31 @@ func (s *Snapshot) ListLevel(ctx context.Context, prefix string) ([]Entry, error
 	if err != nil {
 		return nil, err
 	}
-	for index, entry := range entries[1:] {
-		if strings.HasSuffix(entry.Key, "/") {
-			entries[index+1] = Entry{Key: entry.Key}
+	var level []Entry
+	isSegmented := map[string]bool{}
+	for index, entry := range entries {
+		if isSegmented[entry.Key] = !entry.SegmentTree.IsZero(); index > 0 && strings.HasSuffix(entry.Key, "/") {
+			// A directory that has only the segments of a key is hidden, as they are.
+			if key := strings.TrimSuffix(entry.Key, "/"); isSegmented[key] || strings.HasSuffix(entry.Key, segment.GetPrefix("")) {
+				if hasKey, err := s.hasKeyWithPrefix(ctx, entry.Key); err != nil {
+					return nil, err
+				} else if !hasKey {
+					continue
+				}
+			}
+			level = append(level, Entry{Key: entry.Key})
+		} else if !entry.Hash.IsZero() && !segment.IsKey([]byte(entry.Key)) {
+			level = append(level, entry)
 		}
 	}
-	if entries[0].Hash.IsZero() {
-		return entries[1:], nil
+	return level, nil
+}
+
+func (s *Snapshot) hasKeyWithPrefix(ctx context.Context, prefix string) (bool, error) {
+	for _, err := range s.List(ctx, prefix) {
+		return true, err
 	}
-	return entries, nil
+	return false, nil
 }
 
 // StatVersions returns the Entry of key in each of commits, with a zero Hash where it does not exist. A lazy clone looks
@@ -77,14 +105,15 @@ func (r *Repository) StatVersions(ctx context.Context, key string, commits []Com
 	}
 	refs, err := tree.GetInTrees(ctx, r.objects, roots, []byte(key))
 	entries := make([]Entry, len(refs))
-	for index, ref := range refs {
-		entries[index] = describeEntry(tree.Entry{Key: []byte(key), Value: ref})
+	for index := 0; err == nil && index < len(refs); index++ {
+		entries[index], err = r.describeContent(ctx, roots[index], key, refs[index])
 	}
 	return entries, err
 }
 
 // ReadRanges yields the bytes of ranges in order, and nothing for an empty one. The entries may come from any snapshots
-// of r. A lazy clone downloads only the chunks that the ranges overlap, in batches. An error ends the sequence.
+// of r. A lazy clone downloads only the chunks that the ranges overlap, in batches. An append-only file is read
+// whole for each range, since only its whole content has a hash. An error ends the sequence.
 func (r *Repository) ReadRanges(ctx context.Context, ranges []Range) iter.Seq2[Piece, error] {
 	clipped := make([]value.Range, len(ranges))
 	for index, next := range ranges {
@@ -95,5 +124,45 @@ func (r *Repository) ReadRanges(ctx context.Context, ranges []Range) iter.Seq2[P
 		start := min(next.Offset, next.Size)
 		clipped[index] = value.Range{Value: value.Ref{Hash: next.Hash, Size: next.Size}, Start: start, End: start + min(next.Length, next.Size-start)}
 	}
-	return pipeline.Convert(value.ReadRanges(ctx, r.objects, clipped), func(piece value.Piece) Piece { return Piece(piece) })
+	var sequences []iter.Seq2[Piece, error]
+	for start := 0; start < len(ranges); {
+		end := start + 1
+		if ranges[start].SegmentTree.IsZero() {
+			for end < len(ranges) && ranges[end].SegmentTree.IsZero() {
+				end++
+			}
+			firstIndex := start
+			sequences = append(sequences, pipeline.Convert(value.ReadRanges(ctx, r.objects, clipped[start:end]), func(piece value.Piece) Piece {
+				return Piece{firstIndex + piece.Index, piece.Data}
+			}))
+		} else if clipped[start].Start < clipped[start].End {
+			sequences = append(sequences, r.readSegmentedRange(ctx, start, ranges[start].Entry, clipped[start]))
+		}
+		start = end
+	}
+	return pipeline.Concat(sequences...)
+}
+
+func (r *Repository) readSegmentedRange(ctx context.Context, index int, entry Entry, selected value.Range) iter.Seq2[Piece, error] {
+	return func(yield func(Piece, error) bool) {
+		snapshot := &Snapshot{r, &repo.Snapshot{Objects: r.objects, Root: entry.SegmentTree, Name: "in tree " + entry.SegmentTree.String()}}
+		output := &rangeWriter{selected: selected}
+		err := snapshot.CopyValue(ctx, output, entry.Key)
+		yield(Piece{index, output.data}, err)
+	}
+}
+
+// rangeWriter keeps the selected bytes of what it is given.
+type rangeWriter struct {
+	selected value.Range
+	offset   int64
+	data     []byte
+}
+
+func (w *rangeWriter) Write(data []byte) (int, error) {
+	if start, end := max(w.selected.Start-w.offset, 0), min(w.selected.End-w.offset, int64(len(data))); start < end {
+		w.data = append(w.data, data[start:end]...)
+	}
+	w.offset += int64(len(data))
+	return len(data), nil
 }

@@ -45,3 +45,4 @@ The loop pays two requests over the pipe for each file, and waits for three batc
 
 - `read_history` walks the whole history, as `log --key` does. It returns whole values, and not the history of one cell.
 - A glob lists everything under its fixed prefix that the program's coarser pattern selects.
+- A range of an append-only file reads all of its segments, since only the whole content has a hash. The first version returned the manifest instead of the content: the two features were written at the same time.

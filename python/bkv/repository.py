@@ -5,7 +5,7 @@ import shutil
 import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import IO, Any
 
@@ -28,6 +28,7 @@ class Entry:
     key: str
     size: int
     hash: str
+    segment_tree: str = field(default="", compare=False, repr=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,7 +64,7 @@ class MergeResult:
 
 
 def _decode_entry(item: dict[str, Any]) -> Entry:
-    return Entry(item["key"], item["size"], item["hash"] if item["hash"].strip("0") else "")
+    return Entry(item["key"], item["size"], item["hash"] if item["hash"].strip("0") else "", item.get("segment_tree", ""))
 
 
 def _decode_change(item: dict[str, Any]) -> Change:
@@ -156,6 +157,7 @@ class Repository:
     def _request_ranges(self, operation: str, ranges: Iterable[tuple[Entry, int, int]]) -> list[bytes]:
         encoded = [
             {"key": entry.key, "size": entry.size, "hash": entry.hash, "offset": offset, "length": length}
+            | ({"segment_tree": entry.segment_tree} if entry.segment_tree else {})
             for entry, offset, length in ranges
         ]
         pieces = self._connection.send_request(operation, ranges=encoded).pieces

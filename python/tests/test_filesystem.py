@@ -220,3 +220,22 @@ def test_parquet_footer_downloads_less_than_1_mb(repository: bkv.Repository, tmp
     filesystem.repository.close()
     assert 0 < measure_directory(lazy_path) - initial_size < 1_000_000
     assert pandas.read_parquet("bkv://main:samples.parquet", storage_options={"repository": lazy_path}).equals(frame)
+
+
+def test_segmented_log_is_one_whole_value(repository: bkv.Repository, tmp_path: Path) -> None:
+    (tmp_path / "runs").mkdir()
+    contents = [b"first\n", b"first\nsecond\n"]
+    for content in contents:
+        (tmp_path / "runs" / "pump.log").write_bytes(content)
+        run_bkv(repository.path, "import", str(tmp_path / "runs"), "--append-only", "*.log")
+        run_bkv(repository.path, "commit", "-m", "Append")
+    commit_values(repository, {"a": b"1", "z": b"2"})
+    filesystem = BkvFileSystem(repository.path)
+    assert repository.read_many(["a", "pump.log", "z"]) == {"a": b"1", "pump.log": contents[1], "z": b"2"}
+    assert repository.read_ranges((entry, 3, 5) for entry in repository.list_entries("pump")) == [b"st\nse"]
+    assert [version.value for version in repository.read_history("pump.log")] == contents[::-1]
+    assert [(entry.key, entry.size) for entry in repository.list_level()] == [("a", 1), ("pump.log", 13), ("z", 1)]
+    assert filesystem.find("main:") == ["main:a", "main:pump.log", "main:z"]
+    assert filesystem.cat("main~2:pump.log") == contents[0]
+    filesystem.mv(":pump.log", ":old.log")
+    assert filesystem.cat(":*.log") == {":old.log": contents[1]}
