@@ -40,6 +40,8 @@ type PushOptions struct {
 	Tags bool
 	// AllowLarge pushes more than the max-push-size of a remote of format 3, which is otherwise ErrInvalid.
 	AllowLarge bool
+	// Atomic makes a push of several refs ErrInvalid on a remote of format 3, which moves each ref separately.
+	Atomic bool
 }
 
 // PushResult describes a push.
@@ -77,7 +79,7 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})
 			}
 		}
-		pushed, err := t.tracker.Push(ctx, backend.PushRequest{Heads: heads, AllowsLarge: options.AllowLarge})
+		pushed, err := t.tracker.Push(ctx, backend.PushRequest{Heads: heads, AllowsLarge: options.AllowLarge, IsAtomic: options.Atomic})
 		result.Status, result.Refs = pushed.Status, nil
 		for index, head := range heads {
 			if err == nil && pushed.GetStatus(index) == PushUpToDate && slices.Contains(mapped, store.Ref{Name: head.Name, Hash: head.Commit}) {

@@ -28,6 +28,8 @@ type PushRequest struct {
 	IsRecovery bool
 	// AllowsLarge lifts the remote's limit on the size of a push. Only format 3 has one, which refuses with failure.ErrInvalid.
 	AllowsLarge bool
+	// IsAtomic makes Push fail with failure.ErrInvalid unless each server moves all of Heads or none.
+	IsAtomic bool
 	// MayOffer, which only BranchSync.Push accepts, lets another client merge the commit.
 	MayOffer bool
 }

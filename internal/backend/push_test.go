@@ -60,6 +60,20 @@ func TestPushChecksEveryHeadBeforeItMovesARef(t *testing.T) {
 	})
 }
 
+func TestAtomicPushIsRefusedByAFormatThatMovesRefsSeparately(t *testing.T) {
+	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+		lab := f.newClient()
+		head := lab.commit("first")
+		request := backend.PushRequest{Heads: []backend.Head{head, rename(head, tagRef)}, IsAtomic: true}
+		if _, err := lab.openSession(true).Push(t.Context(), request); f.version < 3 {
+			expectError(t, "Push", err, nil)
+		} else {
+			expectError(t, "Push", err, bkv.ErrInvalid)
+			f.expectRefs()
+		}
+	})
+}
+
 func TestRacingPushesHaveOneWinner(t *testing.T) {
 	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		var group sync.WaitGroup

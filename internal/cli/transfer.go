@@ -70,7 +70,8 @@ so run ` + "`bkv sync`" + `. 5: only one server of the pair has them. 6: the out
 	command.Flags().BoolVar(&options.AllowLarge, "allow-large", false, "push more than the remote's max-push-size")
 	pushesAll := command.Flags().Bool("all", false, "save every branch")
 	acceptGitFlag(command, "set-upstream", "u")
-	acceptGitFlag(command, "atomic", "")
+	command.Flags().BoolVar(&options.Atomic, "atomic", false, "")
+	command.Flags().Lookup("atomic").Hidden = true
 	command.RunE = a.withTransfer("Pushing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		if options.Remote, options.Branches = splitRemoteArgument(repository, args); *pushesAll {
 			options.Branches = append(options.Branches, "*")

@@ -6,6 +6,7 @@ import (
 	"context"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/heal"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/fetch"
@@ -62,6 +63,10 @@ func (s *Session) Create(ctx context.Context, _ int) error { return s.Session.Cr
 
 // Push implements backend.Pusher.
 func (s *Session) Push(ctx context.Context, request backend.PushRequest) (backend.PushResult, error) {
+	if request.IsAtomic && len(request.Heads) > 1 {
+		return backend.PushResult{}, failure.Errorf(failure.ErrInvalid,
+			"this remote moves each ref separately, so a push of %d refs cannot be atomic; push without --atomic", len(request.Heads))
+	}
 	s.hasWritten = true
 	return s.Pusher.Push(ctx, request)
 }
