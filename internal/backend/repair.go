@@ -24,14 +24,17 @@ type Repairer interface {
 	DownloadRestored(ctx context.Context) error
 }
 
-// GarbageCollector is implemented by the sessions of a format that can free unsaved uploads.
-type GarbageCollector interface {
+// Administrator is implemented by the sessions of format 3.
+type Administrator interface {
+	// Configure returns every setting of the remote. Unless value is empty, it first sets the one with name. An unknown name or a
+	// malformed value is failure.ErrInvalid.
+	Configure(ctx context.Context, name, value string) (map[string]string, error)
 	// CollectGarbage deletes the uploads that no accepted move reaches, and returns their bytes on all servers. It needs every server
 	// in service, and is safe beside any operation. A push whose upload it deletes sends that again.
 	CollectGarbage(ctx context.Context, request CollectRequest) (freedBytes int64, err error)
 }
 
-// CollectRequest is the argument of GarbageCollector.CollectGarbage.
+// CollectRequest is the argument of Administrator.CollectGarbage.
 type CollectRequest struct {
 	IsDryRun bool
 	// MinAge keeps the uploads that have been written more recently.

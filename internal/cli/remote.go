@@ -126,6 +126,8 @@ func newRemoteCommand(a *app) *cobra.Command {
 		newRemoteInitCommand(a),
 		newRemoteStatusCommand(a),
 		newRemoteUpgradeCommand(a),
+		newRemoteGCCommand(a),
+		newRemoteConfigCommand(a),
 		a.newRemoteURLCommand("add", "Name a remote, or a mirrored pair", (*bkv.Repository).AddRemote),
 		a.newRemoteURLCommand("set-url", "Change the URLs of a remote", (*bkv.Repository).SetRemoteURLs),
 		&cobra.Command{Use: "list", Short: "List the remotes and their URLs", Example: "  bkv remote list", Args: acceptArguments(0, 0), RunE: listRemotes},

@@ -17,7 +17,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/format3"
 	"github.com/cuvela/bkv/internal/leaktest"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -149,9 +148,7 @@ func (f *fixture) verify(isQuick bool, expectedErr error) bkv.RemoteVerifyResult
 }
 
 func (f *fixture) collectGarbage(r *Remote, request backend.CollectRequest) (int64, error) {
-	session := MustReturn(format3.Protocol{}.Open(GetBackendConfig(newOperator(r), bkv.DefaultRemote)))
-	defer session.Close()
-	return session.(backend.GarbageCollector).CollectGarbage(f.T.Context(), request)
+	return newOperator(r).CollectRemoteGarbage(f.T.Context(), bkv.RemoteGCOptions{DryRun: request.IsDryRun, OlderThan: request.MinAge})
 }
 
 // expectAlone checks that the server at index alone serves every expected value.

@@ -66,15 +66,22 @@ type task struct {
 	splits []string
 }
 
-// runTask runs work once the snapshots have been read and the members checked for losses. No member may be usable then.
-func (h *Healer) runTask(ctx context.Context, work func(context.Context, *task) error) (t *task, _ error) {
-	t = &task{Healer: h, Session: h.session}
-	return t, h.session.RunOperation(ctx, func(ctx context.Context) error {
-		t.problems, t.splits, t.totals = nil, nil, map[*replica.Member]*backend.ServerRepair{}
-		t.broken = map[*replica.Member]map[slice.Address]bool{}
-		for _, m := range t.Members {
-			t.totals[m], t.broken[m] = &backend.ServerRepair{URL: m.URL}, map[slice.Address]bool{}
-		}
+func (h *Healer) newTask() *task {
+	t := &task{Healer: h, Session: h.session, totals: map[*replica.Member]*backend.ServerRepair{}, broken: map[*replica.Member]map[slice.Address]bool{}}
+	for _, m := range t.Members {
+		t.totals[m], t.broken[m] = &backend.ServerRepair{URL: m.URL}, map[slice.Address]bool{}
+	}
+	return t
+}
+
+// runTask runs work once the snapshots have been read and the members checked for losses. No member may be usable then. It
+// returns the last attempt.
+func (h *Healer) runTask(ctx context.Context, work func(context.Context, *task) error) (*task, error) {
+	t := h.newTask()
+	err := h.session.RunOperation(ctx, func(ctx context.Context) error {
+		previous := t
+		t = h.newTask()
+		t.totals, t.hasVoidedEvidence = previous.totals, previous.hasVoidedEvidence
 		for _, c := range h.copiers {
 			c.Absent = nil
 		}
@@ -91,6 +98,7 @@ func (h *Healer) runTask(ctx context.Context, work func(context.Context, *task) 
 		}
 		return err
 	})
+	return t, err
 }
 
 // isFatal reports whether err ends the attempt, and not only the work on one server.

@@ -48,10 +48,7 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 		result.Problems, err = t.finish(ctx, err, "repaired")
 	}
 	for _, m := range t.Members {
-		server := backend.ServerRepair{URL: m.URL}
-		if total := t.totals[m]; total != nil {
-			server = *total
-		}
+		server := *t.totals[m]
 		server.Loss, server.IsInService = losses[m], m.GetError() == nil
 		result.Servers = append(result.Servers, server)
 	}
@@ -116,6 +113,7 @@ func (t *task) heal(ctx context.Context, members []*replica.Member) (err error) 
 	}
 	if err == nil && t.hasVoidedEvidence { // A new epoch has the same effect on a member that was stale.
 		err = t.raiseCollectionCount(ctx)
+		t.hasVoidedEvidence = err != nil
 	}
 	return err
 }

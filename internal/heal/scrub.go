@@ -8,9 +8,10 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/docker/go-units"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
@@ -74,7 +75,7 @@ func (t *task) readScrubBudget() *scrubBudget {
 			budget.Day, budget.ByteCount = day, 0
 		}
 	}
-	if limit, err := strconv.ParseInt(t.GetSnapshot().Settings[ScrubLimitSetting], 10, 64); t.duration == 0 {
+	if limit, err := units.RAMInBytes(t.GetSnapshot().Settings[ScrubLimitSetting]); t.duration == 0 {
 		budget.limit = math.MaxInt64
 	} else if err == nil {
 		budget.limit = limit

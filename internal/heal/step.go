@@ -215,8 +215,12 @@ type sweepTimes struct {
 
 const sweepsFileName = "sweeps"
 
-// tidyUp rolls back the abandoned pushes of m, adds its missing notes, and updates its object index. isComplete repeats what is not due.
+// tidyUp rewrites on m what this clone has found corrupt, rolls back abandoned pushes, adds missing notes, and updates the object
+// index. isComplete also runs the sweeps that are not due.
 func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete bool) error {
+	if err := t.checkCorruptions(ctx, m, true); err != nil {
+		return err
+	}
 	previous, err := readDerivedFile[sweepTimes](ctx, m, sweepsFileName)
 	if isComplete {
 		previous = sweepTimes{}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/heal"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
@@ -157,12 +156,7 @@ func (f *fixture) withSession(work func(context.Context, *replica.Session) error
 }
 
 func (f *fixture) setScrubLimit(byteCount int) {
-	f.withSession(func(ctx context.Context, session *replica.Session) error {
-		return session.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
-			next.Settings[heal.ScrubLimitSetting] = fmt.Sprint(byteCount)
-			return nil
-		})
-	})
+	MustReturn(newOperator(f.Remote).ConfigureRemote(f.T.Context(), "", heal.ScrubLimitSetting, fmt.Sprint(byteCount)))
 }
 
 func (f *fixture) readProgress(index int) (progress backend.RepairProgress) {
@@ -348,4 +342,42 @@ func TestCollectionBesideAPausedWriterLeavesNoDanglingHead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCloneRewritesTheCorruptionThatItHasRead(t *testing.T) {
+	for _, isLazy := range []bool{false, true} {
+		t.Run(fmt.Sprint("lazy ", isLazy), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				main := f.newLab("main")
+				key := main.save(2)
+				f.runSteps()
+				f.corruptValue(0, main.getValue(key))
+				reader := &lab{f.OpenClone(isLazy), f, "main"}
+				if reader.getValue(key); !isLazy { // A full fetch draws its server.
+					_, _ = reader.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{})
+				}
+				for _, expected := range [][]string{f.URLs[:1], nil} {
+					if lost := MustReturn(reader.GetStatus(t.Context(), "")).LostServers; !slices.Equal(lost, expected) {
+						t.Errorf("LostServers is %q, expected %q", lost, expected)
+					}
+					reader.save(1)
+				}
+				f.expectHealed()
+			})
+		})
+	}
+}
+
+func TestSettingsAreValidatedAndShared(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		operator := newOperator(f.Remote)
+		for _, arguments := range [][2]string{{"unknown", ""}, {"max-push-size", "large"}, {"max-push-size", "-1"}} {
+			_, err := operator.ConfigureRemote(t.Context(), "", arguments[0], arguments[1])
+			expectError(t, fmt.Sprint("ConfigureRemote", arguments), err, bkv.ErrInvalid)
+		}
+		MustReturn(operator.ConfigureRemote(t.Context(), "", "max-push-size", "1k"))
+		main := f.newLab("main")
+		main.commit(1, valueSize)
+		main.push(bkv.ErrInvalid)
+	})
 }

@@ -42,6 +42,7 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 		}
 		return err
 	})
+	h.CheckCorruptions(ctx, false)
 	t.reportUnusable()
 	result.Problems, err = t.finish(ctx, err, "checked")
 	return result, err
@@ -319,7 +320,12 @@ func (c *serverCheck) report() {
 			c.addProblem(c.member, path, hash, "%s", message)
 		}
 	}
+	var corruptions []replica.Corruption
+	defer func() { c.UpdateCorruptions(corruptions, nil) }()
 	for _, damage := range c.damage {
+		if damage.isUnreadable || len(damage.lost) == 0 || slices.ContainsFunc(damage.lost, func(entry pack.Entry) bool { return !c.absent.HasValue(entry.Hash) }) {
+			corruptions = append(corruptions, replica.Corruption{URL: c.member.URL, Address: damage.address})
+		}
 		path := getDataPath(c.member, damage.address)
 		if damage.isUnreadable || len(damage.lost) == 0 {
 			c.addProblem(c.member, path, object.Hash{}, "%s is corrupt or missing; run `bkv repair`", damage.address)

@@ -28,6 +28,9 @@ type Range struct{ From, To int64 }
 type File struct {
 	Path string
 	Range
+	// digest is that of a range file. isJoined is set if the range is that of all fragments of one slice, of which Path is the first.
+	digest   codec.ID
+	isJoined bool
 }
 
 // IsData reports whether f is a data file.
@@ -86,7 +89,7 @@ func (s Store) ListDirectory(ctx context.Context, name string) (Directory, error
 	directory := Directory{}
 	for _, entry := range entries {
 		packID, isValid := codec.ParseID(entry.Name[:min(len(entry.Name), 2*codec.IDSize)])
-		if !isValid || entry.IsDir || entry.Name[:3] != name {
+		if !isValid || entry.IsDir || GetDirectoryName(packID) != name {
 			continue
 		}
 		p, suffix := directory[packID], entry.Name[2*codec.IDSize:]
@@ -95,7 +98,7 @@ func (s Store) ListDirectory(ctx context.Context, name string) (Directory, error
 		_, _ = fmt.Sscanf(suffix, ".%x-%8x", &side.Offset, &digest) // A malformed name fails the comparison.
 		copy(side.Digest[:], digest)
 		if rangeFile, isRange := ParseRangeFile(entry.Name); isRange {
-			file.Range = Range{rangeFile.From, min(rangeFile.To, rangeFile.From+entry.Size)}
+			file.Range, file.digest = Range{rangeFile.From, min(rangeFile.To, rangeFile.From+entry.Size)}, rangeFile.Digest
 		} else if s.GetSidePath(side) == file.Path {
 			file.Range = Range{side.Offset, side.Offset + entry.Size}
 		} else if suffix == DataSuffix {
@@ -164,10 +167,13 @@ func (p Pack) ListRangesBeyond(other Pack) (ranges []Range) {
 
 // ListSlices returns the whole slices of p, the listing of packID, that overlap selected. It verifies only their markers.
 func (s Store) ListSlices(ctx context.Context, packID codec.ID, p Pack, selected Range) (addresses []slice.Address, _ error) {
-	for _, file := range p.Files {
+	for _, file := range p.joinFragments() {
 		overlap := Range{max(file.From, selected.From), min(file.To, selected.To)}
 		if overlap.From >= overlap.To {
 			continue
+		}
+		if file.isJoined {
+			overlap = Range{file.From, file.From + 1}
 		}
 		whole, end, isTorn, err := s.followMarkers(ctx, packID, file, overlap)
 		if isInside := len(whole) == 0 && (!isTorn || file.To-end < slice.MarkerSize); err == nil && isInside && overlap.From > file.From {
@@ -192,6 +198,21 @@ func (s Store) ListSlices(ctx context.Context, packID codec.ID, p Pack, selected
 		}
 	}
 	return addresses, nil
+}
+
+// joinFragments returns the files of p, with one in place of the range files that each hold a part of the same slice.
+func (p Pack) joinFragments() (files []File) {
+	for _, file := range slices.SortedFunc(slices.Values(p.Files), func(a, b File) int { return cmp.Compare(a.From, b.From) }) {
+		index := slices.IndexFunc(files, func(first File) bool {
+			return !file.digest.IsZero() && first.digest == file.digest && file.From <= first.To
+		})
+		if index < 0 {
+			files = append(files, file)
+		} else {
+			files[index].To, files[index].isJoined = max(files[index].To, file.To), true
+		}
+	}
+	return files
 }
 
 func decodeIndexMarker(data []byte, packID codec.ID) (slice.Address, bool) {

@@ -49,7 +49,7 @@ func (s Store) RollBackFrom(ctx context.Context, packID codec.ID, start int64) (
 // findRollbackLength follows the markers of a data file with size bytes from start. It returns the rollback copy of an incomplete
 // slice, and otherwise size: a mismatch may be bit rot in front of saved slices.
 func (s Store) findRollbackLength(ctx context.Context, packID codec.ID, start, size int64) (int64, error) {
-	_, end, isTorn, err := s.followMarkers(ctx, packID, File{s.GetPackPath(packID, DataSuffix), Range{0, size}}, Range{start, size})
+	_, end, isTorn, err := s.followMarkers(ctx, packID, File{Path: s.GetPackPath(packID, DataSuffix), Range: Range{0, size}}, Range{start, size})
 	if isTorn {
 		return end, err
 	}

@@ -39,9 +39,11 @@ type Store struct {
 
 // GetPackPath returns the path of the pack's file with suffix.
 func (s Store) GetPackPath(packID codec.ID, suffix string) string {
-	name := packID.String()
-	return path.Join(s.Directory, PackDirectory, name[:3], name+suffix)
+	return path.Join(s.Directory, PackDirectory, GetDirectoryName(packID), packID.String()+suffix)
 }
+
+// GetDirectoryName returns the name of the directory with the files of a pack.
+func GetDirectoryName(packID codec.ID) string { return packID.String()[:3] }
 
 // GetSidePath returns the path of the side file of the slice at address. It needs only the pack, the offset and 4 bytes of the digest.
 func (s Store) GetSidePath(address slice.Address) string {

@@ -284,6 +284,11 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 		saved.SeenHeads = append(saved.SeenHeads, heads[name])
 	}
 	saved.LostServers = slices.DeleteFunc(readLossFile(config).LostURLs, func(url string) bool { return !slices.Contains(config.URLs, url) })
+	for _, corruption := range ListCorruptions(config) {
+		if !slices.Contains(saved.LostServers, corruption.URL) {
+			saved.LostServers = append(saved.LostServers, corruption.URL)
+		}
+	}
 	return saved, nil
 }
 

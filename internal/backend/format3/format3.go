@@ -72,8 +72,8 @@ func (s *Session) Push(ctx context.Context, request backend.PushRequest) (backen
 }
 
 // FinishTransfer implements backend.Maintainer.
-func (s *Session) FinishTransfer(context.Context) backend.MaintenanceNeed {
-	if !s.hasWritten {
+func (s *Session) FinishTransfer(ctx context.Context) backend.MaintenanceNeed {
+	if s.CheckCorruptions(ctx, s.hasWritten); !s.hasWritten {
 		return backend.MaintenanceNeed{}
 	}
 	return s.GetNeed()

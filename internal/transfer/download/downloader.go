@@ -236,12 +236,15 @@ func (d *Downloader) readLosses(ctx context.Context, r *Reader) {
 	}
 }
 
-// reportFindings warns once of each server on which r has read corrupt bytes.
+// reportFindings stores where r has read corrupt bytes, and warns once of each such server.
 func (d *Downloader) reportFindings(r *Reader) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if len(r.corruptions) > 0 && !d.options.IsQuiet {
+		d.session.UpdateCorruptions(r.corruptions, nil)
+	}
 	for _, s := range r.servers {
 		if r.findings[s] != nil && !d.isWarned[s.URL] && !d.options.IsQuiet {
 			d.isWarned[s.URL] = true

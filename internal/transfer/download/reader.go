@@ -66,6 +66,7 @@ type Reader struct {
 
 	mutex              sync.Mutex
 	failures, findings map[*server]error
+	corruptions        []replica.Corruption
 }
 
 // NewReader returns a Reader that asks members in their order, and an unusable one last. It performs no I/O.
@@ -209,8 +210,9 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 	defer r.mutex.Unlock()
 	for _, extent := range pending {
 		for index, s := range r.servers {
-			if err := extent.attempts[index].corruption; err != nil && r.findings[s] == nil {
-				r.findings[s] = fmt.Errorf("pack %s is corrupt near offset %d: %w", extent.Address.Pack, extent.getStart(), err)
+			if err := extent.attempts[index].corruption; err != nil {
+				r.findings[s] = cmp.Or(r.findings[s], fmt.Errorf("pack %s is corrupt near offset %d: %w", extent.Address.Pack, extent.getStart(), err))
+				r.corruptions = append(r.corruptions, replica.Corruption{URL: s.URL, Address: extent.Address})
 			}
 		}
 	}
