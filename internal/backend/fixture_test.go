@@ -124,7 +124,8 @@ func (c *client) fetch(patterns backend.Patterns, expected ...backend.Head) back
 func (f *fixture) expectRefs(expected ...backend.Ref) {
 	f.T.Helper()
 	refs, err := f.newClient().openSession(false).ListRefs(f.T.Context(), allRefs)
-	if err != nil || !slices.Equal(refs, expected) {
+	hasSameHeads := func(a, b backend.Ref) bool { return a.Name == b.Name && a.Head == b.Head && a.SplitHead == b.SplitHead }
+	if err != nil || !slices.EqualFunc(refs, expected, hasSameHeads) {
 		f.T.Fatalf("ListRefs = %v, %v; expected %v", refs, err, expected)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 func (f *fixture) repair(operator *client, request backend.RepairRequest, expectedErr error) backend.RepairResult {
 	f.T.Helper()
+	request.Admits = AnnounceReplacements(operator.Repository, "")
 	session := operator.openSession(false)
 	result, err := session.Repair(f.T.Context(), request)
 	expectError(f.T, "Repair", err, expectedErr)
@@ -126,7 +127,7 @@ func TestServerWithAnOldOrEmptyDiskIsUnusableUntilItIsRepaired(t *testing.T) {
 					health[index] = backend.Lost
 					f.expectHealth(health...)
 
-					expectEqual(t, "IsInService", f.repair(f.newClient(), backend.RepairRequest{Admits: isEmpty}, nil).Servers[index].IsInService, true)
+					expectEqual(t, "IsInService", f.repair(f.newClient(), backend.RepairRequest{}, nil).Servers[index].IsInService, true)
 					lab.saveCommit(fmt.Sprint("later", index))
 					f.verify(backend.VerifyRequest{}, nil)
 					f.ExpectOnEachServer(lab.Repository, "main")
@@ -145,7 +146,7 @@ func TestRepairRestoresEmptyServersFromAClone(t *testing.T) {
 			f.ReplaceDisk(index, "")
 		}
 		expectEqual(t, "IsEmpty", lab.openSession(false).IsEmpty(t.Context()), true)
-		f.repair(lab, backend.RepairRequest{Tracked: []backend.Head{head}, Admits: true}, nil)
+		f.repair(lab, backend.RepairRequest{Tracked: []backend.Head{head}}, nil)
 		f.expectRefs(toRef(head))
 		f.verify(backend.VerifyRequest{ExpectedHeads: []backend.Head{head}}, nil)
 	})

@@ -43,7 +43,7 @@ func ExpectPush(t *testing.T, repository *bkv.Repository, expectedStatus bkv.Pus
 // ExpectRepair runs a repair, and checks its error.
 func ExpectRepair(t *testing.T, repository *bkv.Repository, options bkv.RepairOptions, expectedErr error) bkv.RepairResult {
 	t.Helper()
-	options.Admit = options.Admit || GetDefaultFormat() == 3 // in that format, each replaced disk needs an admission
+	options.Admit = AnnounceReplacements(repository, options.Remote) || options.Admit
 	result, err := repository.Repair(t.Context(), options)
 	if !errors.Is(err, expectedErr) {
 		t.Fatalf("repair = %v with problems %v, expected %v", err, result.Problems, expectedErr)

@@ -2,15 +2,19 @@ package remotetest
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
@@ -28,6 +32,10 @@ func (r *Remote) BackUp(index int) string {
 
 // ReplaceDisk empties a server's directory, and fills it from backup unless that is empty.
 func (r *Remote) ReplaceDisk(index int, backup string) {
+	if r.version == replica.FormatVersion {
+		replacedRoots.Store(r.URLs[index], r.Roots[index])
+		r.T.Cleanup(func() { replacedRoots.Delete(r.URLs[index]) })
+	}
 	// A recursive deletion would race with a write that the server has not finished.
 	oldDisk := r.T.TempDir()
 	for _, entry := range r.ListFiles(index, ".") {
@@ -41,6 +49,23 @@ func (r *Remote) ReplaceDisk(index int, backup string) {
 	} else {
 		MustSucceed(err)
 	}
+}
+
+// replacedRoots maps the URL of each server of format 3 to its directory, from ReplaceDisk until AnnounceReplacements.
+var replacedRoots sync.Map
+
+// AnnounceReplacements does what the operator of a remote of format 3 must do before the repair that follows ReplaceDisk: it gives a
+// restored store directory a new name. It reports whether the repair of the named remote then needs an admission.
+func AnnounceReplacements(repository *bkv.Repository, remoteName string) (needsAdmission bool) {
+	target, _ := repository.GetRemote(remoteName) // the repair reports an unknown name
+	for _, url := range target.URLs {
+		if root, isReplaced := replacedRoots.LoadAndDelete(url); isReplaced {
+			for _, path := range MustReturn(filepath.Glob(filepath.Join(root.(string), replica.StorePrefix+"*"))) {
+				MustSucceed(os.Rename(path, filepath.Join(root.(string), replica.StorePrefix+rand.Text())))
+			}
+		}
+	}
+	return selector.ReadVersion(GetStore(repository), target.Name) == replica.FormatVersion || GetDefaultFormat() == replica.FormatVersion
 }
 
 // TakeBackups copies every server, and returns the function that restores the servers at indexes, or all.

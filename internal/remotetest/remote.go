@@ -31,7 +31,8 @@ type Remote struct {
 	// StripsAnnotations makes the clones of a local remote append commit entries as the first release does.
 	StripsAnnotations *atomic.Bool
 
-	meter *readMeter
+	version int
+	meter   *readMeter
 	// claimTimes maps the path of each claim of a catch-up lease to the simulated time of its last renewal through a Link.
 	claimTimes *sync.Map
 }
@@ -56,7 +57,7 @@ type Server struct {
 func (s *Server) Close() { s.fileServer.Close() }
 
 func newRemote(t *testing.T, serverCount int) *Remote {
-	r := &Remote{T: t, StripsAnnotations: &atomic.Bool{}, meter: &readMeter{}, claimTimes: &sync.Map{}}
+	r := &Remote{T: t, version: GetDefaultFormat(), StripsAnnotations: &atomic.Bool{}, meter: &readMeter{}, claimTimes: &sync.Map{}}
 	for range serverCount {
 		r.Roots = append(r.Roots, t.TempDir())
 		r.Servers = append(r.Servers, &Server{})
@@ -77,6 +78,7 @@ func GetDefaultFormat() int {
 func init() { selector.DefaultVersion = max(selector.DefaultVersion, GetDefaultFormat()) }
 
 func (r *Remote) initServers(version int) {
+	r.version = version
 	MustSucceed(bkv.InitRemoteWithFormat(r.T.Context(), r.URLs, version, r.Options.Remote))
 }
 
