@@ -49,6 +49,8 @@ type Copier struct {
 	MaxBytesWithoutLease int64
 	// IgnoresLease continues while another client has the lease. The two then share the work.
 	IgnoresLease bool
+	// HashesFound also hashes the slices that the target has already, without an accepted move that reaches them.
+	HashesFound bool
 	// Rebuild, if not nil, is called concurrently for a slice without an intact copy. It returns the slice's bytes, or nil.
 	Rebuild func(context.Context, slice.Address) ([]byte, error)
 	// AfterWindow, if not nil, is called with about the number of moves that remain, at the start and after each window.

@@ -115,6 +115,9 @@ func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address) ([]*
 // count, since they may be unsynced, or await the truncate of a paused rollback.
 func (c *Copier) findMirrored(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 	headers, err := FindWholeSlices(ctx, c.session, c.target, addresses, func(address slice.Address) bool { return c.isMirrored[address] })
+	if err == nil {
+		err = c.hashFound(ctx, addresses, headers)
+	}
 	for _, header := range headers {
 		for index := 0; header != nil && index < len(header.Links); index++ {
 			if link := header.Links[index]; link.IsPart() {
@@ -123,6 +126,20 @@ func (c *Copier) findMirrored(ctx context.Context, addresses []slice.Address) ([
 		}
 	}
 	return headers, err
+}
+
+// hashFound applies HashesFound. It removes the header of each of addresses that the target has no intact copy of.
+func (c *Copier) hashFound(ctx context.Context, addresses []slice.Address, headers []*slice.Header) error {
+	var extents []*download.Extent
+	for index, address := range addresses {
+		if c.HashesFound && headers[index] != nil {
+			headers[index], extents = nil, append(extents, &download.Extent{Address: address, Length: address.Length, Consume: func(data []byte) (err error) {
+				headers[index], err = VerifySlice(address, data)
+				return err
+			}})
+		}
+	}
+	return download.NewReader(c.session, c.target).Read(ctx, extents)
 }
 
 // AddAcknowledged states that the target has acknowledged the upload at address to this client, under the current snapshot.
@@ -175,6 +192,9 @@ func VerifySlice(address slice.Address, data []byte) (*slice.Header, error) {
 // copyRun copies those of the consecutive addresses that no side file or range file has yet, and sets their headers.
 func (c *Copier) copyRun(ctx context.Context, addresses []slice.Address, headers []*slice.Header) error {
 	found, err := c.target.GetPacks().FindCopies(ctx, addresses)
+	if err == nil {
+		err = c.hashFound(ctx, addresses, found)
+	}
 	if err != nil {
 		return err
 	}

@@ -83,7 +83,7 @@ func (h *Healer) runTask(ctx context.Context, work func(context.Context, *task) 
 		t = h.newTask()
 		t.totals, t.hasVoidedEvidence = previous.totals, previous.hasVoidedEvidence
 		for _, c := range h.copiers {
-			c.Absent = nil
+			c.Absent, c.HashesFound = nil, false
 		}
 		err := t.Refresh(ctx, nil)
 		if err == nil {

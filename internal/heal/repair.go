@@ -205,6 +205,7 @@ func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, 
 	if err != nil {
 		return nil, err
 	}
+	c.HashesFound = true // A record that has lost its end leaves such slices.
 	records, err := listRecords(ctx, m)
 	walk := storeWalk{member: m, absent: c.Absent, visit: t.newRewritingVisitor(m, c)}
 	if err == nil {

@@ -375,3 +375,15 @@ func TestAcceptedLossOfAnUploadMovesItsBranchBack(t *testing.T) {
 		f.expectHealed()
 	})
 }
+
+func TestFullRepairHashesTheCopiesOfMovesThatARecordHasLost(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		value := main.getValue(main.pushWithout(1))
+		f.runSteps()
+		f.corruptValue(1, value)
+		MustSucceed(os.Remove(f.listFiles(1, "/heads/")[0]))
+		f.repair(bkv.RepairOptions{}, nil)
+		f.expectHealed()
+	})
+}
