@@ -46,6 +46,7 @@ func (p *Pool) borrowChannel(ctx context.Context, key poolKey, onSignal func(tra
 		io.Reader
 		io.Writer
 	}{replies, socket}
+	features.IsBorrowed = true
 	return sftpfile.Channel{ReadWriter: stream, Features: features}, nil
 }
 

@@ -265,7 +265,7 @@ func (m *Member) AppendUnsynced(path string, data []byte) {
 	m.session.writes.Go(func() {
 		ctx, cancel := context.WithTimeout(m.session.writes.ctx, optionalWriteTimeout)
 		defer cancel()
-		_, _ = m.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationAppend, Path: path, Data: data, IsUnsynced: true})
+		_, _ = m.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationAppend, Path: path, Data: data, IsUnsynced: true, SkipsReply: true})
 	})
 }
 

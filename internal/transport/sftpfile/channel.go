@@ -44,6 +44,8 @@ type Features struct {
 	IsProFTPD bool
 	// RoundTripTime is that of the login, when the path probably had no queue.
 	RoundTripTime time.Duration
+	// IsBorrowed is set if another process owns the connection, and forwards what this one has written before its exit.
+	IsBorrowed bool
 }
 
 // Channel is the byte stream of an initialized SFTP subsystem, with no pending request and no open handle.

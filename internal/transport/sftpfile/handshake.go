@@ -36,6 +36,7 @@ func (t *Transport) startSession() *session {
 		s.extensions = channel.Extensions
 		s.mayHaveHardQuota = channel.IsProFTPD && !t.options.ProFTPDHasNoHardQuota
 		s.hasPredictableHandles = channel.HasPredictableHandles
+		s.isBorrowed = channel.IsBorrowed
 		s.packetDataSize = channel.PacketDataSize
 		s.maxIdleLatency = channel.RoundTripTime * 3 / 2
 		t.onSignal(transport.SignalReady)

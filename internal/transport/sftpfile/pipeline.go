@@ -47,6 +47,12 @@ func (t *Transport) RunPipeline(ctx context.Context, requests []transport.Reques
 	err = run(ctx, string(first.Operation), first.Path, func(s *session) (err error) {
 		if first.Operation == transport.OperationAppend && !first.IsUnsynced {
 			replies, err = t.runAppend(ctx, s, first, others)
+		} else if first.SkipsReply && first.IsUnsynced && len(others) == 0 && s.isBorrowed && s.hasPredictableHandles {
+			var unanswered batch
+			t.addAppend(&unanswered, s, first)
+			if err = s.sendPackets(ctx, unanswered); err == nil {
+				replies = []transport.Reply{{}}
+			}
 		} else {
 			replies, err = t.finishPipeline(ctx, s, pipeline{}, requests)
 		}

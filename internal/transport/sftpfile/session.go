@@ -28,6 +28,7 @@ type session struct {
 	mayHaveHardQuota      bool
 	extensions            map[string]bool
 	hasPredictableHandles bool
+	isBorrowed            bool
 	packetDataSize        int
 	// maxIdleLatency is the time within which the reply to a write shows that the path has no queue.
 	maxIdleLatency time.Duration
@@ -134,6 +135,28 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 	}
 	close(encoded.answered)
 	return c.replies[:receivedCount], err
+}
+
+// sendPackets returns once requests, which use predicted handles, have been written to the channel. Their replies are discarded.
+func (s *session) sendPackets(ctx context.Context, requests batch) error {
+	var packets []byte
+	s.mutex.Lock()
+	for _, r := range requests {
+		packets = appendRequest(packets, r, s.nextID, predictedHandles[r.handleSlot])
+		s.nextID++
+	}
+	s.mutex.Unlock()
+	// The sender takes the empty batch only after it has written the first.
+	for _, next := range [][]byte{packets, nil} {
+		select {
+		case s.outgoing <- next:
+		case <-s.lifetime.Done():
+			return context.Cause(s.lifetime)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // detectLostRequest closes s if a server that replies in order has skipped a request before the one with answeredID. The replies
