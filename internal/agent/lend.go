@@ -21,6 +21,8 @@ const (
 	signalInterval = 50 * time.Millisecond
 	// maxQueuedSignalCount is reached only if the command does not read.
 	maxQueuedSignalCount = 32
+	// maxRelayTime bounds the relay of the last requests of a command that has left.
+	maxRelayTime = time.Second
 )
 
 // lendConnections serves the commands that connect to listener, until ctx is done.
@@ -82,6 +84,9 @@ func (p *Pool) serveLease(ctx context.Context, socket net.Conn) error {
 	}
 	close(attached)
 	_, err = io.Copy(frameWriter{socket}, channel)
+	// A command that has left may have sent requests whose replies it does not need. The lease ends once those are relayed.
+	defer time.AfterFunc(maxRelayTime, cancel).Stop()
+	_, _ = io.Copy(io.Discard, channel) // It ends at once if the connection has failed.
 	return err
 }
 
