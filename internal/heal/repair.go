@@ -39,6 +39,13 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 		if err := t.heal(ctx, t.listMembers()); err != nil {
 			return err
 		}
+		// An admission that finds no loss follows a restore of every server in place. New epochs make the clones push back what that
+		// has lost, where they would otherwise take the remote out of service.
+		if request.Admits && len(losses) == 0 && len(t.problems) == 0 && t.IsEveryServerUsable() {
+			if err := t.FinishRepair(ctx, t.GetSnapshot(), t.Members...); err != nil {
+				return err
+			}
+		}
 		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return t.tidyUp(ctx, m, true) })
 	})
 	if request.Mode != backend.RepairStart {

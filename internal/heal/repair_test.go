@@ -387,3 +387,16 @@ func TestFullRepairHashesTheCopiesOfMovesThatARecordHasLost(t *testing.T) {
 		f.expectHealed()
 	})
 }
+
+func TestAdmissionAfterARestoreInPlaceLetsClonesPushBack(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.save(1)
+		restoreBackups := f.TakeBackups()
+		main.save(1)
+		restoreBackups()
+		f.repair(bkv.RepairOptions{Admit: true}, nil)
+		MustReturn(main.Fetch(t.Context(), bkv.FetchOptions{}))
+		f.expectHealed()
+	})
+}
