@@ -58,6 +58,9 @@ func (w *world) recordExposedGroups() {
 
 // findHalfGroup returns a branch for which hasRef is true while it is false for the other one of its group, or "".
 func (w *world) findHalfGroup(hasRef func(name string) bool) string {
+	if w.initialFormat >= format3 {
+		return "" // its refs move separately
+	}
 	for _, group := range w.history.groups {
 		if !group.isCreated.Load() || (group.hasTwoCommits && group.isExposedToLoss) {
 			continue

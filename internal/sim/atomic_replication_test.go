@@ -16,7 +16,7 @@ func (w *world) replicateDuringPushes(lab, maintainer *client, runPushes func())
 	w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
 	w.abandonPush(w.addClone(false)) // the step waits for its lock
 	p := w.startCommand(maintainer, "maintenance step", runUpkeepStep)
-	poll := w.holdRequest(p, skipMatches(10, matchRequest(operationList, locksPath)))
+	poll := w.holdRequest(p, skipMatches(10, matchRequest(operationList, "locks")))
 	w.pauseProcess(p, 10*time.Second)
 	w.deliverRequest(poll, delivery{})
 	runPushes()

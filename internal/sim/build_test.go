@@ -146,6 +146,9 @@ func mustBuildSimulator(t *testing.T, executable string, sources overlay) {
 		{"runtime/select.go", "const debugSelect", seededRuntimeSource + "const debugSelect"},
 		{"runtime/time.go", "t.rand = cheaprand()", "t.rand = getTimerRank()"},
 		{"runtime/proc.go", "const forcePreemptNS = 10 *", "const forcePreemptNS = 5000 *"},
+		// Simulated time advances while a goroutine waits for a mutex whose holder waits for a reply.
+		{"runtime/runtime2.go", "isIdleInSynctest = [len(waitReasonStrings)]bool{", "isIdleInSynctest = [len(waitReasonStrings)]bool{waitReasonSyncMutexLock: true,"},
+		{"internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1e18"},
 	} {
 		if err := sources.replaceText(filepath.Join(root, "src", edit.fileName), edit.anchor, edit.replacement); err != nil {
 			t.Fatal(err)

@@ -8,12 +8,12 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 const (
 	sharedBranch = bkv.DefaultBranch
-	sharedRef    = lengthlog.BranchPrefix + sharedBranch
+	sharedRef    = backend.BranchPrefix + sharedBranch
 )
 
 // mergeOptions accept unrelated histories, which clients of an empty remote start.
@@ -85,12 +85,12 @@ func reportFetched(p *process, r *bkv.Repository, prefix string) error {
 	var heads []savedHead
 	for _, branch := range branches {
 		name, isSplit := strings.CutSuffix(strings.TrimPrefix(branch.Name, bkv.DefaultRemote+"/"), ":2")
-		if heads = append(heads, savedHead{lengthlog.BranchPrefix + name, branch.Commit}); isSplit {
+		if heads = append(heads, savedHead{backend.BranchPrefix + name, branch.Commit}); isSplit {
 			p.addCheck(func() { p.world.countEvent("protocol: split heads fetched") })
 		}
 	}
 	read := readResult{prefix: prefix, partialURL: p.partialURL, lostTags: p.lostTags}
-	read.heads = slices.Concat(heads, getHeads(lengthlog.TagPrefix, tags))
+	read.heads = slices.Concat(heads, getHeads(backend.TagPrefix, tags))
 	p.addCheck(func() {
 		read.ownTags = p.client.ownTags
 		p.world.checkRead(p, read)
@@ -126,7 +126,7 @@ func createTag(p *process, r *bkv.Repository) error {
 
 // pushContestedTag gives the tag name to the current commit, unless c has that tag, and pushes only the tag.
 func pushContestedTag(c *client, name string) step {
-	c.ownTags = append(c.ownTags, lengthlog.TagPrefix+name)
+	c.ownTags = append(c.ownTags, backend.TagPrefix+name)
 	return func(p *process, r *bkv.Repository) error {
 		_, err := r.Resolve(p.ctx, name)
 		if errors.Is(err, bkv.ErrNotFound) {
@@ -173,12 +173,16 @@ func pushRefs(p *process, r *bkv.Repository, options bkv.PushOptions) error {
 		}
 		tags = slices.DeleteFunc(tags, func(tag bkv.Ref) bool { return !slices.Contains(remaining, tag) })
 	}
-	heads := append(getHeads(lengthlog.BranchPrefix, result.Branches), getHeads(lengthlog.TagPrefix, tags)...)
+	heads := append(getHeads(backend.BranchPrefix, result.Branches), getHeads(backend.TagPrefix, tags)...)
 	reportPushed(p, "push", result.Status, heads)
-	if result.Status == bkv.PushRefused {
+	for _, head := range heads {
+		status := result.Status
+		if index := slices.IndexFunc(result.Refs, func(ref bkv.PushedRef) bool { return ref.Name == head.name }); index >= 0 {
+			status = result.Refs[index].Status
+		}
 		p.addCheck(func() {
 			for _, s := range p.world.servers {
-				s.auditor.checkRefusal(p, heads)
+				s.layout.checkRefStatus(p, head, status)
 			}
 		})
 	}
@@ -194,14 +198,19 @@ func reportPushed(p *process, command string, status bkv.PushStatus, heads []sav
 		for _, head := range heads {
 			switch status {
 			case bkv.PushSaved, bkv.PushUpToDate:
-				w.requireHolders(head, w.countPushHolders(p, head), len(w.servers))
-				w.history.addSaved(p, head)
-				p.client.savedHeads = append(p.client.savedHeads, head)
+				w.recordSave(p, head)
 			case bkv.PushPartial:
 				w.requireHolders(head, w.countPushHolders(p, head), 1)
 			}
 		}
 	})
+}
+
+// recordSave checks and records that p has reported head as saved.
+func (w *world) recordSave(p *process, head savedHead) {
+	w.requireHolders(head, w.countPushHolders(p, head), len(w.servers))
+	w.history.addSaved(p, head)
+	p.client.savedHeads = append(p.client.savedHeads, head)
 }
 
 func syncBranch(p *process, r *bkv.Repository) error {
@@ -213,7 +222,7 @@ func syncBranch(p *process, r *bkv.Repository) error {
 	current, err := r.GetCurrentBranch()
 	// After a failed pull, the status is that of a push of an earlier commit.
 	if err == nil && !current.Commit.IsZero() && (syncErr == nil || errors.Is(syncErr, bkv.ErrPartial)) {
-		reportPushed(p, "sync", result.Status, getHeads(lengthlog.BranchPrefix, []bkv.Ref{current}))
+		reportPushed(p, "sync", result.Status, getHeads(backend.BranchPrefix, []bkv.Ref{current}))
 	}
 	return errors.Join(syncErr, err)
 }
@@ -227,7 +236,7 @@ func fetchEverything(p *process, r *bkv.Repository) error {
 		p.world.countEvent("command: fetch")
 		for _, branch := range result.Updated {
 			if !p.client.isLazy {
-				p.client.fetched = append(p.client.fetched, savedHead{lengthlog.BranchPrefix + branch.Name, branch.Commit})
+				p.client.fetched = append(p.client.fetched, savedHead{backend.BranchPrefix + branch.Name, branch.Commit})
 			}
 		}
 	})
@@ -252,9 +261,9 @@ func (p *process) acceptReusedTags(r *bkv.Repository, err error) error {
 		if resolveErr != nil {
 			return err
 		}
-		p.lostTags = append(p.lostTags, lengthlog.TagPrefix+match[1])
+		p.lostTags = append(p.lostTags, backend.TagPrefix+match[1])
 		p.addCheck(func() {
-			w, tag := p.world, savedHead{lengthlog.TagPrefix + match[1], commit}
+			w, tag := p.world, savedHead{backend.TagPrefix + match[1], commit}
 			isReused := slices.ContainsFunc(w.servers, func(s *server) bool { return s.hasReusedTag(tag) })
 			w.require(isReused && !slices.Contains(w.history.saved, tag), "unexpected error: %s: %v", p.name, err)
 		})
@@ -275,7 +284,7 @@ func pullBranches(prefix string) step {
 		err := p.acceptPartial(pullErr)
 		if errors.Is(pullErr, bkv.ErrNotFound) {
 			// The pull has reported that no branch matches, whatever the remote branches of the clone are.
-			absence := readResult{prefix: lengthlog.BranchPrefix + prefix, partialURL: p.partialURL}
+			absence := readResult{prefix: backend.BranchPrefix + prefix, partialURL: p.partialURL}
 			p.addCheck(func() { p.world.checkRead(p, absence) })
 			return nil
 		}
@@ -294,7 +303,7 @@ func pullBranches(prefix string) step {
 				p.world.checkMerge(merged.Hash, merged.Parents)
 			}
 		})
-		return reportFetched(p, r, lengthlog.BranchPrefix+prefix)
+		return reportFetched(p, r, backend.BranchPrefix+prefix)
 	}
 }
 
@@ -304,7 +313,7 @@ func listRemote(p *process, r *bkv.Repository) error {
 		return err
 	}
 	var heads []savedHead
-	for namespace, refs := range map[string][]bkv.RemoteRef{lengthlog.BranchPrefix: listing.Branches, lengthlog.TagPrefix: listing.Tags} {
+	for namespace, refs := range map[string][]bkv.RemoteRef{backend.BranchPrefix: listing.Branches, backend.TagPrefix: listing.Tags} {
 		for _, ref := range refs {
 			if heads = append(heads, savedHead{namespace + ref.Name, ref.Commit}); !ref.SplitCommit.IsZero() {
 				heads = append(heads, savedHead{namespace + ref.Name, ref.SplitCommit})
@@ -375,6 +384,8 @@ func repairRemote(isQuick bool) step { return runRepair(bkv.RepairOptions{Quick:
 
 func runRepair(options bkv.RepairOptions) step {
 	return func(p *process, r *bkv.Repository) error {
+		options := options
+		options.Admit = options.Admit || p.mustAdmit
 		_, err := r.Repair(p.ctx, options)
 		return err
 	}

@@ -17,14 +17,6 @@ func runDirected(t *testing.T, serverCount int, script func(w *world, first *cli
 	runDirectedWithFormat(t, serverCount, remotetest.GetDefaultFormat(), script)
 }
 
-// runDirectedOnEachFormat is runDirected for a script whose course depends on what a header says about its table.
-func runDirectedOnEachFormat(t *testing.T, serverCount int, script func(w *world, first *client)) {
-	t.Helper()
-	for version := 1; version <= bkv.LatestFormat; version++ {
-		runDirectedWithFormat(t, serverCount, version, script)
-	}
-}
-
 func runDirectedWithFormat(t *testing.T, serverCount, version int, script func(w *world, first *client)) {
 	t.Helper()
 	var trace strings.Builder
@@ -83,10 +75,8 @@ func skipMatches(count int, matches matcher) matcher {
 	}
 }
 
-// isCommitAppend matches the append of an entry that names its author, as only a commit entry does.
-func isCommitAppend(r *request) bool {
-	return r.operation == operationAppend && r.path == lengthsPath && strings.Contains(string(r.data), r.process.name)
-}
+// isCommitAppend matches the append of an entry that moves a ref.
+func isCommitAppend(r *request) bool { return r.server.layout.isCommitAppend(r) }
 
 // tryHoldRequest runs the world until p sends a matching request, and returns that undelivered. It
 // returns nil if p exits first.

@@ -4,12 +4,35 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 )
 
 // A file that an append creates has an unsynced directory entry until some append syncs its directory. The
 // entries of locks are never synced, since safety must not depend on them (I1).
 
-const locksPath = "locks"
+func isLockPath(name string) bool { return path.Base(path.Dir(name)) == "locks" }
+
+// createParent applies r.createsParent. The request itself shows whether a failure matters.
+func (s *server) createParent(r *request) {
+	if parent := path.Dir(r.path); r.createsParent && s.disk[parent] == nil && s.getFreeBytes() > 0 {
+		_ = s.disk.setEntry(parent, &file{isDirectory: true, hasUnsyncedEntry: true}, s.getTime())
+	}
+}
+
+// syncEntries follows an fsync of each directory above name. Among the siblings of name, only the results of a replace count on that.
+func (d disk) syncEntries(name string) {
+	directory := path.Dir(name)
+	for sibling, f := range d {
+		if f.hasUnsyncedEntry && f.isReplacement && path.Dir(sibling) == directory {
+			f.hasUnsyncedEntry = false
+		}
+	}
+	for ; directory != "."; directory = path.Dir(directory) {
+		if f := d[directory]; f != nil {
+			f.hasUnsyncedEntry = false
+		}
+	}
+}
 
 // lockChange is a mkdir or delete of a lock. previous is nil if the lock did not exist.
 type lockChange struct {
@@ -19,7 +42,7 @@ type lockChange struct {
 
 // recordLockChange makes r, which is about to be applied, revertible if it changes a lock.
 func (s *server) recordLockChange(r *request) {
-	if r.isWrite() && path.Dir(r.path) == locksPath {
+	if r.isWrite() && isLockPath(r.path) {
 		s.lockChanges = append(s.lockChanges, lockChange{r.path, s.disk[r.path]})
 	}
 }
@@ -28,11 +51,16 @@ func (s *server) recordLockChange(r *request) {
 func (s *server) loseUnsyncedFiles(random *rand.Rand) {
 	for _, name := range s.disk.listPaths() {
 		f := s.disk[name]
-		if f.hasUnsyncedEntry && (random == nil || random.IntN(2) == 0) {
+		for f != nil && f.hasUnsyncedEntry && (random == nil || random.IntN(2) == 0) {
 			s.world.countEvent("fault: file with an unsynced entry lost")
-			delete(s.disk, name)
+			s.world.printTrace("server%d loses the directory entry of %s", s.index, name)
+			f = f.replaced
 		}
-		f.hasUnsyncedEntry = false
+		if f == nil || (s.disk[path.Dir(name)] == nil && strings.HasPrefix(name, storePrefix)) {
+			delete(s.disk, name)
+		} else {
+			s.disk[name], f.hasUnsyncedEntry = f, false
+		}
 	}
 }
 

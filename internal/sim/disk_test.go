@@ -22,6 +22,12 @@ type file struct {
 	modTime       time.Time
 	// hasUnsyncedEntry is set while a power loss can remove the file, whatever its durableLength is.
 	hasUnsyncedEntry bool
+	// isReplacement is set for the result of a replace. If its entry is lost, replaced takes its place.
+	isReplacement bool
+	replaced      *file
+	// unwritten are the ranges that a failed writeback has dropped. They stay readable, and are zeros after a power loss.
+	unwritten       [][2]int
+	failedSyncCount int
 }
 
 // copyFile returns a durable copy of f.
@@ -29,7 +35,15 @@ func (f *file) copyFile() *file {
 	return &file{data: bytes.Clone(f.data), durableLength: len(f.data), isDirectory: f.isDirectory, modTime: f.modTime}
 }
 
-// disk maps paths to files. Every change but an append is atomic, and outside locks/ durable at once.
+// clearUnwritten zeroes the ranges f.unwritten in data, a prefix of the file, and returns data.
+func (f *file) clearUnwritten(data []byte) []byte {
+	for _, bounds := range f.unwritten {
+		clear(data[min(bounds[0], len(data)):min(bounds[1], len(data))])
+	}
+	return data
+}
+
+// disk maps paths to files. Every change but an append is atomic.
 type disk map[string]*file
 
 func newDisk() disk { return disk{".": {isDirectory: true}} }
@@ -46,10 +60,21 @@ func (d disk) getData(name string) []byte {
 
 // getDurableData returns what a power loss is sure to leave of a file.
 func (d disk) getDurableData(name string) []byte {
-	if f := d[name]; f != nil && !f.hasUnsyncedEntry {
-		return f.data[:f.durableLength]
+	f := d[name]
+	for f != nil && f.hasUnsyncedEntry {
+		f = f.replaced
 	}
-	return nil
+	for ; f != nil && name != "."; name = path.Dir(name) {
+		if parent := d[path.Dir(name)]; parent != nil && parent.hasUnsyncedEntry {
+			return nil
+		}
+	}
+	if f == nil {
+		return nil
+	} else if len(f.unwritten) > 0 {
+		return f.clearUnwritten(bytes.Clone(f.data[:f.durableLength]))
+	}
+	return f.data[:f.durableLength]
 }
 
 func (d disk) getUsedBytes() (usedBytes int) {
@@ -107,6 +132,7 @@ func (d disk) copyFiles() disk {
 func (d disk) loseUnsynced(random *rand.Rand) (hasLost bool) {
 	for _, name := range d.listPaths() {
 		f := d[name]
+		f.data, f.unwritten = f.clearUnwritten(f.data), nil
 		unsyncedCount := len(f.data) - f.durableLength
 		if unsyncedCount == 0 {
 			continue

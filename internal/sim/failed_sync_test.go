@@ -101,7 +101,7 @@ func (f *syncFailure) interceptSync(r *request) bool {
 	f.tracef("FAULT the fsync of %s fails (reply lost: %t)", r, f.isReplyLost)
 	f.countEvent(map[bool]string{false: "fault: failed fsync", true: "fault: failed fsync with a lost reply"}[f.isReplyLost])
 	if !s.isSerial || (r.path == lengthsPath && !f.isReplyLost) {
-		s.auditor, s.hasLostData, s.hasUntrackedLoss = nil, true, true
+		s.auditor, s.hasLostData, s.hasEverLostData, s.hasUntrackedLoss = nil, true, true, true
 		s.recordObjects()
 	}
 	f.sendReply(r, delivery{isReplyLost: f.isReplyLost}, reply{err: transport.ErrSyncFailed})

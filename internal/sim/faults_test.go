@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -17,6 +18,8 @@ type faultRates struct {
 	fullDisk, hungDisk, partition, clockStep, derivedDamage                            float64
 	// unsyncedCommit is the probability that a commit entry stays unsynced, and its author is killed.
 	unsyncedCommit float64
+	// failedSync fails an fsync, and unsyncedReplace interrupts a replace before the fsync of its directory.
+	failedSync, unsyncedReplace float64
 	// fileKill is the probability that a process is killed at one of its local file operations.
 	fileKill float64
 }
@@ -92,6 +95,9 @@ func (w *world) drawDelivery(r *request) (plan delivery) {
 		if drawFault("slow sync", rates.slowSync) {
 			plan.syncDelay = drawLongDelay()
 		}
+		plan.failsSync = !r.isUnsynced && w.drawBool(rates.failedSync)
+	} else if r.operation == operationReplace {
+		plan.isUnsynced = drawFault("unsynced replace", rates.unsyncedReplace)
 	}
 	// Two damaged replies for one file cannot be told from a damaged file, and the probe rightly refuses
 	// a server for one.
@@ -130,6 +136,7 @@ func (w *world) triggerFaults(r *request) {
 	trigger(rates.partition, func() { w.startPartition(p.client, s, w.drawDuration(500*time.Millisecond, 15*time.Second)) })
 	trigger(rates.clockStep, func() {
 		w.countEvent("fault: server clock step")
+		s.lastProcessBeforeClockStep = cmp.Or(s.lastProcessBeforeClockStep, w.processCount)
 		s.clockOffset = drawElement[time.Duration](w, -1, 1) * w.drawDuration(time.Second, maxClockOffset)
 	})
 	trigger(rates.derivedDamage, func() { w.damageDerivedFiles(s) })

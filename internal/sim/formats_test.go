@@ -10,27 +10,13 @@ import (
 	"github.com/cuvela/bkv/internal/pack"
 )
 
-// readingsHeader begins each result of formatReadings.
-const readingsHeader = "time,level\n"
-
-// drawFormats chooses the remote's format, whether commands upgrade it, and the shares of numeric and revised values.
+// drawFormats chooses between formats 1 and 2, and whether commands upgrade the remote.
 func (w *world) drawFormats() {
-	w.numericRate = drawElement(w, 0, 0.1, 0.3)
-	w.revisionRate = drawElement(w, 0, 0.5, 1)
 	if w.hasFirstRelease {
 		w.initialFormat = 1
 	} else if w.drawBool(0.55) {
 		w.initialFormat, w.upgradeRate = 1, drawElement(w, 0.1, 0.3)
 	}
-}
-
-// formatReadings returns a table that the columnar codec encodes, and that depends only on seed.
-func formatReadings(seed uint32) string {
-	table := []byte(readingsHeader)
-	for row := range uint64(48) {
-		table = fmt.Appendf(table, "%d,%d\n", 1_700_000_000_000_000_000/10+uint64(seed)+row*1001, 100+row*row)
-	}
-	return string(table)
 }
 
 func (w *world) startUpgrade(c *client) *process {

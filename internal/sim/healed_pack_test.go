@@ -63,7 +63,7 @@ func TestHealingDetectsARestoreByAnUnexpiredLock(t *testing.T) {
 		w.abandonPush(lab)
 		reconnect()
 		for path, file := range s.disk.copyFiles() {
-			if strings.HasPrefix(path, locksPath) {
+			if strings.HasPrefix(path, "locks") {
 				backup[path] = file
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 // maxHealingRoundCount bounds the rounds of runHealing. Each has twice the maintenance steps of the one
@@ -41,8 +41,8 @@ func (w *world) checkHealing() {
 		w.healServers(healers)
 	}
 	w.checkRedundancy()
-	w.checkReplayedMoves()
 	for _, s := range w.servers {
+		s.layout.checkHealed()
 		s.hasLostData = false
 	}
 	if len(w.servers) == 2 && len(healers) > 0 && w.drawBool(0.2) {
@@ -108,7 +108,7 @@ func (w *world) listClones() []*client {
 func (w *world) runHealing(healers []*client) bool {
 	var defect error
 	for round := range maxHealingRoundCount {
-		if slices.ContainsFunc(w.servers, func(s *server) bool { return s.disk[formatPath] == nil }) {
+		if slices.ContainsFunc(w.servers, func(s *server) bool { return s.layout.needsAdmission() }) {
 			w.countEvent("recovery: empty disk admitted")
 			w.runCommand(healers[0], "repair --start", runRepair(bkv.RepairOptions{Start: true}))
 		}
@@ -136,9 +136,9 @@ func (w *world) findDefect(verifier *client) error {
 	if err := w.waitForExit(w.startCommand(verifier, "verify", verifyRemote)).err; err != nil {
 		return err
 	}
-	first, last := w.servers[0].getDurableRefs(), w.servers[len(w.servers)-1].getDurableRefs()
+	first, last := w.servers[0].layout.getDurableHeads(), w.servers[len(w.servers)-1].layout.getDurableHeads()
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(first)), slices.Sorted(maps.Keys(last))) {
-		switch firstHead, lastHead := first[name].Head, last[name].Head; {
+		switch firstHead, lastHead := first[name], last[name]; {
 		case firstHead == lastHead:
 		case !w.isSplit(name):
 			return fmt.Errorf("%s is at %.8s on server0 and at %.8s on server1", name, firstHead, lastHead)
@@ -217,9 +217,9 @@ func (w *world) checkFetchedHeadsAreKept() {
 
 // hasRecovered reports whether a branch of s below recovered/ contains head.
 func (s *server) hasRecovered(head savedHead) bool {
-	for name, ref := range s.getDurableRefs() {
-		isRecovered := strings.HasPrefix(name, lengthlog.BranchPrefix+"recovered/")
-		if isRecovered && s.world.history.containsCommit(ref.Head, head.commit) {
+	for name, recovered := range s.layout.getDurableHeads() {
+		isRecovered := strings.HasPrefix(name, backend.BranchPrefix+"recovered/")
+		if isRecovered && s.world.history.containsCommit(recovered, head.commit) {
 			return true
 		}
 	}

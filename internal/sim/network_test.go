@@ -45,6 +45,12 @@ type request struct {
 	mustExist bool
 	// isOnFile makes an operationMkdir create an empty file, unless that exists.
 	isOnFile bool
+	// createsParent creates the directory of the file first, without a sync.
+	createsParent bool
+	// isUnsynced omits every fsync, and syncsEachPiece adds one between two pieces of an append.
+	isUnsynced, syncsEachPiece bool
+	// isBulk marks an append whose pieces may use different handles.
+	isBulk bool
 	// isPing marks a request that needs no disk, and whose reply is no progress.
 	isPing bool
 	// next, if not nil, is the request behind this one in a pipeline.
@@ -60,6 +66,8 @@ type request struct {
 	file                               *file
 	writtenCount, endOffset, bootCount int
 	initialSize                        int64
+	// failedSyncCount is that of file when the current handle was opened.
+	failedSyncCount int
 }
 
 type reply struct {
@@ -94,6 +102,8 @@ type delivery struct {
 	// isTorn ends an append before its last byte, and isUnsynced before its sync.
 	isTorn, isUnsynced bool
 	syncDelay          time.Duration
+	// failsSync makes the first fsync of an append fail.
+	failsSync bool
 	// isReplyLost sends no reply. isReplyError sends an error, after part of the data for a read.
 	isReplyLost, isReplyError, isReplyZeroed bool
 }
@@ -110,8 +120,7 @@ func (w *world) acceptRequest(r *request) {
 	}
 	p.requestCount++
 	r.number = p.requestCount
-	recordUpload(r)
-	w.countEarlyCommit(r)
+	r.server.layout.recordRequest(r)
 	w.tracef("%s offset=%d length=%d data=%d", r, r.offset, r.length, len(r.data))
 	fields := binary.AppendVarint(binary.AppendVarint(append(append(w.hashInput.AvailableBuffer(), r.operation...), r.path...), r.offset), r.length)
 	w.addToHash(fields)
@@ -141,6 +150,12 @@ func (w *world) landRequest(r *request, plan delivery) {
 		w.sendReply(r, plan, reply{err: errConnectionReset})
 	case s.getRemainingHang() > 0 && !r.isPing:
 		w.scheduleEvent(s.getRemainingHang(), func() { w.landRequest(r, plan) })
+	case s.refusesWrites() && r.isWrite():
+		w.sendReply(r, plan, reply{err: transport.ErrSyncFailed})
+	case r.operation == operationReplace && plan.isUnsynced:
+		r.isUnsynced = true
+		s.applyRequest(r)
+		w.sendReply(r, plan, reply{err: errConnectionReset})
 	case r.operation == operationAppend:
 		w.continueAppend(r, plan)
 	default:
@@ -159,9 +174,15 @@ func (w *world) continueAppend(r *request, plan delivery) {
 	case err != nil:
 		w.sendReply(r, plan, reply{err: err})
 	case plan.pieceCount > 0:
+		if err := s.finishPiece(r, &plan); err != nil {
+			w.sendReply(r, plan, reply{err: err})
+			return
+		}
 		w.scheduleEvent(w.drawDuration(time.Microsecond*100, plan.pieceGap), func() { w.continueAppend(r, plan) })
 	case plan.isTorn || plan.isUnsynced:
 		w.sendReply(r, plan, reply{err: errConnectionReset})
+	case r.isUnsynced:
+		w.sendReply(r, plan, reply{})
 	default:
 		w.scheduleEvent(plan.syncDelay+w.drawDuration(s.syncLatency/4, s.syncLatency), func() { w.finishAppend(r, plan) })
 	}
@@ -172,6 +193,9 @@ func (w *world) finishAppend(r *request, plan delivery) {
 	if wait := r.server.getRemainingHang(); wait > 0 {
 		w.scheduleEvent(wait, func() { w.finishAppend(r, plan) })
 		return
+	}
+	if plan.failsSync {
+		r.server.failWriteback(r)
 	}
 	if w.interceptSync == nil || !w.interceptSync(r) {
 		w.sendReply(r, plan, reply{err: r.server.syncAppend(r)})
@@ -204,7 +228,7 @@ func (w *world) sendReply(r *request, plan delivery, result reply) {
 			return
 		}
 		w.tracef("  %s: reply of %d bytes, %d entries, error %v", r, len(result.data), len(result.entries), result.err)
-		if r.operation == operationRead && r.path == lengthsPath && (result.err == nil || len(result.data) > 0) {
+		if r.operation == operationRead && r.server.layout.showsHeads(r.path) && (result.err == nil || len(result.data) > 0) {
 			r.process.hasReadRecord[r.server.index] = true
 		}
 		if r.session != nil && r.ctx.Err() != nil && result.err == nil && !r.isPing {

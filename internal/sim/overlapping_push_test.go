@@ -13,24 +13,7 @@ import (
 // A push that overlaps a restore may rightly report a save that the restore has removed. It may not combine an
 // upload to the earlier disk with an entry on the later one.
 
-// lostDisk is the content of a server just before it lost data.
-type lostDisk struct {
-	disk disk
-	// lastProcess is the number of the last process that had started by then.
-	lastProcess int
-}
-
-// countPushHolders returns the number of servers on which the push of head by p is or was complete.
-func (w *world) countPushHolders(p *process, head savedHead) (holderCount int) {
-	for _, s := range w.servers {
-		if s.hasCompletedPush(p, head) {
-			holderCount++
-		}
-	}
-	return holderCount
-}
-
-func (s *server) hasCompletedPush(p *process, head savedHead) bool {
+func (s legacyLayout) hasCompletedPush(p *process, head savedHead) bool {
 	followsBitRot := s.hasHadBitRot && p.number > s.lostDisks[len(s.lostDisks)-1].lastProcess
 	switch {
 	case s.mayLackSavedTag(head):
@@ -69,22 +52,6 @@ func recordUpload(r *request) {
 	}
 }
 
-// recordUnsavedPush updates client.unsavedPushes at the exit of p. Any other command may have saved their uploads.
-func (p *process) recordUnsavedPush() {
-	if !p.isFirstRelease && (p.status == bkv.PushUnknown || p.status == bkv.PushRefused) {
-		p.client.unsavedPushes = append(p.client.unsavedPushes, p)
-	} else {
-		p.client.unsavedPushes = nil
-	}
-}
-
-// mustCheckUpload reports whether upload is of p, or of an earlier unsaved push that the clone's state still lists.
-// That state is not synced.
-func (p *process) mustCheckUpload(upload *request) bool {
-	hasState := !p.isFirstRelease && !p.client.hasCorruptFile && upload.process.number > p.client.lastProcessBeforePowerLoss
-	return upload.process == p || (hasState && slices.Contains(p.client.unsavedPushes, upload.process))
-}
-
 // hasUploads reports whether each object of the uploads that p must check is on one of disks, if head needs it.
 func (s *server) hasUploads(p *process, head savedHead, disks ...disk) bool {
 	var packFiles [][]byte
@@ -97,7 +64,7 @@ func (s *server) hasUploads(p *process, head savedHead, disks ...disk) bool {
 		return slices.ContainsFunc(packFiles, func(data []byte) bool { return bytes.Contains(data, record) })
 	}
 	for _, upload := range s.uploads {
-		if !p.mustCheckUpload(upload) {
+		if !p.mustCheckUploadOf(upload.process) {
 			continue
 		}
 		for _, record := range splitRecords(upload.data) {
@@ -166,7 +133,7 @@ func (s *server) hasLostOtherCopy(p *process, record []byte) bool {
 			id, _ := parsePackPath(upload.path)
 			offset := bytes.Index(lost.disk.getData(upload.path), upload.data)
 			isCommitted := offset >= 0 && int64(offset+len(upload.data)) <= max(packs[id].Data, currentPacks[id].Data)
-			if !p.mustCheckUpload(upload) && isCommitted && bytes.Contains(upload.data, record) {
+			if !p.mustCheckUploadOf(upload.process) && isCommitted && bytes.Contains(upload.data, record) {
 				return true
 			}
 		}

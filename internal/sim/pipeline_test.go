@@ -3,7 +3,9 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/transport"
@@ -18,6 +20,9 @@ var _ transport.Pipeliner = serialConnection{}
 func (c serialConnection) RunPipeline(ctx context.Context, requests []transport.Request) (replies []transport.Reply, err error) {
 	var first *request
 	for _, next := range slices.Backward(requests) {
+		// Only an append must be durable. A lock has a fault of its own.
+		isUnsyncedCreation := (next.Operation == transport.OperationMkdir || next.Operation == transport.OperationCreateFile) &&
+			strings.HasPrefix(next.Path, storePrefix) && !isLockPath(next.Path)
 		operation, isOnFile := fileOperations[next.Operation]
 		if !isOnFile {
 			operation = string(next.Operation)
@@ -25,13 +30,17 @@ func (c serialConnection) RunPipeline(ctx context.Context, requests []transport.
 		first = c.prepareRequest(ctx, &request{
 			operation: operation, isOnFile: isOnFile, path: next.Path, offset: next.Offset, length: next.Length,
 			data: bytes.Clone(next.Data), mustExist: next.MustExist, skipsEntrySync: next.HasDurableEntry, next: first,
+			createsParent: next.CreatesParent, isUnsynced: next.IsUnsynced || isUnsyncedCreation, syncsEachPiece: next.SyncsEachHandle, isBulk: next.IsBulk,
 		})
 	}
 	start := time.Now()
 	c.sendRequest(first)
 	for r := first; r != nil; r = r.next {
 		result := c.waitForReply(r)
-		if result.err != nil {
+		if absent, err := requests[len(replies)].AllowAbsence(transport.Reply{}, result.err); result.err != nil && err == nil {
+			replies = append(replies, absent)
+			continue
+		} else if err != nil {
 			return replies, result.err
 		}
 		reply := transport.Reply{Data: result.data, Entries: result.entries}
@@ -40,6 +49,10 @@ func (c serialConnection) RunPipeline(ctx context.Context, requests []transport.
 			reply = transport.Reply{Info: result.entries[0]}
 		case operationAppend:
 			reply = transport.Reply{Info: transport.FileInfo{Size: r.initialSize}, Duration: time.Since(start)}
+			isAppend := func(next transport.Request) bool { return next.Operation == transport.OperationAppend }
+			if r == first && r.skipsEntrySync && r.initialSize == 0 && slices.ContainsFunc(requests[1:], isAppend) {
+				return []transport.Reply{reply}, errors.New("the requests ran before the directory entry of the first append was durable")
+			}
 		}
 		replies = append(replies, reply)
 	}

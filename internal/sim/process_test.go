@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
 	"github.com/cuvela/bkv/internal/vfs"
@@ -89,6 +89,7 @@ type process struct {
 	number int
 	// name is also the author of the process's commits and length record entries.
 	name       string
+	command    string
 	ctx        context.Context
 	cancel     context.CancelFunc
 	fileSystem *vfs.Memory
@@ -112,9 +113,13 @@ type process struct {
 	overlapsFence bool
 	// hasRequestedTail is set from a request for the tail of server0 until the next read of its format.
 	hasRequestedTail bool
+	// mustAdmit makes a repair admit the servers, as an operator would who has replaced or restored one.
+	mustAdmit bool
 	// savedCount is the length of history.saved when the process started.
 	savedCount int
 	isFinished bool
+	// lastProcessAtExit is the number of the last process that had started when this one finished.
+	lastProcessAtExit int
 
 	// The fields that the process owns until it exits.
 	err    error
@@ -136,11 +141,12 @@ type process struct {
 func (w *world) startProcess(c *client, command string, main func(*process) error) *process {
 	w.processCount++
 	p := &process{
-		world: w, client: c, number: w.processCount, name: fmt.Sprintf("%s.%d", c.name, w.processCount),
+		world: w, client: c, command: command, number: w.processCount, name: fmt.Sprintf("%s.%d", c.name, w.processCount),
 		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved),
 		isFirstRelease: c.isFirstRelease,
 		overlapsFetch:  slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
 	}
+	p.mustAdmit = slices.ContainsFunc(w.servers, func(s *server) bool { return s.layout.needsAdmitOption() })
 	if p.isFirstRelease {
 		w.history.firstReleaseAuthors = append(w.history.firstReleaseAuthors, p.name)
 	}
@@ -193,10 +199,10 @@ func (p *process) newOptions() bkv.Options {
 		return nil
 	}
 	setUnexportedField(&options, "fileSystem", p.fileSystem)
-	setUnexportedField(&options.Remote, "adjustEnvironment", func(environment *remote.Environment) {
+	setUnexportedField(&options.Remote, "adjustEnvironment", func(environment *backend.Environment) {
 		environment.Dial, environment.Random, environment.Sizes = p.dialServer, p, sizes
 		environment.IsSerial = func(url string) bool { return w.getServer(url).isSerial }
-		environment.GetProbe = func(url string) remote.Probe {
+		environment.GetProbe = func(url string) backend.Probe {
 			if w.getServer(url).isSerial {
 				return dial.Probe
 			}
@@ -285,7 +291,7 @@ func (w *world) loseClientPower(c *client) {
 }
 
 func (w *world) finishProcess(p *process) {
-	p.isFinished = true
+	p.isFinished, p.lastProcessAtExit = true, w.processCount
 	p.cancel()
 	if p.isKilled.Load() {
 		p.err = errProcessKilled
@@ -299,6 +305,7 @@ func (w *world) finishProcess(p *process) {
 		check()
 	}
 	p.recordUnsavedPush()
+	p.acceptUnfinishedFeature()
 	if !w.hasExpectedResult(p) {
 		w.failf("unexpected error: %s: %v", p.name, p.err)
 	}
@@ -312,14 +319,14 @@ func (w *world) hasExpectedResult(p *process) bool {
 	err := p.err
 	matches := func(class error) bool { return errors.Is(err, class) }
 	if matches(bkv.ErrCorrupt) {
-		return w.hasLostData() || p.client.hasCorruptObjects || p.hasFailedOnFence()
+		return w.hasLostData() || w.hasHadFailedSync() || p.client.hasCorruptObjects || p.hasFailedOnFence()
 	}
 	overlapsLoss := slices.ContainsFunc(w.servers, func(s *server) bool { return p.number <= s.lastProcessBeforeLoss })
 	if overlapsLoss && (matches(transport.ErrRejected) || matches(fs.ErrNotExist)) && strings.Contains(err.Error(), "probe the storage") {
 		return true // a restore has removed what the probe wrote
 	}
 	if matches(transport.ErrSyncFailed) {
-		return w.interceptSync != nil
+		return w.interceptSync != nil || w.hasHadFailedSync()
 	}
 	if matches(bkv.ErrConflict) {
 		return p.leavesConflicts
@@ -348,4 +355,20 @@ func (w *world) requireSuccess(p *process) *process {
 		w.failf("liveness: %s failed: %v", p.name, p.err)
 	}
 	return p
+}
+
+// recordUnsavedPush updates client.unsavedPushes at the exit of p. Any other command may have saved their uploads.
+func (p *process) recordUnsavedPush() {
+	if !p.isFirstRelease && (p.status == bkv.PushUnknown || p.status == bkv.PushRefused) {
+		p.client.unsavedPushes = append(p.client.unsavedPushes, p)
+	} else {
+		p.client.unsavedPushes = nil
+	}
+}
+
+// mustCheckUploadOf reports whether sender is p, or an earlier unsaved push that the clone's state still lists.
+// That state is not synced.
+func (p *process) mustCheckUploadOf(sender *process) bool {
+	hasState := !p.isFirstRelease && !p.client.hasCorruptFile && sender.number > p.client.lastProcessBeforePowerLoss
+	return sender == p || (hasState && slices.Contains(p.client.unsavedPushes, sender))
 }

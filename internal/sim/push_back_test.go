@@ -3,9 +3,6 @@ package sim
 import (
 	"slices"
 	"strings"
-
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/object"
 )
 
 // checkHeadsArePushedBack checks a read by p that has compared every server. A fetch keeps a lost head as the remote
@@ -21,23 +18,11 @@ func (w *world) checkHeadsArePushedBack(p *process, read readResult) {
 		if isTag(head.name) || !strings.HasPrefix(head.name, read.prefix) {
 			continue
 		}
-		hasHead := func(s *server) bool { return s.holdsHead(head) || s.hasAcceptedCommit(head.commit) }
+		hasHead := func(s *server) bool { return s.holdsHead(head) || s.layout.hasAcceptedCommit(head.commit) }
 		isFailureWarning := func(warning string) bool {
 			return strings.Contains(warning, head.commit.String()[:12]) && strings.Contains(warning, "tries to push it back")
 		}
 		w.require(slices.ContainsFunc(w.servers, hasHead) || slices.ContainsFunc(p.warnings, isFailureWarning),
 			"I6: no server has %s at %.8s, and the fetch of %s has not pushed it back", head.name, head.commit, p.name)
 	}
-}
-
-// hasAcceptedCommit reports whether any visible entry of s has moved a ref to commit or to a descendant.
-func (s *server) hasAcceptedCommit(commit object.Hash) bool {
-	containsCommit := func(update lengthlog.Update) bool { return s.world.history.containsCommit(update.Head, commit) }
-	state := newLogState()
-	for _, record := range state.extendTo(s.disk.getData(lengthsPath)) {
-		if state.tables.Apply(&record) == lengthlog.Accepted && slices.ContainsFunc(record.Updates, containsCommit) {
-			return true
-		}
-	}
-	return false
 }

@@ -16,7 +16,7 @@ func (w *world) checkRedundancy() {
 			}
 			w.require(s.reachesCommit(head.commit), "I8: no ref of the healed server%d leads to %s at %.8s, which was saved",
 				s.index, head.name, head.commit)
-			isRestoredFromPeer := w.hasIntactServer() && s.hasLostData && s.wasFlaggedAfterLoss()
+			isRestoredFromPeer := w.hasIntactServer() && s.hasLostData && s.layout.wasFlaggedAfterLoss()
 			w.require(w.isSplit(head.name) && !isRestoredFromPeer,
 				"I9: server%d is in service, and its %s lacks %.8s, which was saved", s.index, head.name, head.commit)
 		}
@@ -25,22 +25,10 @@ func (w *world) checkRedundancy() {
 
 // reachesCommit reports whether any durable ref of s leads to commit.
 func (s *server) reachesCommit(commit object.Hash) bool {
-	for _, ref := range s.getDurableRefs() {
-		if s.world.history.containsCommit(ref.Head, commit) {
+	for _, head := range s.layout.getDurableHeads() {
+		if s.world.history.containsCommit(head, commit) {
 			return true
 		}
-	}
-	return false
-}
-
-// wasFlaggedAfterLoss reports whether s has been taken out of service since it last lost data.
-func (s *server) wasFlaggedAfterLoss() bool {
-	wasStale := false
-	for _, record := range newLogState().extendTo(s.disk.getData(lengthsPath)) {
-		if record.End > s.restoredRecordLength && record.After.IsStale() && !wasStale {
-			return true
-		}
-		wasStale = record.After.IsStale()
 	}
 	return false
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 // runReportSchedule is runSchedule with checks of status, verify and remote status against the servers' true bytes.
@@ -124,7 +124,7 @@ func (w *world) checkReports(c *client) (hasFoundProblem bool) {
 func listUnreportedHeads(p *process, r *bkv.Repository) (heads []savedHead, err error) {
 	branches, err := r.ListRemoteBranches()
 	for _, branch := range branches {
-		head := savedHead{lengthlog.BranchPrefix + strings.TrimPrefix(branch.Name, bkv.DefaultRemote+"/"), branch.Commit}
+		head := savedHead{backend.BranchPrefix + strings.TrimPrefix(branch.Name, bkv.DefaultRemote+"/"), branch.Commit}
 		if _, keptErr := r.Resolve(p.ctx, fmt.Sprintf("kept/%s/%s-%.12s", bkv.DefaultRemote, head.name, head.commit)); keptErr != nil {
 			heads = append(heads, head)
 		}
@@ -150,7 +150,7 @@ func requireHealthyRemote(p *process, r *bkv.Repository) error {
 func checkSavedStatus(p *process, r *bkv.Repository) error {
 	status, err := r.GetStatus(p.ctx, "")
 	p.addCheck(func() {
-		w, head := p.world, savedHead{lengthlog.BranchPrefix + status.Branch, status.Commit}
+		w, head := p.world, savedHead{backend.BranchPrefix + status.Branch, status.Commit}
 		w.countEvent(fmt.Sprintf("report: status (saved: %t)", status.IsSaved))
 		for _, s := range w.servers {
 			// A checkpoint hides the corruption of the entries before it.
@@ -169,3 +169,5 @@ func requireSavedStatus(p *process, r *bkv.Repository) error {
 	})
 	return err
 }
+
+var reportCoverage = []string{"report: remote without a problem", "report: status (saved: true)", "report: status (saved: false)"}

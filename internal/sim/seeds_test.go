@@ -23,10 +23,11 @@ import (
 )
 
 var (
-	seedsFlag   = flag.String("seeds", "0:400", "the seeds of TestSchedules, as FIRST:END with END excluded")
-	workersFlag = flag.Int("workers", max(2, runtime.GOMAXPROCS(0)/4), "the number of worker processes of TestSchedules")
-	seedFlag    = flag.Int64("seed", -1, "the seed whose trace TestTrace prints")
-	workerFlag  = flag.Bool("worker", false, "make TestWorker run -seeds and print each outcome as JSON")
+	seedsFlag         = flag.String("seeds", "0:400", "the seeds of TestSchedules, as FIRST:END with END excluded")
+	workersFlag       = flag.Int("workers", max(2, runtime.GOMAXPROCS(0)/4), "the number of worker processes of TestSchedules")
+	seedFlag          = flag.Int64("seed", -1, "the seed whose trace TestTrace prints")
+	workerTimeoutFlag = flag.Duration("worker-timeout", 10*time.Minute, "the real time after which a batch of seeds counts as a crash")
+	workerFlag        = flag.Bool("worker", false, "make TestWorker run -seeds and print each outcome as JSON")
 )
 
 // A worker process runs a batch of seeds. Large batches amortize its page faults, and the small ones at the end of a
@@ -68,7 +69,7 @@ func TestWorker(t *testing.T) {
 // runWorker runs the seeds from first to end in executable. A crash is the violation of its seed.
 func runWorker(executable string, environment []string, first, end uint64) (outcomes []outcome) {
 	for first < end {
-		command := exec.Command(executable, "-test.run=^TestWorker$", "-test.timeout=10m", "-worker", fmt.Sprintf("-seeds=%d:%d", first, end))
+		command := exec.Command(executable, "-test.run=^TestWorker$", "-test.timeout="+workerTimeoutFlag.String(), "-worker", fmt.Sprintf("-seeds=%d:%d", first, end))
 		command.Env = append(os.Environ(), environment...)
 		output, err := command.CombinedOutput()
 		decoder := json.NewDecoder(bytes.NewReader(output))
@@ -87,35 +88,6 @@ func runWorker(executable string, environment []string, first, end uint64) (outc
 func TestSchedules(t *testing.T) {
 	first, end := parseSeedRange(t)
 	runSchedules(t, first, end)
-}
-
-func TestFailedSyncSchedules(t *testing.T) {
-	runSchedules(t, firstFailedSyncSeed, firstFailedSyncSeed+200)
-}
-
-// In these schedules a seal voids the repetition, so only the entry copy commits the slice.
-func TestFailedSyncBeforeASeal(t *testing.T) {
-	for _, seed := range []uint64{firstFailedSyncSeed + 611, firstFailedSyncSeed + 686} {
-		runSchedules(t, seed, seed+1)
-	}
-}
-
-func TestReportSchedules(t *testing.T) { runSchedules(t, firstReportSeed, firstReportSeed+200) }
-
-func TestRestoreReportSchedules(t *testing.T) {
-	runSchedules(t, firstRestoreReportSeed, firstRestoreReportSeed+30)
-}
-
-func TestLastCopySchedules(t *testing.T) { runSchedules(t, firstLastCopySeed, firstLastCopySeed+200) }
-
-func TestCorruptRecordSchedules(t *testing.T) {
-	runSchedules(t, firstCorruptRecordSeed, firstCorruptRecordSeed+100)
-}
-
-// In this schedule a server seems to have every saved commit, although its heads lack an object.
-func TestAcceptedLossKeepsTheCommitsOfAServerThatSeemsIntact(t *testing.T) {
-	const seed = firstLastCopySeed + 1_100_029
-	runSchedules(t, seed, seed+1)
 }
 
 func runSchedules(t *testing.T, first, end uint64) {
@@ -158,42 +130,12 @@ func runSchedules(t *testing.T, first, end uint64) {
 		fmt.Fprintf(&report, "\n%12d in %5.1f%% of schedules: %s", coverage[name], percentage, name)
 	}
 	t.Logf("%d schedules, %d failed, in %s%s", end-first, failureCount, time.Since(start).Round(time.Second), &report)
-	required, minSeedCount := requiredCoverage, uint64(400)
-	if first >= firstCorruptRecordSeed {
-		required, minSeedCount = []string{"fault: corrupt record on every server"}, 1
-	} else if first >= firstLastCopySeed {
-		required, minSeedCount = []string{"fault: lost end of the record", "fault: objects lost on every server"}, 200
-	} else if first >= firstReportSeed {
-		required, minSeedCount = []string{"report: remote without a problem", "report: status (saved: true)", "report: status (saved: false)"}, 200
-	} else if first >= firstFailedSyncSeed {
-		required, minSeedCount = []string{
-			"fault: failed fsync", "fault: failed fsync with a lost reply", "recovery: failed fsync without a loss", "recovery: entry copy read",
-		}, 200
-	}
-	for _, name := range required {
-		if end-first >= minSeedCount && coverage[name] == 0 {
+	kind := getScheduleKind(first)
+	for _, name := range kind.requiredCoverage {
+		if end-first >= kind.minSeedCount && coverage[name] == 0 {
 			t.Errorf("no schedule reached %q", name)
 		}
 	}
-}
-
-// requiredCoverage are events without which a passing range of seeds would show little.
-var requiredCoverage = []string{
-	"entry: seal", "entry: commit voided", "entry: commit refused", "entry: commit of lengths only", "entry: commit offered for merging",
-	"protocol: pack file rolled back", "protocol: checkpoint written", "protocol: index file written", "protocol: split heads fetched",
-	"command: push (partial)", "command: push (unknown)", "command: clone (lazy: true)",
-	"fault: unsynced bytes lost", "fault: interleaved append", "fault: derived files damaged", "fault: copied repository",
-	"fault: old disk", "fault: empty disk", "fault: bit rot", "entry: repair finished",
-	"fault: " + lossCopiedFiles, "fault: " + lossMissingPack, "fault: " + lossShortPack, "fault: repeated loss",
-	"fault: restore under open connections", "fault: no server intact", "fault: local file corrupted",
-	"fault: serial connection dead", "fault: client of the first release", "command: read (partial)",
-	"fault: hung disk", "fault: file with an unsynced entry lost", "fault: lock change reverted",
-	"fault: " + lossOldPacks, "command: push of equal size", "recovery: server destroyed after healing", "recovery: repair verified",
-	"protocol: keepalive answered", "fault: push after an unnoticed restore", "recovery: push while a disk hangs",
-	"reuse: renamed value omitted", "reuse: copied value omitted", "reuse: reverted value omitted",
-	"format: delta record committed", "format: delta record of a delta committed",
-	"format: columnar record committed", "format: plain record of a numeric value committed", "format: upgrade verified",
-	"merge: conflict", "merge: by the rule for " + logKey, "recovery: healed by a new clone",
 }
 
 // TestTrace replays the seed of -seed, and prints every event.

@@ -98,10 +98,12 @@ func (l *workload) planLoss(s *server, kind string) {
 
 // combineDisks returns a copy of current that has the pack files of backup.
 func combineDisks(current, backup disk) disk {
-	combined := current.copyFiles()
-	maps.DeleteFunc(combined, func(name string, _ *file) bool { return path.Dir(name) == "packs" })
+	combined, store := current.copyFiles(), current.findStore()
+	maps.DeleteFunc(combined, func(name string, _ *file) bool {
+		return path.Dir(name) == "packs" || strings.HasPrefix(name, store+"/packs/")
+	})
 	for name, f := range backup {
-		if strings.HasPrefix(name, "packs") {
+		if name = path.Join(store, trimStore(name)); strings.HasPrefix(trimStore(name), "packs") {
 			combined[name] = f.copyFile()
 		}
 	}
@@ -135,18 +137,15 @@ func (w *world) startFileCopy(s *server, onFinish func(disk)) {
 
 // restoreServer gives s other contents: after some downtime, at once, or under its open connections.
 func (w *world) restoreServer(s *server, contents disk) {
-	if s.auditor == nil {
+	if s.hasEverLostData {
 		w.countEvent("fault: repeated loss")
 	}
-	for name, ref := range s.getDurableRefs() {
+	for name, head := range s.layout.getDurableHeads() {
 		if isTag(name) && w.hasOnlyFullClones { // clones keep a saved tag even if every server reuses its name
-			s.rivalTags = append(s.rivalTags, savedHead{name, ref.Head})
+			s.rivalTags = append(s.rivalTags, savedHead{name, head})
 		}
 	}
-	if s.hasHadBitRot && len(contents.listDirectory("claims")) == 0 {
-		delete(contents, formatPath) // a repair rightly refuses a corrupt one if nothing identifies the directory
-	}
-	w.checkAtomicEntries(s)
+	contents = s.layout.prepareRestore(contents)
 	s.lostDisks = append(s.lostDisks, lostDisk{s.disk, w.processCount})
 	bootCount := s.bootCount
 	downtime := drawElement(w, 0, w.drawDuration(time.Millisecond, 4*time.Second))
@@ -168,10 +167,10 @@ func (w *world) hasIntactServer() bool {
 	return slices.ContainsFunc(w.servers, func(s *server) bool { return !s.hasLostData })
 }
 
-// listNonemptyFiles returns the paths of the files of d that have content and one of prefixes.
+// listNonemptyFiles returns the paths of the files of d that have content and, in their store directory, one of prefixes.
 func (d disk) listNonemptyFiles(prefixes ...string) []string {
 	return slices.DeleteFunc(d.listPaths(), func(name string) bool {
-		isPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+		isPrefix := func(prefix string) bool { return strings.HasPrefix(trimStore(name), prefix) }
 		return len(d[name].data) == 0 || !slices.ContainsFunc(prefixes, isPrefix)
 	})
 }
@@ -179,13 +178,13 @@ func (d disk) listNonemptyFiles(prefixes ...string) []string {
 // corruptFiles returns the contents of s with a few changed ranges in the files that cannot be recomputed.
 func (w *world) corruptFiles(s *server) disk {
 	contents := s.disk.copyFiles()
-	names := contents.listNonemptyFiles(lengthsPath, formatPath, "packs/")
+	names := contents.listNonemptyFiles(s.layout.listPrimaryPrefixes()...)
 	for range min(1+w.random.IntN(3), len(names)) {
 		name := drawElement(w, names...)
 		data := contents[name].data
 		offset := w.random.IntN(len(data))
 		w.tracef("FAULT bit rot at %d of %s", offset, name)
-		s.hasHadCorruptRecord = s.hasHadCorruptRecord || name == lengthsPath
+		s.hasHadCorruptRecord = s.hasHadCorruptRecord || s.layout.showsHeads(name)
 		data[offset] ^= 1 << w.random.IntN(8)
 		if w.drawBool(0.5) {
 			clear(data[offset:min(offset+500, len(data))])
@@ -197,10 +196,10 @@ func (w *world) corruptFiles(s *server) disk {
 // deletePack deletes both files of one pack, if there is any, and returns contents.
 func (w *world) deletePack(contents disk) disk {
 	if names := contents.listNonemptyFiles("packs/"); len(names) > 0 {
-		id, _ := parsePackPath(drawElement(w, names...))
-		w.tracef("FAULT pack %s is deleted", id)
-		delete(contents, getDataPath(id))
-		delete(contents, getIndexPath(id))
+		stem, _, _ := strings.Cut(drawElement(w, names...), ".")
+		w.tracef("FAULT pack %s is deleted", stem)
+		delete(contents, stem+".data")
+		delete(contents, stem+".index")
 	}
 	return contents
 }
@@ -220,4 +219,11 @@ func (w *world) shortenPackFile(contents disk, isDeleted bool) disk {
 		delete(contents, name)
 	}
 	return contents
+}
+
+// lostDisk is the content of a server just before it lost data.
+type lostDisk struct {
+	disk disk
+	// lastProcess is the number of the last process that had started by then.
+	lastProcess int
 }

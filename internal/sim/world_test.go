@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 // maxWaitTime is the simulated time after which a condition that runUntil awaits counts as never met.
@@ -42,7 +42,7 @@ type world struct {
 	history   *history
 
 	lockTimeout, retryTimeout time.Duration
-	sizes                     remote.Sizes
+	sizes                     backend.Sizes
 	// intercept, if not nil, sees each request first, and returns true to take over its delivery.
 	intercept func(*request) bool
 	// interceptSync, if not nil, sees each append before its fsync, and returns true if it has sent the reply.
@@ -67,6 +67,12 @@ type world struct {
 	hasOnlyFullClones bool
 	// tagRate is the probability that a command pushes a tag whose name other clients use too.
 	tagRate float64
+	// forbidsLosses keeps a schedule from changing a disk.
+	forbidsLosses bool
+	// announcementRate is the probability that a restore gives the store directory a new name.
+	announcementRate float64
+	// adjustWorkload, if not nil, plans the losses of each workload, and may add faults and commands.
+	adjustWorkload func(*workload)
 	// isRecovering is set once no further fault may start.
 	isRecovering bool
 
@@ -103,7 +109,7 @@ func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*wor
 		w := &world{
 			random: rand.New(rand.NewPCG(seed, 0)), startTime: time.Now(), timer: time.NewTimer(time.Hour),
 			initialFormat: bkv.LatestFormat,
-			history:       newHistory(), lockTimeout: 3 * time.Second, sizes: remote.Sizes{Reserve: 2000},
+			history:       newHistory(), lockTimeout: 3 * time.Second, sizes: backend.Sizes{Reserve: 2000},
 			coverage: map[string]int{}, hashInput: bufio.NewWriter(traceHash), traceOutput: traceOutput, wakeup: make(chan struct{}, 1),
 		}
 		defer func() {
@@ -136,6 +142,13 @@ func (w *world) tracef(format string, args ...any) {
 	w.addToHash(append(binary.AppendVarint(w.hashInput.AvailableBuffer(), int64(w.getElapsed())), format...))
 	if w.traceOutput != nil {
 		fmt.Fprintf(w.traceOutput, "%11.6f %s\n", w.getElapsed().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// printTrace adds a remark to the printed trace, and not to its hash.
+func (w *world) printTrace(format string, args ...any) {
+	if w.traceOutput != nil {
+		fmt.Fprintf(w.traceOutput, "\t"+format+"\n", args...)
 	}
 }
 

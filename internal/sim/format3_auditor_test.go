@@ -1,0 +1,357 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/loss"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// storeHistory is the part of the history that the auditors of format 3 share.
+type storeHistory struct {
+	decodedRecords map[string][]acceptedEntry
+	slices         map[slice.Address]*sentSlice
+	// moves has each move of each entry that any server has accepted, in the order of their arrival.
+	moves []acceptedMove
+	// refusals are the heads that each process has reported as refused.
+	refusals map[*process][]savedHead
+}
+
+type acceptedMove struct {
+	commitlog.Move
+	name   string
+	server *server
+	// sender has appended the entry, at time. lossCount is the number of disks that server had lost by then.
+	sender    *process
+	time      time.Time
+	lossCount int
+}
+
+func (m acceptedMove) getHead() savedHead { return savedHead{m.name, m.Head} }
+
+// isOriginal reports whether the sender of m is its author, and not a client that copies or repeats it.
+func (m acceptedMove) isOriginal() bool { return m.Author == m.sender.name }
+
+// storeAuditor is the layout of format 3. It checks each change of its server, also after that has lost data.
+type storeAuditor struct {
+	*server
+	store string
+	// isChecked has the nonces of the entries that have been accepted.
+	isChecked map[codec.ID]bool
+	// isComplete has slices whose closure is known to be durable.
+	isComplete map[slice.Address]bool
+	// earlierDisks are the contents before each loss.
+	earlierDisks []lostDisk
+	// isDamaged is set from a loss until the repair. A slice of an earlier disk then counts as present, as a push reads no older data back.
+	isDamaged bool
+	// isFlagged is set if the server has had a stale reason since its last loss.
+	isFlagged bool
+	// lastProcessInService is the number of the last process that started before the server became stale, or 0 while it is in service.
+	lastProcessInService int
+	// endangered are the reached slices of the pack that a request is about to overwrite.
+	endangered []slice.Address
+}
+
+func newStoreAuditor(s *server) layout {
+	if h := s.world.history; h.slices == nil {
+		h.storeHistory = storeHistory{decodedRecords: map[string][]acceptedEntry{}, slices: map[slice.Address]*sentSlice{}, refusals: map[*process][]savedHead{}}
+	}
+	return &storeAuditor{server: s, isChecked: map[codec.ID]bool{}, isComplete: map[slice.Address]bool{}}
+}
+
+func (a *storeAuditor) getVisible() storeView { return storeView{a.world, a.disk, a.store, false} }
+func (a *storeAuditor) getDurable() storeView { return storeView{a.world, a.disk, a.store, true} }
+
+// getPeer returns the auditor of the other server, or a itself for a single server.
+func (a *storeAuditor) getPeer() *storeAuditor {
+	return a.world.servers[len(a.world.servers)-1-a.index].layout.(*storeAuditor)
+}
+
+func (a *storeAuditor) isStale() bool {
+	return getStaleReasons(a.getVisible().getSnapshot(), a.store) != 0
+}
+
+func (a *storeAuditor) require(isTrue bool, format string, args ...any) {
+	if !isTrue {
+		a.world.failf(format+" on server%d", append(args, a.index)...)
+	}
+}
+
+func (a *storeAuditor) recordRequest(r *request) {
+	if r.isWrite() && strings.HasPrefix(trimStore(r.path), "packs/") {
+		a.world.recordSentSlice(r)
+	}
+}
+
+// checkAppend checks each entry at the moment at which a reader can first see it.
+func (a *storeAuditor) checkAppend(r *request, _ int) {
+	isState := trimStore(r.path) == "state"
+	if a.disk[r.path] != r.file || (!isState && !isRecordPath(r.path)) {
+		return
+	}
+	if isState {
+		a.store = a.disk.findStore()
+	}
+	var previous acceptedEntry
+	isAccepted := false
+	for _, entry := range a.world.listAccepted(r.file.data, isState) {
+		if !a.isChecked[entry.nonce] && strings.HasPrefix(r.path, a.store) {
+			if a.isChecked[entry.nonce] = true; isState {
+				a.checkSnapshot(r.process, previous.snapshot, entry.snapshot)
+			} else {
+				a.checkEntry(r, previous, entry)
+			}
+		}
+		previous, isAccepted = entry, entry.start >= int(r.initialSize)
+	}
+	if r.writtenCount == len(r.data) && a.isCommitAppend(r) && !isAccepted {
+		a.world.countEvent("entry: void")
+	}
+}
+
+func (a *storeAuditor) checkEntry(r *request, previousEntry, entry acceptedEntry) {
+	w, update := a.world, entry.update
+	a.require(trimStore(r.path) == getRecordPath(update.Name), "format: %s has an entry of %s", r, update.Name)
+	var previous commitlog.Move
+	if previousEntry.start > 0 {
+		previous = previousEntry.update.GetLastMove()
+	}
+	for _, move := range update.Moves {
+		w.printTrace("ENTRY server%d at %d: %s=%.8s, sequence %d by %s in %s (kind %d, repeat: %t, time %d to %d)", a.index, entry.start,
+			update.Name, move.Head, move.Sequence, move.Author, move.Slice, move.Kind, update.IsRepeat, move.EarliestTime%86400, move.LatestTime%86400)
+		accepted := acceptedMove{move, update.Name, a.server, r.process, time.Now(), len(a.earlierDisks)}
+		a.checkClosure(update.Name, move)
+		a.checkDescent(accepted, previous)
+		a.checkOrigin(accepted)
+		a.require(move.Sequence > previous.Sequence || move.Head == previous.Head, "format: the sequence of %s does not increase", update.Name)
+		w.history.moves, previous = append(w.history.moves, accepted), move
+		if a.hasEverLostData && isTag(update.Name) {
+			a.rivalTags = append(a.rivalTags, accepted.getHead())
+		}
+	}
+	if peer := a.getPeer(); update.IsOnPeer && !peer.hasEverLostData {
+		hasHead := func(other acceptedEntry) bool {
+			return w.history.containsCommit(other.update.GetLastMove().Head, previous.Head)
+		}
+		a.require(slices.ContainsFunc(peer.getDurable().listEntries(update.Name), hasHead),
+			"I4: %s says that the other server has acknowledged %s at %.8s", r, update.Name, previous.Head)
+	}
+	if update.IsRepeat {
+		w.countEvent("entry: repeat")
+	}
+}
+
+// checkClosure checks that the slices of a move are durable (I3), and hold every object that its head leads to (promise 2, I5).
+func (a *storeAuditor) checkClosure(name string, move commitlog.Move) {
+	w, durable := a.world, a.getDurable()
+	w.walkSlices(move.Slice, a.isComplete, func(address slice.Address) bool {
+		wasPresent := func(lost lostDisk) bool { return w.newStoreView(lost.disk, false).hasSlice(address) }
+		if !durable.hasSlice(address) && (!a.isDamaged || !slices.ContainsFunc(a.earlierDisks, wasPresent)) {
+			a.require(!a.getVisible().hasSlice(address), "I3: %s at %.8s reaches %s, which is not durable", name, move.Head, address)
+			a.require(false, "I5: %s at %.8s reaches %s, which is missing", name, move.Head, address)
+		}
+		return true
+	})
+	available := w.computeSliceClosure(move.Slice).closure
+	needed, err := w.history.getClosure(move.Head)
+	a.require(err == nil && isSubset(needed, available), "I5: the slices of %s at %.8s lack part of its closure", name, move.Head)
+	w.checkCommits(move.Head)
+}
+
+// checkDescent checks that a branch of a member in service moves only to a descendant, and a tag never (promise 3).
+func (a *storeAuditor) checkDescent(move acceptedMove, previous commitlog.Move) {
+	w, peer := a.world, a.getPeer()
+	if isTag(move.name) && a.index == 1 && !peer.hasEverLostData {
+		a.require(peer.getDurableHead(move.name) == move.Head, "promise 3: %s at %.8s, which server0 lacks, is created", move.name, move.Head)
+	}
+	switch {
+	case previous.Head.IsZero() || w.history.includesHead(move.Head, savedHead{move.name, previous.Head}):
+	case a.isStale():
+		w.countEvent("protocol: head of a stale member replaced")
+	default:
+		isSecondTag := isTag(move.name) && a.index == 0 && a.hasEverLostData && peer.getVisible().getHead(move.name) == move.Head
+		a.require(isSecondTag, "promise 3: %s moves from %.8s to %.8s, which drops a commit", move.name, previous.Head, move.Head)
+	}
+}
+
+// checkOrigin checks that a copied move was accepted before, that no refused push moves a ref (promise 3), and what a move says
+// about the other server (I4).
+func (a *storeAuditor) checkOrigin(move acceptedMove) {
+	w, peer := a.world, a.getPeer()
+	if !move.isOriginal() {
+		w.countEvent("protocol: move copied")
+		isSame := func(other acceptedMove) bool {
+			return other.getHead() == move.getHead() && other.Author == move.Author && other.EarliestTime == move.EarliestTime
+		}
+		a.require(move.Kind != commitlog.MovePush || slices.ContainsFunc(w.history.moves, isSame),
+			"promise 3: %s says that %s moved %s to %.8s, which no server has accepted", move.sender.name, move.Author, move.name, move.Head)
+		return
+	}
+	a.require(!slices.Contains(w.history.refusals[move.sender], move.getHead()),
+		"promise 3: the push of %s was reported as refused, and has moved %s", move.sender.name, move.name)
+	a.require(!move.IsMirrored || peer.hasEverLostData || peer.getDurable().hasSlice(move.Slice),
+		"I4: %s calls %s mirrored, which the other server lacks", move.sender.name, move.Slice)
+}
+
+// checkSnapshot checks that no intact member becomes stale, and that one returns to service only when it is whole (I9).
+func (a *storeAuditor) checkSnapshot(sender *process, previous, next commitlog.Snapshot) {
+	w := a.world
+	w.printTrace("SNAPSHOT server%d by %s: generation %d, version %d, %+v", a.index, sender.name, next.Generation, next.Version, next.Members)
+	for _, member := range []*storeAuditor{a, a.getPeer()} {
+		if index := next.FindMember(member.store); index >= 0 && !member.hasEverLostData {
+			reasons := next.Members[index].StaleReasons
+			a.require(reasons == 0 || member.hasHadFailedSync, "I9: %s marks the intact server%d as stale", sender.name, member.index)
+		}
+	}
+	previousReasons := getStaleReasons(previous, a.store)
+	switch {
+	case getStaleReasons(next, a.store) != 0:
+		w.countEvent("protocol: member flagged")
+		a.isFlagged, a.lastProcessInService = true, cmp.Or(a.lastProcessInService, w.processCount)
+	case previousReasons != 0 && previous.Generation > 0:
+		w.countEvent("protocol: member returned to service")
+		a.require(previousReasons&commitlog.StaleSyncFailure == 0 || !a.awaitsRemount || strings.HasPrefix(sender.command, "repair"),
+			"I4: %s ends the repair, although there was no remount since an fsync failed", sender.name)
+		a.lastProcessInService = 0
+		if sender.number > a.lastProcessBeforeLoss && !a.hasHadBitRot {
+			a.checkRepair()
+		}
+	}
+}
+
+// checkRepair checks that the server has the closure of each of its moves, and every saved commit that its peer has kept (I9).
+func (a *storeAuditor) checkRepair() {
+	a.isDamaged = false
+	a.checkAllClosures()
+	if peer := a.getPeer(); peer != a && !peer.hasLostData {
+		for _, head := range a.world.history.saved[a.world.history.exemptCount:] {
+			a.require(a.reachesCommit(head.commit), "I9: a repair ends without %s at %.8s, which was saved,", head.name, head.commit)
+		}
+	}
+}
+
+// checkAllClosures is checkClosure for each accepted move, except those that the file "absent" exempts.
+func (a *storeAuditor) checkAllClosures() {
+	clear(a.isComplete)
+	absent := a.getVisible().readFile("absent")
+	a.isDamaged = a.isDamaged || len(loss.DecodeEntries(absent)) > 0
+	for _, entry := range a.getVisible().listAllEntries() {
+		for _, move := range entry.update.Moves {
+			if !a.hasEverLostData || !bytes.Contains(absent, hex.AppendEncode(nil, slice.EncodeMarker(move.Slice))) {
+				a.checkClosure(entry.update.Name, move)
+			}
+		}
+	}
+}
+
+// restartAudit checks that a power loss has made no void entry accepted, and has removed no slice of an accepted one.
+func (a *storeAuditor) restartAudit() {
+	a.store = a.disk.findStore()
+	for _, entry := range a.getVisible().listAllEntries() {
+		a.require(a.isChecked[entry.nonce], "promise 3: the void entry at %d of %s has become accepted", entry.start, entry.update.Name)
+	}
+	if !a.isStale() {
+		a.lastProcessInService = 0
+	}
+	if !a.isDamaged {
+		a.checkAllClosures()
+	}
+}
+
+// isAppendOnly reports whether no request may replace, truncate or delete the file name (I1).
+func (a *storeAuditor) isAppendOnly(name string) bool {
+	inStore := trimStore(name)
+	return strings.HasPrefix(name, a.store) && (inStore == "state" || inStore == "absent" || isRecordPath(name) || strings.HasPrefix(inStore, "feeds/"))
+}
+
+func (a *storeAuditor) checkReplace(r *request) {
+	name := trimStore(r.path)
+	a.require(!a.isAppendOnly(r.path) && !strings.HasSuffix(name, ".data"), "I1: %s", r)
+	if current := a.disk.getData(formatPath); r.path == formatPath && !a.hasEverLostData {
+		a.require(current == nil || bytes.Equal(current, r.data), "I1: %s", r)
+	}
+	if strings.HasPrefix(name, "buckets/objects") {
+		a.world.countEvent("protocol: index file written")
+	} else if strings.HasPrefix(name, "packs/") && len(r.data) > 0 {
+		a.world.countEvent("protocol: side or range file written")
+	}
+	a.recordEndangered(name)
+}
+
+// checkTruncate checks that a rollback follows a durable seal, and removes only an incomplete slice (promise 4, I2).
+func (a *storeAuditor) checkTruncate(r *request, size int64) {
+	name := trimStore(r.path)
+	a.require(!a.isAppendOnly(r.path) && r.path != formatPath, "I1: %s", r)
+	a.recordEndangered(name)
+	stem, isData := strings.CutSuffix(name, ".data")
+	if !isData || r.operation != operationTruncate {
+		return
+	}
+	a.world.countEvent("protocol: pack file rolled back")
+	if r.process.number <= a.lastProcessBeforeLoss {
+		return // the seal may be on an earlier disk
+	}
+	seal := a.disk[a.store+"/"+stem+".sealed"]
+	a.require(seal != nil && (!seal.hasUnsyncedEntry || seal.replaced != nil), "I2: %s, whose pack is not durably sealed,", r)
+	for _, address := range a.getVisible().listReachedSlices() {
+		isCut := getPackStem(address.Pack) == stem && address.GetEnd() > size && address.Offset < int64(len(a.disk.getData(r.path)))
+		a.require(!isCut || slices.Contains(a.endangered, address) || a.getPeer().getDurable().hasSlice(address),
+			"last copy: %s removes the remains of %s", r, address)
+	}
+}
+
+func (a *storeAuditor) recordEndangered(name string) {
+	a.endangered = nil
+	if a.disk[a.store+"/"+name] != nil && strings.HasPrefix(name, "packs/") {
+		a.endangered = slices.DeleteFunc(a.getVisible().listReachedSlices(), func(address slice.Address) bool {
+			return !strings.HasPrefix(name, getPackStem(address.Pack)) || !a.getDurable().hasSlice(address)
+		})
+	}
+}
+
+// checkOverwrite checks that no request, however late, removes a slice that an accepted move reaches (promise 4, I2).
+func (a *storeAuditor) checkOverwrite(r *request) {
+	clear(a.isComplete)
+	for _, address := range a.endangered {
+		a.require(a.getDurable().hasSlice(address), "I2: %s removes %s, which an accepted move reaches,", r, address)
+	}
+	a.endangered = nil
+}
+
+// prepareRestore announces half of the restores, by a new name for the store directory.
+func (a *storeAuditor) prepareRestore(contents disk) disk {
+	w, store := a.world, contents.findStore()
+	if store == "" || !w.drawBool(w.announcementRate) {
+		return contents
+	}
+	w.countEvent("fault: announced restore")
+	return renameStore(contents, storePrefix+w.drawName())
+}
+
+func renameStore(contents disk, next string) disk {
+	store, renamed := contents.findStore(), disk{}
+	for name, f := range contents {
+		renamed[strings.Replace(name, store, next, 1)] = f
+	}
+	return renamed
+}
+
+func (a *storeAuditor) setDisk(replacement disk) {
+	a.earlierDisks = append(a.earlierDisks, lostDisk{a.disk.copyFiles(), a.world.processCount})
+	a.disk, a.store, a.isDamaged, a.isFlagged, a.lastProcessInService = replacement, replacement.findStore(), true, false, 0
+	a.world.printTrace("server%d has the store directory %q", a.index, a.store)
+	clear(a.isComplete)
+	clear(a.isChecked)
+	for _, entry := range slices.Concat(a.getVisible().listAllEntries(), a.world.listAccepted(a.getVisible().readFile("state"), true)) {
+		a.isChecked[entry.nonce] = true
+	}
+}
+
+func (a *storeAuditor) checkHealed() { a.checkRepair() }

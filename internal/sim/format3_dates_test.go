@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
+)
+
+// dateTolerance is the documented precision of BRANCH@{DATE}, and the second to which a move's time is rounded.
+const dateTolerance = 3 * time.Second
+
+// checkHistoryQueries reads the reflog in c, and the heads at dates around a few moves.
+func (w *world) checkHistoryQueries(c *client) {
+	steps := []step{checkReflog}
+	for range 4 {
+		steps = append(steps, w.drawDateQuery())
+	}
+	w.runCommand(c, "reflog, dates", steps...)
+}
+
+// drawDateQuery returns a query of a branch at a past date near one of its moves.
+func (w *world) drawDateQuery() step {
+	moves := slices.DeleteFunc(slices.Clone(w.history.moves), func(move acceptedMove) bool { return isTag(move.name) })
+	if len(moves) == 0 {
+		return checkReflog
+	}
+	move := drawElement(w, moves...)
+	age := max(time.Since(move.time)+drawElement[time.Duration](w, -1, 1)*w.drawDuration(time.Second, time.Minute), 0)
+	date := time.Now().Add(-age).Truncate(time.Second)
+	return func(p *process, r *bkv.Repository) error {
+		revision := fmt.Sprintf("%s@{%s}", strings.TrimPrefix(move.name, backend.BranchPrefix), date.UTC().Format(time.RFC3339))
+		head, err := r.Resolve(p.ctx, revision)
+		if errors.Is(err, bkv.ErrInvalid) {
+			p.addCheck(func() { w.countEvent("command: date (refused)") })
+			return nil
+		} else if err != nil && !errors.Is(err, bkv.ErrNotFound) {
+			return err
+		}
+		p.addCheck(func() { w.checkHeadAtDate(p, savedHead{move.name, head}, date) })
+		return nil
+	}
+}
+
+// checkHeadAtDate checks that some server had accepted found by date, and that it contains each head that every server had kept by then.
+func (w *world) checkHeadAtDate(p *process, found savedHead, date time.Time) {
+	moves := slices.DeleteFunc(slices.Clone(w.history.moves), func(move acceptedMove) bool { return move.name != found.name })
+	if slices.ContainsFunc(moves, func(move acceptedMove) bool { return move.isOriginal() && move.sender.mayTrustWrongClock() }) {
+		return
+	}
+	w.countEvent("command: date (checked)")
+	isEarlyEnough := func(move acceptedMove) bool {
+		return move.Head == found.commit && !move.time.After(date.Add(dateTolerance))
+	}
+	w.require(found.commit.IsZero() || slices.ContainsFunc(moves, isEarlyEnough),
+		"date: %s found %s at %.8s for %s, before any server had accepted it", p.name, found.name, found.commit, date.Sub(w.startTime))
+	for _, saved := range w.history.saved[min(w.history.exemptCount, p.savedCount):p.savedCount] {
+		isLateOn := func(s *server) bool {
+			return !slices.ContainsFunc(moves, func(move acceptedMove) bool {
+				return move.server == s && move.getHead() == saved && move.time.Before(date.Add(-dateTolerance)) && w.history.isSavingMove(move)
+			})
+		}
+		w.require(saved.name != found.name || slices.ContainsFunc(w.servers, isLateOn) || w.history.includesHead(found.commit, saved) || w.mayHideLoss(p),
+			"date: %s found %s at %.8s for %s, when %.8s had been saved", p.name, found.name, found.commit, date.Sub(w.startTime), saved.commit)
+	}
+}
+
+// isSavingMove reports whether the sender of move has reported it as saved, so that it was durable.
+func (h *history) isSavingMove(move acceptedMove) bool {
+	return move.sender.status == bkv.PushSaved && move.sender.isFinished && move.sender.number > h.lastExemptProcess && move.isOriginal()
+}
+
+// mayHideLoss reports whether p may have read only servers that have lost data and look current.
+func (w *world) mayHideLoss(p *process) bool {
+	return w.hasLostData() && (!w.hasIntactServer() || !p.client.forbidsPartial)
+}
+
+// mayTrustWrongClock reports whether two clocks that p may have read were wrong.
+func (p *process) mayTrustWrongClock() bool {
+	wrongCount := 0
+	if p.client.clockOffset != 0 {
+		wrongCount++
+	}
+	for _, s := range p.world.servers {
+		if s.lastProcessBeforeClockStep > 0 && (p.lastProcessAtExit == 0 || p.lastProcessAtExit >= s.lastProcessBeforeClockStep) {
+			wrongCount++
+		}
+	}
+	return wrongCount > 1
+}
+
+// checkReflog has the reflog checked: it has only accepted moves, and each saved one unless it shows a gap.
+func checkReflog(p *process, r *bkv.Repository) error {
+	entries, err := r.ReadReflog(p.ctx, "")
+	if err := p.acceptPartial(err); err != nil {
+		return err
+	}
+	isPartial := p.partialURL != ""
+	p.addCheck(func() {
+		w, isListed, hasGap := p.world, map[savedHead]bool{}, map[string]bool{}
+		w.countEvent("command: reflog")
+		for _, entry := range entries {
+			head := savedHead{backend.BranchPrefix + entry.Name, entry.Commit}
+			if entry.IsTag {
+				head.name = backend.TagPrefix + entry.Name
+			}
+			isListed[head], hasGap[head.name] = true, hasGap[head.name] || entry.FollowsGap
+			wasAccepted := func(matches func(acceptedMove) bool) bool {
+				return slices.ContainsFunc(w.history.moves, func(move acceptedMove) bool { return move.name == head.name && matches(move) })
+			}
+			w.require(wasAccepted(func(move acceptedMove) bool { return move.Head == head.commit && move.Author == entry.Author }) &&
+				(entry.Previous.IsZero() || wasAccepted(func(move acceptedMove) bool { return move.Head == entry.Previous })),
+				"reflog: %s read %+v, which no server has accepted", p.name, entry)
+			for _, url := range entry.URLs {
+				w.require(wasAccepted(func(move acceptedMove) bool { return move.Head == head.commit && move.server.url == url }),
+					"reflog: %s read that %s has had %s at %.8s", p.name, url, head.name, head.commit)
+			}
+		}
+		if w.mayHideLoss(p) || (isPartial && w.hasLostData()) {
+			return
+		}
+		for _, move := range w.history.moves {
+			wasSaved := w.history.isSavingMove(move) && move.sender.lastProcessAtExit < p.number && slices.Contains(w.history.saved, move.getHead())
+			w.require(!wasSaved || isListed[move.getHead()] || hasGap[move.name],
+				"reflog: %s read neither a gap nor the move of %s to %.8s, which %s has saved", p.name, move.name, move.Head, move.sender.name)
+		}
+	})
+	return nil
+}

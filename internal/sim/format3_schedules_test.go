@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"strings"
+)
+
+// The first seeds of the schedules of format 3.
+const (
+	firstFormat3Seed           = 5_000_000_000_000
+	firstFormat3FailedSyncSeed = 6_000_000_000_000
+	firstFormat3LossSeed       = 7_000_000_000_000
+	firstFormat3ReportSeed     = 8_000_000_000_000
+)
+
+// listFormat3Schedules returns the kinds of schedule of format 3, by ascending first seed.
+func listFormat3Schedules() []scheduleKind {
+	return []scheduleKind{
+		{firstFormat3Seed, format3Faults{}.wrapScript(runSchedule), nil, 200},
+		{firstFormat3FailedSyncSeed, format3Faults{failsSyncs: true}.wrapScript(runSchedule), nil, 200},
+		{firstFormat3LossSeed, format3Faults{losesData: true}.wrapScript(runSchedule), nil, 200},
+		{firstFormat3ReportSeed, format3Faults{losesData: true}.wrapScript(runReportSchedule), nil, 200},
+	}
+}
+
+// format3Faults selects the faults that a schedule has beside those of single requests, processes and links.
+type format3Faults struct{ failsSyncs, losesData bool }
+
+// wrapScript returns script on a remote of format 3.
+func (f format3Faults) wrapScript(script func(*world)) func(*world) {
+	return func(w *world) {
+		w.initialFormat, w.forbidsLosses, w.adjustWorkload = format3, !f.losesData, f.adjustWorkload
+		w.announcementRate = drawElement(w, 0, 0.5, 1)
+		script(w)
+	}
+}
+
+func (f format3Faults) adjustWorkload(load *workload) {
+	w := load.world
+	w.rates.unsyncedReplace = w.rates.unsynced
+	if os.Getenv("NOZERO") != "" {
+		w.rates.zeroedReply = 0
+	}
+	if f.failsSyncs {
+		w.rates.failedSync = drawElement(w, 0.01, 0.03, 0.1)
+	}
+	if w.hasOnlyFullClones || (f.losesData && len(w.servers) == 2) {
+		load.planLosses(w.hasOnlyFullClones)
+	}
+	load.startExtraCommand = func(c *client) *process {
+		if w.drawBool(0.05) {
+			return w.startCommand(c, "reflog, date", checkReflog, w.drawDateQuery())
+		}
+		return nil
+	}
+}
+
+// acceptUnfinishedFeature counts a command that format 3 still refuses as gated, and as a success.
+func (p *process) acceptUnfinishedFeature() {
+	if _, feature, isGated := strings.Cut(fmt.Sprint(p.err), "format 3 is under construction, and lacks "); isGated {
+		p.world.countEvent("GATED: " + feature)
+		p.err = nil
+	}
+}

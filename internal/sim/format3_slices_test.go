@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// sentSlice is a slice that some process has sent. Its address determines every field but sender.
+type sentSlice struct {
+	data    []byte
+	header  *slice.Header
+	entries []pack.Entry
+	records []byte
+	sender  *process
+	// closure, once computed, has the objects of the slice and of those that it reaches. baselessDeltas are not in it.
+	closure        *objectSet
+	baselessDeltas []slice.Record
+}
+
+// recordSentSlice adds the slice at the start of the data of r to the history, if it is a new one.
+func (w *world) recordSentSlice(r *request) {
+	address, isValid := slice.DecodeMarker(r.data)
+	if !isValid || w.history.slices[address] != nil || strings.HasSuffix(r.path, ".index") || int64(len(r.data)) < address.Length {
+		return
+	}
+	w.require(slice.Verify(address, r.data) == nil, "I3: %s sends a corrupt slice", r)
+	header, entries, records, _ := slice.Decode(address, r.data) // Verify has decoded it
+	w.history.slices[address] = &sentSlice{data: r.data, header: header, entries: entries, records: records, sender: r.process}
+}
+
+func (w *world) getSlice(address slice.Address) *sentSlice {
+	w.require(w.history.slices[address] != nil, "I5: %s is referred to, and was never sent", address)
+	return w.history.slices[address]
+}
+
+// computeSliceClosure sets the closure of the slice at address, and adds its objects to the history.
+func (w *world) computeSliceClosure(address slice.Address) *sentSlice {
+	h, sent := w.history, w.getSlice(address)
+	if sent.closure != nil {
+		return sent
+	}
+	sent.closure = new(objectSet)
+	var pending []slice.Record
+	for _, link := range sent.header.Links {
+		linked := w.computeSliceClosure(link.Address)
+		sent.closure.Or(sent.closure, linked.closure)
+		pending = append(pending, linked.baselessDeltas...)
+	}
+	for _, entry := range sent.entries {
+		pending = append(pending, slice.Record{Hash: entry.Hash, Base: entry.Base, Data: sent.records[entry.Offset:][:entry.Length]})
+	}
+	for previousCount := -1; len(pending) != previousCount; {
+		previousCount = len(pending)
+		pending = slices.DeleteFunc(pending, func(record slice.Record) bool {
+			if pack.IsDelta(record.Data) && sent.closure.Bit(h.getIndex(record.Base)) == 0 {
+				return false
+			}
+			kind, body, err := h.decodeRecord(record.Data)
+			w.require(err == nil && object.ComputeHash(kind, body) == record.Hash, "I3: %s does not match its table: %v", address, err)
+			_, _ = h.objects.Write(kind, body) // a write to memory cannot fail
+			sent.closure.SetBit(sent.closure, h.getIndex(record.Hash), 1)
+			if pack.IsDelta(record.Data) {
+				w.countEvent("format: delta record committed")
+			} else if pack.IsColumnar(record.Data) {
+				w.countEvent("format: columnar record committed")
+			}
+			return true
+		})
+	}
+	sent.baselessDeltas = pending
+	for _, entry := range sent.entries {
+		if path := sent.header.ReusePaths[slice.Abbreviate(entry.Hash)]; path != nil {
+			w.countEvent("reuse: " + w.classifyMove(entry.Hash, path) + " value omitted")
+		}
+	}
+	return sent
+}
+
+// walkSlices calls visit for address and each slice that it reaches, except those in isVisited. A false result skips the slice's links.
+func (w *world) walkSlices(address slice.Address, isVisited map[slice.Address]bool, visit func(slice.Address) bool) {
+	if isVisited[address] {
+		return
+	}
+	if isVisited[address] = true; visit(address) {
+		for _, link := range w.getSlice(address).header.Links {
+			w.walkSlices(link.Address, isVisited, visit)
+		}
+	}
+}
+
+func getPackStem(id codec.ID) string { return "packs/" + id.String()[:3] + "/" + id.String() }
+
+// hasSlice reports whether the data file, the side file, or a run of range files with one digest has every byte of the slice at address.
+func (v storeView) hasSlice(address slice.Address) bool {
+	stem, expected := getPackStem(address.Pack), v.world.getSlice(address).data
+	hasBytes := func(name string, offset int64) bool {
+		data := v.readFile(name)
+		return offset >= 0 && bytes.HasPrefix(data[min(offset, int64(len(data))):], expected)
+	}
+	if hasBytes(stem+".data", address.Offset) || hasBytes(fmt.Sprintf("%s.%x-%x", stem, address.Offset, address.Digest[:4]), 0) {
+		return true
+	}
+	names := v.listFiles(stem)
+	var hasRest func(start int64, digest string) bool
+	hasRest = func(start int64, digest string) bool {
+		return start == address.GetEnd() || slices.ContainsFunc(names, func(name string) bool {
+			bounds, data := strings.Split(name[len(stem)+1:], "-"), v.readFile(name)
+			from, err := strconv.ParseInt(bounds[0], 16, 64)
+			end := min(from+int64(len(data)), address.GetEnd())
+			return len(bounds) == 3 && err == nil && strings.HasPrefix(bounds[2], digest) && from <= start && start < end &&
+				bytes.Equal(data[start-from:end-from], expected[start-address.Offset:end-address.Offset]) && hasRest(end, bounds[2])
+		})
+	}
+	return hasRest(address.Offset, "")
+}
+
+// listReachedSlices returns the slices that accepted moves reach.
+func (v storeView) listReachedSlices() (reached []slice.Address) {
+	isVisited := map[slice.Address]bool{}
+	for _, entry := range v.listAllEntries() {
+		for _, move := range entry.update.Moves {
+			v.world.walkSlices(move.Slice, isVisited, func(address slice.Address) bool {
+				reached = append(reached, address)
+				return true
+			})
+		}
+	}
+	return reached
+}
+
+// findRollbackCopy returns the offset of the incomplete slice that ends a data file, or else its length.
+func findRollbackCopy(data []byte) (offset int) {
+	for len(data)-offset >= slice.MarkerSize {
+		address, isValid := slice.DecodeMarker(data[offset:])
+		if !isValid || address.Offset != int64(offset) {
+			return len(data)
+		} else if address.GetEnd() > int64(len(data)) {
+			break
+		}
+		offset = int(address.GetEnd())
+	}
+	return offset
+}
