@@ -41,7 +41,14 @@ func (w *world) drawDateQuery() step {
 		} else if err != nil && !errors.Is(err, bkv.ErrNotFound) {
 			return err
 		}
-		p.addCheck(func() { w.checkHeadAtDate(p, savedHead{move.name, head}, date) })
+		p.addCheck(func() {
+			for _, candidate := range w.history.moves {
+				if strings.Contains(fmt.Sprint(err), fmt.Sprintf("was at commit %.12s", candidate.Head)) {
+					head = candidate.Head // the clone has not fetched it
+				}
+			}
+			w.checkHeadAtDate(p, savedHead{move.name, head}, date)
+		})
 		return nil
 	}
 }

@@ -137,6 +137,7 @@ func (*storeAuditor) listPrimaryPrefixes() []string {
 func (a *storeAuditor) checkRecoveredRemote(reader *client) {
 	w := a.world
 	w.checkSavedHeads()
+	w.writeBackRecords()
 	w.checkFetchedHeadsAreKept()
 	w.checkHistoryQueries(reader)
 	w.runCommand(reader, "maintain", runCompleteUpkeep)
@@ -160,6 +161,18 @@ func (a *storeAuditor) checkRecoveredRemote(reader *client) {
 		}
 		if s.hasEverLostData || s.hasHadFailedSync {
 			w.checkRepairedServer(s)
+		}
+	}
+}
+
+// writeBackRecords lets the kernel write the records of refs, which it does within seconds. No client syncs the entry of a killed push.
+func (w *world) writeBackRecords() {
+	for _, s := range w.servers {
+		for _, name := range s.disk.listPaths() {
+			if f := s.disk[name]; isRecordPath(name) {
+				f.durableLength, f.hasUnsyncedEntry = len(f.data), false
+				s.disk.syncEntries(name)
+			}
 		}
 	}
 }

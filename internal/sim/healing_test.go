@@ -136,6 +136,7 @@ func (w *world) findDefect(verifier *client) error {
 	if err := w.waitForExit(w.startCommand(verifier, "verify", verifyRemote)).err; err != nil {
 		return err
 	}
+	w.writeBackRecords()
 	first, last := w.servers[0].layout.getDurableHeads(), w.servers[len(w.servers)-1].layout.getDurableHeads()
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(first)), slices.Sorted(maps.Keys(last))) {
 		switch firstHead, lastHead := first[name], last[name]; {

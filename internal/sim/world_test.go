@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"testing"
@@ -148,7 +149,7 @@ func (w *world) tracef(format string, args ...any) {
 // printTrace adds a remark to the printed trace, and not to its hash.
 func (w *world) printTrace(format string, args ...any) {
 	if w.traceOutput != nil {
-		fmt.Fprintf(w.traceOutput, "\t"+format+"\n", args...)
+		fmt.Fprintf(w.traceOutput, "%11.6f     %s\n", w.getElapsed().Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 
@@ -229,6 +230,9 @@ func (w *world) runUntil(description string, isDone func() bool) {
 		}
 		switch now := w.getElapsed(); {
 		case now >= deadline:
+			if w.traceOutput != nil {
+				_ = pprof.Lookup("goroutine").WriteTo(w.traceOutput, 1) // the trace is in memory
+			}
 			w.failf("liveness: timeout while waiting for %s", description)
 		case next <= now:
 			heap.Pop(&w.events).(event).run()
