@@ -96,7 +96,8 @@ func (w *world) drawDelivery(r *request) (plan delivery) {
 			plan.syncDelay = drawLongDelay()
 		}
 		plan.failsSync = !r.isUnsynced && w.drawBool(rates.failedSync)
-	} else if r.operation == operationReplace {
+	}
+	if r.operation == operationReplace {
 		plan.isUnsynced = drawFault("unsynced replace", rates.unsyncedReplace)
 	}
 	// Two damaged replies for one file cannot be told from a damaged file, and the probe rightly refuses
