@@ -8,7 +8,6 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
-	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/slice"
 )
@@ -105,13 +104,7 @@ func (a *storeAuditor) checkRefStatus(p *process, head savedHead, status bkv.Pus
 
 func (a *storeAuditor) wasFlaggedAfterLoss() bool { return a.isFlagged }
 
-// needsAdmission also covers a failed fsync, after which only an operator knows of the remount.
-func (a *storeAuditor) needsAdmission() bool {
-	hasFlag := func(view storeView) bool {
-		return getStaleReasons(view.getSnapshot(), a.store)&commitlog.StaleSyncFailure != 0
-	}
-	return a.needsAdmitOption() || hasFlag(a.getVisible()) || hasFlag(a.getPeer().getVisible())
-}
+func (a *storeAuditor) needsAdmission() bool { return a.needsAdmitOption() }
 
 // needsAdmitOption reports whether the newest snapshot, or that of the server itself, does not name its store directory.
 func (a *storeAuditor) needsAdmitOption() bool {

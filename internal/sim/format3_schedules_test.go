@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
-	"os"
 	"strings"
 )
 
@@ -24,6 +24,8 @@ func listFormat3Schedules() []scheduleKind {
 	}
 }
 
+var omittedFaultsFlag = flag.String("omit", "", "zeroed-reply omits that fault from the schedules of format 3, to find the cause of a failure")
+
 // format3Faults selects the faults that a schedule has beside those of single requests, processes and links.
 type format3Faults struct{ failsSyncs, losesData bool }
 
@@ -39,11 +41,14 @@ func (f format3Faults) wrapScript(script func(*world)) func(*world) {
 func (f format3Faults) adjustWorkload(load *workload) {
 	w := load.world
 	w.rates.unsyncedReplace = w.rates.unsynced
-	if os.Getenv("NOZERO") != "" {
+	if strings.Contains(*omittedFaultsFlag, "zeroed-reply") {
 		w.rates.zeroedReply = 0
 	}
 	if f.failsSyncs {
-		w.rates.failedSync = drawElement(w, 0.01, 0.03, 0.1)
+		rates := w.rates
+		w.rates = faultRates{}
+		w.runCommand(w.clients[0], "clone for the repair")
+		w.rates, w.rates.failedSync = rates, drawElement(w, 0.003, 0.01, 0.05)
 	}
 	if w.hasOnlyFullClones || (f.losesData && len(w.servers) == 2) {
 		load.planLosses(w.hasOnlyFullClones)

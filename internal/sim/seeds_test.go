@@ -69,7 +69,7 @@ func TestWorker(t *testing.T) {
 // runWorker runs the seeds from first to end in executable. A crash is the violation of its seed.
 func runWorker(executable string, environment []string, first, end uint64) (outcomes []outcome) {
 	for first < end {
-		command := exec.Command(executable, "-test.run=^TestWorker$", "-test.timeout="+workerTimeoutFlag.String(), "-worker", fmt.Sprintf("-seeds=%d:%d", first, end))
+		command := exec.Command(executable, "-test.run=^TestWorker$", "-test.timeout="+workerTimeoutFlag.String(), "-omit="+*omittedFaultsFlag, "-worker", fmt.Sprintf("-seeds=%d:%d", first, end))
 		command.Env = append(os.Environ(), environment...)
 		output, err := command.CombinedOutput()
 		decoder := json.NewDecoder(bytes.NewReader(output))
@@ -144,7 +144,7 @@ func TestTrace(t *testing.T) {
 		t.Skip("needs -seed")
 	}
 	if seedRuntime == nil {
-		command := exec.Command(mustGetSimulator(t), "-test.run=^TestTrace$", fmt.Sprint("-seed=", *seedFlag))
+		command := exec.Command(mustGetSimulator(t), "-test.run=^TestTrace$", "-omit="+*omittedFaultsFlag, fmt.Sprint("-seed=", *seedFlag))
 		if command.Stdout = os.Stdout; command.Run() != nil {
 			t.Fail()
 		}

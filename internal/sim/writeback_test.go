@@ -64,3 +64,19 @@ func (w *world) isRepairing() bool {
 func (w *world) awaitsRemount() bool {
 	return slices.ContainsFunc(w.servers, func(s *server) bool { return s.awaitsRemount })
 }
+
+// repairAfterRemount follows the manual. Each clone first reports the failed fsync that only it may have seen.
+func (w *world) repairAfterRemount() {
+	w.runUntilIdle()
+	for _, s := range w.servers {
+		w.runFor(s.downUntil - w.getElapsed())
+	}
+	for _, c := range w.listClones() {
+		w.waitForExit(w.startCommand(c, "list", listRemote))
+	}
+	w.runUntilIdle()
+	operator := w.clients[0]
+	err := w.waitForExit(w.startCommand(operator, "repair", repairRemote(w.drawBool(0.5)))).err
+	w.require(err == nil || operator.hasCorruptObjects, "liveness: the repair after the remount has failed: %v", err)
+	w.checkRedundancy()
+}
