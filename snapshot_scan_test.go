@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/iotest"
@@ -106,7 +107,9 @@ func TestScanOfALazyClone(t *testing.T) {
 
 	snapshot = openLazySnapshot()
 	mustReturn(snapshot.Stat(ctx, "k/301"))
-	mustSucceed(os.RemoveAll(urls[0] + "/packs"))
+	for _, directory := range append(mustReturn(filepath.Glob(urls[0]+"/store-*/packs")), urls[0]+"/packs") {
+		mustSucceed(os.RemoveAll(directory))
+	}
 	reader := mustReturn(snapshot.OpenValue(ctx, "k/301"))
 	defer reader.Close()
 	if content, err := io.ReadAll(reader); !errors.Is(err, ErrCorrupt) {

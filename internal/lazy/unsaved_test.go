@@ -57,7 +57,7 @@ func TestLazyCloneCanPushAfterLosingAPartialPushThatItBuiltOn(t *testing.T) {
 
 				pair.Servers[1-lostIndex].IsDown.Store(false)
 				pair.ReplaceDisk(lostIndex, "")
-				MustReturn(pair.OpenClone(true).Repair(ctx, bkv.RepairOptions{}))
+				ExpectRepair(t, pair.OpenClone(true), bkv.RepairOptions{}, nil)
 				MustReturn(lazyClone.Push(ctx, bkv.PushOptions{Branches: []string{"*"}, Tags: true}))
 				MustReturn(pair.OpenClone(false).Verify(ctx))
 			})

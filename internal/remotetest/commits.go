@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -100,19 +101,28 @@ func PushTag(t *testing.T, repository *bkv.Repository, prefix string, expectedEr
 	return commit
 }
 
-// PushUnsavedTag is PushTag, with a second server that answers reads and rejects the upload of this push.
+// PushUnsavedTag is PushTag, with a second server that answers reads and rejects each append for which IsSecondCopyOfATag is true.
 func (r *Remote) PushUnsavedTag(t *testing.T, repository *bkv.Repository, prefix string) bkv.Hash {
 	t.Helper()
 	options := &GetOptions(repository).Remote
 	original := *options
 	defer func() { *options = original }()
-	*options = r.WithAppendHook(1, func(path string, _ []byte) error {
-		if strings.HasSuffix(path, ".data") {
+	*options = r.WithAppendHook(1, func(path string, data []byte) error {
+		if r.IsSecondCopyOfATag(path, data) {
 			return transport.ErrNoSpace
 		}
 		return nil
 	}).Options.Remote
 	return PushTag(t, repository, prefix, bkv.ErrPartial)
+}
+
+// IsSecondCopyOfATag reports whether the failure of this append on the second server leaves a new tag on only the first. In formats
+// 1 and 2 that is the upload. Format 3 sends no entry of a new tag unless both servers have its upload.
+func (r *Remote) IsSecondCopyOfATag(path string, data []byte) bool {
+	if r.version == replica.FormatVersion {
+		return IsEntryAppend(path, data)
+	}
+	return strings.HasSuffix(path, ".data")
 }
 
 // UnsavedValueSize makes a push of a few values exceed the sizes that a lazy clone downloads as a precaution.

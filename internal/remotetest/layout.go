@@ -1,12 +1,14 @@
 package remotetest
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/packstore"
@@ -94,4 +96,26 @@ func (r *Remote) ListStoredSlices(index int) (stored []StoredSlice) {
 		}
 	}
 	return stored
+}
+
+// AppendDanglingHead moves the existing ref name of the server at index to a commit that does not exist.
+func (r *Remote) AppendDanglingHead(index int, name string) {
+	if !r.isFormat3(index) {
+		tables, _ := r.ReplayRecord(index)
+		r.AppendUpdate(index, name, bkv.Hash{1}, tables.Refs[name].Slice)
+		return
+	}
+	ref := commitlog.GetRefID(name)
+	r.EditFiles(index, fmt.Sprintf("%s*/%s/%x-*", replica.StorePrefix, replica.FeedDirectory, ref.GetFeed()), func(data []byte) []byte {
+		return append(data, commitlog.Note{Ref: ref, Nonce: codec.ID{3}}.Encode()...)
+	})
+	r.EditFiles(index, replica.StorePrefix+"*/*/*/"+ref.Digest.String(), func(data []byte) []byte {
+		accepted := commitlog.Extent{Data: data}.Decode().Accepted
+		update := MustReturn(commitlog.DecodeUpdate(accepted[len(accepted)-1].Payload))
+		move := update.Moves[len(update.Moves)-1]
+		move.Sequence, move.Generation, move.Previous, move.Head = move.Sequence+1, move.Generation+1, slice.Abbreviate(move.Head), bkv.Hash{1}
+		update.Moves, update.IsRepeat, data = []commitlog.Move{move}, false, append(data, commitlog.EncodeBarrier(codec.ID{1})...)
+		base := commitlog.Position{Offset: int64(len(data)), Anchor: commitlog.GetAnchor(codec.ID{1})}
+		return append(data, MustReturn(commitlog.EncodeEntry(codec.ID{2}, base, update.Encode()))...)
+	})
 }

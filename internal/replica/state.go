@@ -279,7 +279,12 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 			saved.Heads[branch] = head
 		}
 	}
-	maps.Copy(heads, s.State.CommonHeads)
+	for name, head := range s.State.CommonHeads {
+		// The first server has a head durably once the second has it. Only a push confirms this clone's own upload.
+		if len(s.snapshot.Members) == 2 && !slices.Contains(s.State.SentCommits, head) {
+			heads[name] = head
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
 		saved.SeenHeads = append(saved.SeenHeads, heads[name])
 	}
@@ -292,8 +297,8 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 	return saved, nil
 }
 
-// ChangeURLs implements backend.Protocol. A new URL inherits the state of a removed one. If it leads to another store directory,
-// the next operation finds that, and keeps only the seen heads.
+// ChangeURLs implements backend.Protocol. A new URL may hold a file copy of a server, with the same identity and other pushes. So it
+// inherits no position, and heads stay saved only through a server that stays and that the clone has contacted.
 func ChangeURLs(_ context.Context, config backend.Config, next []string) (change backend.URLChange, _ error) {
 	s, err := loadSession(config)
 	if err != nil {
@@ -303,25 +308,24 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 		return change, backend.NewSingleServerError(config.URLs[0])
 	}
 	stored := storedState{State: newState()}
-	if len(config.URLs) > 0 && len(next) > 0 {
-		stored = storedState{State: s.State, snapshot: s.snapshot}
-		var removed []serverState
-		for _, m := range s.Members {
-			if stored.servers = append(stored.servers, m.serverState); !slices.Contains(next, m.URL) {
-				removed = append(removed, m.serverState)
-			}
+	for index, m := range s.Members {
+		if !slices.Contains(next, m.URL) || m.directory == "" {
+			continue
 		}
-		hasRemoved := len(removed) > 0
-		for _, url := range next {
-			if index := slices.Index(config.URLs, url); index < 0 && len(removed) > 0 {
-				inherited := removed[0]
-				inherited.url, inherited.isProbed, inherited.needsDiscovery = url, false, true
-				stored.servers, removed = append(stored.servers, inherited), removed[1:]
-			} else if index >= 0 && hasRemoved && len(config.URLs) == 2 {
-				change.SavedHeads = listSavedAncestors(s.Members[index].seen, s.Members[1-index].seen)
-			}
+		stored.State, stored.snapshot, stored.servers = s.State, s.snapshot, append(stored.servers, m.serverState)
+		if peer := s.Members[len(s.Members)-1-index]; !slices.Contains(next, peer.URL) {
+			change.SavedHeads = listSavedAncestors(m.seen, peer.seen)
 		}
-	} else if s.stored != nil {
+	}
+	if len(stored.servers) == 0 && len(next) > 0 && s.snapshot.Generation > 0 {
+		// Every real snapshot outranks this one, which keeps the repository and the number of its servers.
+		stored.snapshot = commitlog.Snapshot{Generation: 1, Repository: s.snapshot.Repository}
+		for index := range s.snapshot.Members {
+			stored.snapshot.Members = append(stored.snapshot.Members, commitlog.Membership{Directory: fmt.Sprint("unknown-", index)})
+		}
+		stored.DeferredAncestors, stored.SavedAt, stored.SentCommits = s.State.DeferredAncestors, s.State.SavedAt, s.State.SentCommits
+	}
+	if len(stored.servers) == 0 && s.stored != nil {
 		if err := config.Files.WriteFile(getFileName(config, lossSuffix), []byte("{}"), true); err != nil {
 			return change, err
 		}

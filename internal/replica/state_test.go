@@ -43,14 +43,20 @@ func TestStateIsReadOfflineAndSurvivesATornFile(t *testing.T) {
 	})
 }
 
-func TestNewURLMustHaveWhatTheOldOneHasAcknowledged(t *testing.T) {
+// The new URL may hold a copy for a test, or the old one may have. A loss there would take the real server out of service.
+func TestWhatOneURLHasAcknowledgedIsNoLossAtAnother(t *testing.T) {
 	runSimulated(t, 1, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
 		remote.AddServer().RollBack(remote.Servers[0].Backup())
 		MustSucceed(t, push(lab, mainName, 2))
-		_, err := replica.ChangeURLs(t.Context(), lab.Config, remote.URLs[1:])
-		MustSucceed(t, err)
+		change, err := replica.ChangeURLs(t.Context(), lab.Config, remote.URLs[1:])
+		if err != nil || len(change.Next.Servers[0]) > 0 || change.Next.ServerCount != 1 {
+			t.Errorf("the next state is %+v, with error %v; expected one server without heads", change.Next, err)
+		}
 		lab.Config.URLs = remote.URLs[1:]
-		ExpectError(t, push(lab, otherName, 1), failure.ErrServerLost)
+		backup := remote.Servers[1].Backup()
+		MustSucceed(t, push(lab, otherName, 1))
+		remote.Servers[1].RollBack(backup)
+		ExpectError(t, push(lab, otherName, 2), failure.ErrServerLost)
 	})
 }
 

@@ -32,7 +32,7 @@ func TestLostTagIsPushedBackAfterAPushHasPlannedOnIt(t *testing.T) {
 	SaveNewCommit(t, author, "later")
 
 	MustReturn(author.Fetch(t.Context(), bkv.FetchOptions{}))
-	expectLastUpdate(t, servers, "heads/copy", "tags/v1")
+	expectRestored(t, servers, author, "heads/copy", "tags/v1")
 }
 
 func TestLostTagIsPushedBackAfterAnInterruptedFetch(t *testing.T) {
@@ -45,7 +45,7 @@ func TestLostTagIsPushedBackAfterAnInterruptedFetch(t *testing.T) {
 
 	tracker := tracking.Session{Remote: session, RemoteName: bkv.DefaultRemote, Store: GetStore(author), Warn: func(string) {}}
 	MustReturn(tracker.Fetch(t.Context(), names))
-	expectLastUpdate(t, servers, "heads/copy", "tags/v1")
+	expectRestored(t, servers, author, "heads/copy", "tags/v1")
 }
 
 func TestFetchRestoresNoSubsetOfTheRefsThatOnlyAPushHasSeen(t *testing.T) {
@@ -67,6 +67,6 @@ func TestFetchRestoresNoSubsetOfTheRefsThatOnlyAPushHasSeen(t *testing.T) {
 	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
 
 	MustReturn(observer.Fetch(ctx, bkv.FetchOptions{Remote: "other", Tags: true}))
-	expectLastUpdate(t, servers, "heads/main")
+	expectRestored(t, servers, author, "heads/main")
 	ExpectRevision(t, observer, fmt.Sprintf("kept/other/heads/first-%.12s", old), old)
 }

@@ -11,8 +11,8 @@ func TestRepairReportsADanglingHeadUntilItsLossIsAccepted(t *testing.T) {
 	ForEachServerCount(t, func(t *testing.T, servers *Remote) {
 		author := servers.OpenClone(false)
 		lastIntact := SaveNewCommit(t, author, "first")
-		for _, root := range servers.Roots {
-			appendDanglingHead(root, "heads/main")
+		for index := range servers.Roots {
+			servers.AppendDanglingHead(index, "heads/main")
 		}
 		ExpectRepair(t, author, bkv.RepairOptions{}, bkv.ErrCorrupt)
 		ExpectRepair(t, author, bkv.RepairOptions{AcceptLoss: true}, nil)

@@ -1,7 +1,6 @@
 package tracking_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -22,8 +21,8 @@ func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
 	operator := pair.CloneFrom()
 	base := SaveNewCommit(t, operator, "base")
 	backup := pair.BackUp(0)
-	clone := pair.WithAppendHook(1, func(path string, _ []byte) error {
-		if strings.HasSuffix(path, ".data") {
+	clone := pair.WithAppendHook(1, func(path string, data []byte) error {
+		if pair.IsSecondCopyOfATag(path, data) {
 			return transport.ErrNoSpace
 		}
 		return nil
@@ -41,7 +40,7 @@ func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
 	pair.ReplaceDisk(0, backup)
 	if variant == "stale server" {
 		MustReturn(clone.Fetch(ctx, bkv.FetchOptions{}))
-		if tables, _ := pair.ReplayRecord(1); tables.Refs["heads/main"].Head != base {
+		if pair.ReadHeads(1)["heads/main"] != base {
 			t.Error("the second server has the branch of the push, and cannot have its tag")
 		}
 	}
@@ -64,10 +63,14 @@ func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
 		MustReturn(clone.Fetch(ctx, bkv.FetchOptions{}))
 	}
 	for index := range pair.URLs {
-		tables, _ := pair.ReplayRecord(index)
-		branch, tag := tables.Refs["heads/main"], tables.Refs["tags/v1"]
-		if len(tables.Refs) != 2 || branch.Head != head || tag.Head != tagged || (branch.Token == tag.Token) == (variant == "reused name") {
-			t.Errorf("server %d has %v, expected main at %s and v1 at %s", index, tables.Refs, head, tagged)
+		if heads := pair.ReadHeads(index); len(heads) != 2 || heads["heads/main"] != head || heads["tags/v1"] != tagged {
+			t.Errorf("server %d has %v, expected main at %s and v1 at %s", index, heads, head, tagged)
+		}
+		if GetDefaultFormat() > 2 {
+			continue
+		}
+		if tables, _ := pair.ReplayRecord(index); (tables.Refs["heads/main"].Token == tables.Refs["tags/v1"].Token) == (variant == "reused name") {
+			t.Errorf("server %d has %v, expected one entry for both refs unless the name was reused", index, tables.Refs)
 		}
 	}
 }

@@ -49,15 +49,26 @@ func TestFetchRestoresALostPushAtomically(t *testing.T) {
 				ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
 
 				MustReturn(author.Fetch(ctx, bkv.FetchOptions{Branches: branches}))
-				expectLastUpdate(t, servers, "heads/copy", "heads/main", "tags/v1")
+				expectRestored(t, servers, author, "heads/copy", "heads/main", "tags/v1")
 			})
 		})
 	}
 }
 
-func expectLastUpdate(t *testing.T, servers *Remote, expected ...string) {
+// expectRestored checks that every server has the expected refs of author. In formats 1 and 2, its last entry must move just those.
+func expectRestored(t *testing.T, servers *Remote, author *bkv.Repository, expected ...string) {
 	t.Helper()
-	for _, root := range servers.Roots {
+	for index, root := range servers.Roots {
+		heads := servers.ReadHeads(index)
+		for _, name := range expected {
+			saved, _, _ := GetStore(author).GetRef(strings.Replace(name, "heads/", "remotes/origin/", 1))
+			if heads[name] != saved || saved.IsZero() {
+				t.Errorf("server %d has %s at %s, expected %s", index, name, heads[name], saved)
+			}
+		}
+		if GetDefaultFormat() > 2 {
+			continue
+		}
 		if updates := listUpdatedRefs(root); !slices.Equal(updates[len(updates)-1], expected) {
 			t.Errorf("the entries update %q, expected %q in the last", updates, expected)
 		}
@@ -82,7 +93,7 @@ func TestLazyFetchRestoresTheCompleteHeadsAtomically(t *testing.T) {
 	if _, err := author.Fetch(ctx, bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 		t.Errorf("fetch = %v, expected ErrCorrupt", err)
 	}
-	expectLastUpdate(t, servers, "heads/copy", "heads/main")
+	expectRestored(t, servers, author, "heads/copy", "heads/main")
 	ExpectRevision(t, author, fmt.Sprintf("kept/origin/heads/incomplete-%.12s", incomplete), incomplete)
 	expectRefCount(t, author, "kept/", 1)
 	expectRefCount(t, author, "pending/", 0)
@@ -100,8 +111,8 @@ func TestFetchUpdatesTheIntactBranchesBesideADanglingHead(t *testing.T) {
 				MustSucceed(SwitchTo(ctx, author, branch))
 				expectedHeads[branch] = SaveNewCommit(t, author, branch)
 			}
-			for _, root := range servers.Roots {
-				appendDanglingHead(root, "heads/dangling")
+			for index := range servers.Roots {
+				servers.AppendDanglingHead(index, "heads/dangling")
 			}
 
 			result, err := reader.Fetch(ctx, bkv.FetchOptions{})
@@ -113,24 +124,6 @@ func TestFetchUpdatesTheIntactBranchesBesideADanglingHead(t *testing.T) {
 			}
 			MustReturn(reader.Verify(ctx))
 		})
-	})
-}
-
-// appendDanglingHead moves the ref name of the server at root to a commit that does not exist.
-func appendDanglingHead(root, name string) {
-	EditFile(filepath.Join(root, "lengths"), func(data []byte) []byte {
-		var replay lengthlog.Replay
-		replay.Feed(data)
-		entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}}
-		for _, record := range replay.Records {
-			entry.Epoch = record.After.Position.Epoch
-			for _, update := range record.Updates {
-				if ref := record.GetRef(update); update.Name == name {
-					entry.Updates = []lengthlog.Update{{Name: name, Expected: ref.Token, Head: bkv.Hash{1}, Slice: ref.Slice}}
-				}
-			}
-		}
-		return append(data, MustReturn(entry.Encode())...)
 	})
 }
 
@@ -196,12 +189,12 @@ func TestFetchRestoresALostPushBesideADanglingHead(t *testing.T) {
 	MustReturn(author.Push(ctx, bkv.PushOptions{Branches: []string{"*"}}))
 	restoreBackups()
 	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-	appendDanglingHead(servers.Roots[0], "heads/dangling")
+	servers.AppendDanglingHead(0, "heads/dangling")
 
 	if _, err := author.Fetch(ctx, bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 		t.Errorf("fetch = %v, expected ErrCorrupt", err)
 	}
-	expectLastUpdate(t, servers, "heads/copy", "heads/main")
+	expectRestored(t, servers, author, "heads/copy", "heads/main")
 }
 
 func expectRefCount(t *testing.T, repository *bkv.Repository, namespace string, expectedCount int) {
@@ -214,7 +207,11 @@ func expectRefCount(t *testing.T, repository *bkv.Repository, namespace string, 
 // deleteServerStates deletes what repository has stored about its servers.
 func deleteServerStates(t *testing.T, repository *bkv.Repository) {
 	t.Helper()
-	paths := MustReturn(filepath.Glob(filepath.Join(GetStoreDirectory(repository), "*", "server-*")))
+	pattern := "server-*"
+	if GetDefaultFormat() > 2 {
+		pattern = "replica-*"
+	}
+	paths := MustReturn(filepath.Glob(filepath.Join(GetStoreDirectory(repository), "*", pattern)))
 	if len(paths) == 0 {
 		t.Fatal("the repository has no server state file")
 	}
@@ -241,7 +238,7 @@ func TestFetchPushesBackWhatEveryServerHasLost(t *testing.T) {
 				restoreBackups()
 				switch variant {
 				case "not repaired":
-					if len(servers.Roots) == 2 { // each server's record has reported a position of the other
+					if len(servers.Roots) == 2 && GetDefaultFormat() <= 2 { // each server's record has reported a position of the other
 						if _, err := holder.Fetch(ctx, bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 							t.Fatalf("fetch gave %v, expected ErrCorrupt", err)
 						}

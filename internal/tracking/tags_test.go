@@ -54,7 +54,7 @@ func TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers(t *testing.T) {
 			expectTagAfterFetch(t, reader, unsaved)
 
 			pair.ReplaceDisk(0, "")
-			MustReturn(savedAuthor.Repair(t.Context(), bkv.RepairOptions{}))
+			ExpectRepair(t, savedAuthor, bkv.RepairOptions{}, nil)
 			if isLazy {
 				expectTagAfterFetch(t, earlyReader, bkv.Hash{})
 			} else {
