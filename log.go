@@ -40,6 +40,9 @@ type LogFilter struct {
 	// Since and Until, unless zero, are inclusive bounds on a commit's time. A merge has no time, and is selected
 	// if it can have been made within them: after its ancestors, and before its descendants in the log.
 	Since, Until time.Time
+	// ExpectedCount, if positive, is the number of commits after which the caller will stop. It selects nothing, but a lazy clone
+	// then downloads about that many instead of its whole deferred history.
+	ExpectedCount int
 }
 
 // LogFiltered is Log limited to the commits that filter selects.

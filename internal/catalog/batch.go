@@ -45,8 +45,8 @@ type Progress struct {
 	replica.Cursors
 	// Refs have moves that may be in no batch.
 	Refs []ChangedRef
-	// Links name slices that may be in no batch. Those of Unreadable had no intact copy.
-	Links, Unreadable []slice.Link
+	// Links name slices that may be in no batch. Those of NewLinks are almost certainly in none, and those of Unreadable had no intact copy.
+	Links, NewLinks, Unreadable []slice.Link
 }
 
 // ChangedRef is a record that has grown.
@@ -67,7 +67,13 @@ func (b Batch) Encode() []byte {
 	body = appendList(body, b.Refs, func(buffer []byte, ref ChangedRef) []byte {
 		return codec.AppendInt(codec.AppendBool(append(buffer, ref.Digest[:]...), ref.IsTag), ref.BaseOffset)
 	})
-	body = appendList(appendList(body, b.Links, slice.AppendLink), b.Unreadable, slice.AppendLink)
+	for _, links := range [][]slice.Link{b.Links, b.NewLinks, b.Unreadable} {
+		body = appendList(body, links, slice.AppendLink)
+	}
+	return encodeFrame(body)
+}
+
+func encodeFrame(body []byte) []byte {
 	length, digest := binary.BigEndian.AppendUint32(nil, uint32(len(body))), codec.ComputeDigest(body)
 	return slices.Concat([]byte(batchMagic), length, body, length, digest[:])
 }
@@ -116,6 +122,6 @@ func decodeBatch(frame []byte, endOffset int64) (b Batch, isValid bool) {
 	b.Refs = readList(decoder, func(decoder *codec.Decoder) ChangedRef {
 		return ChangedRef{commitlog.RefID{Digest: decoder.ReadID(), IsTag: decoder.ReadBool()}, decoder.ReadInt()}
 	})
-	b.Links, b.Unreadable = readList(decoder, slice.ReadLink), readList(decoder, slice.ReadLink)
+	b.Links, b.NewLinks, b.Unreadable = readList(decoder, slice.ReadLink), readList(decoder, slice.ReadLink), readList(decoder, slice.ReadLink)
 	return b, decoder.Finish("batch of the catalog") == nil
 }

@@ -72,7 +72,7 @@ func (p Progress) MeasureLag(ctx context.Context, m *replica.Member) (byteCount 
 	for index, size := range sizes {
 		byteCount += max(0, size-max(p.Feeds[index].End, commitlog.NoteSize))
 	}
-	return byteCount + int64(len(p.Refs)+len(p.Links))*commitlog.NoteSize, err
+	return byteCount + int64(len(p.Refs)+len(p.Links)+len(p.NewLinks))*commitlog.NoteSize, err
 }
 
 // Move is an accepted move that may be in no batch.

@@ -60,7 +60,7 @@ func newLogCommand(a *app) *cobra.Command {
 			}
 			revisions = []string{"HEAD"}
 		}
-		var filter bkv.LogFilter
+		filter := bkv.LogFilter{ExpectedCount: flags.maxCount}
 		if command.Flags().Changed("key") {
 			filter.Key = &flags.key
 		}

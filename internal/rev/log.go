@@ -17,6 +17,11 @@ import (
 
 // WalkHistory calls visit in the order of Log until it returns false. It holds only the frontier of the walk.
 func (r *Resolver) WalkHistory(ctx context.Context, revisions []string, visit func(repo.Commit) bool) error {
+	return r.walkHistory(ctx, revisions, 0, visit)
+}
+
+// walkHistory is WalkHistory with LogFilter.ExpectedCount.
+func (r *Resolver) walkHistory(ctx context.Context, revisions []string, expectedCount int, visit func(repo.Commit) bool) error {
 	included, excluded := SplitRanges(revisions)
 	refs, err := r.ExpandRevisions(ctx, included)
 	if err != nil {
@@ -32,8 +37,8 @@ func (r *Resolver) WalkHistory(ctx context.Context, revisions []string, visit fu
 	}
 	var frontier []repo.Commit // oldest first
 	areParents, areExcluded, isReported := false, false, map[Hash]bool{}
-	for heads := slices.Clone(hashes); ; {
-		if err := r.Objects.EnsureHistoryIfAbsent(ctx, hashes, heads); err != nil {
+	for prefetcher := (logPrefetcher{objects: r.Objects, heads: slices.Clone(hashes), expectedCount: expectedCount}); ; {
+		if err := prefetcher.prefetch(ctx, hashes, frontier); err != nil {
 			return err
 		}
 		readable, skipped := hashes, []Hash(nil)
@@ -67,7 +72,7 @@ func (r *Resolver) WalkHistory(ctx context.Context, revisions []string, visit fu
 		if gap, isGap := r.Graph.GetLosses().FindGap(newest.Hash); isGap {
 			hashes = gap.Ancestors
 		}
-		areParents = true
+		areParents, prefetcher.generation = true, newest.Generation
 		if areExcluded = isExcluded[newest.Hash]; areExcluded {
 			delete(isExcluded, newest.Hash)
 		} else if !visit(newest) {
@@ -100,14 +105,15 @@ const CommitsPerTask = 128
 
 // LogFilter has the fields of bkv.LogFilter, which documents them.
 type LogFilter struct {
-	Key          *string
-	Since, Until time.Time
+	Key           *string
+	Since, Until  time.Time
+	ExpectedCount int
 }
 
 // Log yields the commits of revisions and their ancestors that filter selects, in the order of bkv.Repository.Log.
 func (r *Resolver) Log(ctx context.Context, filter LogFilter, revisions []string) iter.Seq2[repo.Commit, error] {
 	commits := func(yield func(repo.Commit, error) bool) {
-		if err := r.WalkHistory(ctx, revisions, func(commit repo.Commit) bool { return yield(commit, nil) }); err != nil {
+		if err := r.walkHistory(ctx, revisions, filter.ExpectedCount, func(commit repo.Commit) bool { return yield(commit, nil) }); err != nil {
 			yield(repo.Commit{}, err)
 		}
 	}

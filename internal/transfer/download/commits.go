@@ -2,10 +2,11 @@ package download
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
+	"sync"
 
-	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
@@ -32,7 +33,10 @@ func decodePrefix(address slice.Address, data []byte) (*prefix, error) {
 		return nil, err
 	}
 	p := &prefix{Header: header, parents: map[codec.ID]parent{}}
-	p.commits, err = splitRecords(bytes.Clone(data[address.GetRecordsOffset():getPrefixLength(address)]))
+	err = visitRecords(bytes.Clone(data[address.GetRecordsOffset():getPrefixLength(address)]), func(entry pack.Entry, record []byte) error {
+		p.commits = append(p.commits, slice.Record{Hash: entry.Hash, Data: record})
+		return nil
+	})
 	for _, record := range p.commits {
 		_, body, _ := pack.DecodeRecord(record.Data)
 		if commit, err := object.DecodeCommit(body); err == nil {
@@ -60,16 +64,17 @@ func (p *prefix) listLinks(origin Target) []Target {
 type CommitLimits struct {
 	// MinGeneration is the generation below which no commit is needed.
 	MinGeneration int64
-	// Size bounds the bytes of headers and commits.
+	// Size bounds the bytes that are read. If the history has more, only the commits in the slices of the roots are stored. A later
+	// walk then finds every other one by links, where the parents of stored commits would each need the index.
 	Size int64
 	// passesCached continues through the commits of the cache, up to those of the graph.
 	passesCached bool
 }
 
-// typicalMoveSize is about the bytes of one push in a record, and typicalPushSize adds its header and commit.
+// typicalMoveSize is about the bytes of one push in a record, and TypicalPushSize adds its header and commit.
 const (
 	typicalMoveSize = 400
-	typicalPushSize = 2 * typicalMoveSize
+	TypicalPushSize = 2 * typicalMoveSize
 )
 
 // FetchCommits stores the commits of roots and of the slices that they link to, up to commits that the cache has. It reports
@@ -93,12 +98,14 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 		return d.NeedsDownload(t.Head)
 	}}
 	walk.Add(roots...)
-	remaining := limits.Size
+	flusher, remaining := newFlusher(d.Cache, d.session.Config.Environment.Now), limits.Size
 	if remaining == 0 {
 		remaining = math.MaxInt64
 	}
-	for !walk.IsDone() {
-		round, err := walk.takeWithEarlierMoves(ctx, r, int(min(remaining/typicalPushSize, maxMoveCount)))
+	var mutex sync.Mutex
+	var buffered []slice.Record
+	for isFirst := true; !walk.IsDone(); isFirst = false {
+		round, err := walk.takeWithEarlierMoves(ctx, r, int(min(remaining/TypicalPushSize, maxMoveCount)))
 		if err != nil {
 			return false, err
 		}
@@ -108,18 +115,33 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 		if remaining < 0 {
 			return false, nil
 		}
-		links, err := readCommits(ctx, r, d.Cache, round)
+		links, err := readCommits(ctx, r, round, func(commits []slice.Record) error {
+			if isFirst || limits.Size == 0 {
+				return cmp.Or(storeRecords(commits, d.Cache.WriteRecord), flusher.recordStored(sumLengths(commits)))
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			buffered = append(buffered, commits...)
+			return nil
+		})
 		if err != nil {
 			return false, err
 		}
 		f.addCommitLinks(links)
 		walk.Add(links...)
 	}
-	return true, nil
+	return true, storeRecords(buffered, d.Cache.WriteRecord)
 }
 
-// readCommits stores the commits of the slices of targets, and returns their links.
-func readCommits(ctx context.Context, r *Reader, cache backend.Cache, targets []Target) (links []Target, err error) {
+func sumLengths(records []slice.Record) (byteCount int64) {
+	for _, record := range records {
+		byteCount += int64(len(record.Data))
+	}
+	return byteCount
+}
+
+// readCommits passes the commits of each slice of targets to store, concurrently, and returns their links.
+func readCommits(ctx context.Context, r *Reader, targets []Target, store func([]slice.Record) error) (links []Target, err error) {
 	lists, extents := make([][]Target, len(targets)), make([]*Extent, len(targets))
 	for index, target := range targets {
 		extents[index] = &Extent{Address: target.Address, Length: getPrefixLength(target.Address), Consume: func(data []byte) error {
@@ -128,12 +150,11 @@ func readCommits(ctx context.Context, r *Reader, cache backend.Cache, targets []
 				return corruption
 			}
 			lists[index] = next.listLinks(target)
-			if err := storeRecords(next.commits, cache.WriteRecord); err != nil {
+			if err := cmp.Or(store(next.commits), corruption); err != nil {
 				return err
-			} else if corruption == nil {
-				r.session.RecordReceived(len(next.commits), next.CommitLength)
 			}
-			return corruption
+			r.session.RecordReceived(len(next.commits), next.CommitLength)
+			return nil
 		}}
 	}
 	err = r.Read(ctx, extents)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -48,8 +49,9 @@ type Downloader struct {
 	session *replica.Session
 	options Options
 
-	// connectSlot guards the operations of fork, which find the store directories.
-	connectSlot *semaphore.Weighted
+	// connectSlot guards the operations that find the store directories.
+	connectSlot  *semaphore.Weighted
+	hasRefreshed atomic.Bool
 
 	mutex   sync.Mutex
 	servers []*server
@@ -173,7 +175,7 @@ func (d *Downloader) runLookup(ctx context.Context, hashes []object.Hash, newLoo
 		}
 		// A full finder has dropped the tables that a concurrent lookup has read.
 		needsRetry := l.isFull.Load()
-		if failed := l.reader.GetFailure(); failed == nil || errors.Is(failed, replica.ErrChanged) {
+		if failed := l.reader.GetFailure(); errors.Is(failed, replica.ErrChanged) || (failed == nil && (!d.options.IsOperation || !d.hasRefreshed.Swap(true))) {
 			hasChanged, err := d.refreshServers(ctx, l.reader.servers)
 			if needsRetry = needsRetry || hasChanged; errors.Is(err, replica.ErrChanged) {
 				return l, err

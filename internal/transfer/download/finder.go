@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/slice"
 )
 
@@ -19,8 +20,10 @@ const (
 	// maxLocationCount and maxCommitLinkCount bound the memory of a finder to about 64 MiB.
 	maxLocationCount   = 400_000
 	maxCommitLinkCount = 1 << 16
-	// maxLinkedCommitsSize bounds the commits of a slice that are read because one of them is needed.
-	maxLinkedCommitsSize = 16 << 10
+	// maxLinkedCommitsSize bounds the commits of a slice that are read because one of them is needed, and maxSiblingCommitsSize
+	// those that are read because a second one may be.
+	maxLinkedCommitsSize  = 16 << 10
+	maxSiblingCommitsSize = 256 << 10
 )
 
 // finder is what the lookups of one Downloader have learned. It is replaced once it is full.
@@ -38,7 +41,9 @@ type finder struct {
 	locations map[codec.ID][]objectindex.Location
 	// commitLinks has a slice for some commits, by their abbreviations.
 	commitLinks map[codec.ID]Target
-	packs       map[codec.ID]packUsage
+	// childLocations has, for the parents of the commits that were found by hash, the location of their child.
+	childLocations map[object.Hash]objectindex.Location
+	packs          map[codec.ID]packUsage
 
 	// searchSlot guards the search, which all lookups continue in turn.
 	searchSlot *semaphore.Weighted
@@ -47,8 +52,9 @@ type finder struct {
 
 func newFinder(listHeads func() []Target, local object.Reader, isStrict bool) *finder {
 	return &finder{
-		listHeads: listHeads, local: local, isStrict: isStrict, searchSlot: semaphore.NewWeighted(1), search: search{isVisited: map[sliceID]bool{}},
+		listHeads: listHeads, local: local, isStrict: isStrict, searchSlot: semaphore.NewWeighted(1), search: search{isVisited: map[sliceID]bool{}, isExhausted: map[boundary]bool{}},
 		locations: map[codec.ID][]objectindex.Location{}, commitLinks: map[codec.ID]Target{}, packs: map[codec.ID]packUsage{},
+		childLocations: map[object.Hash]objectindex.Location{},
 	}
 }
 
@@ -96,18 +102,46 @@ func (f *finder) addCommitLinks(targets []Target) {
 	}
 }
 
-// takeCommitLinks returns and forgets the links to commits among hashes that isSelected accepts.
-func (f *finder) takeCommitLinks(hashes []object.Hash, isSelected func(Target) bool) (targets []Target) {
+// getCommitLinks returns the known links to commits among hashes.
+func (f *finder) getCommitLinks(hashes []object.Hash) (targets []Target) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, hash := range hashes {
-		if target, found := f.commitLinks[slice.Abbreviate(hash)]; found && isSelected(target) {
-			delete(f.commitLinks, target.Commit)
+		if target, found := f.commitLinks[slice.Abbreviate(hash)]; found {
 			target.Head = hash
 			targets = append(targets, target)
 		}
 	}
 	return targets
+}
+
+func (f *finder) addChildLocation(record []byte, location objectindex.Location) {
+	_, body, _ := pack.DecodeRecord(record)
+	commit, err := object.DecodeCommit(body)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index := 0; err == nil && index < len(commit.Parents) && len(f.childLocations) < maxCommitLinkCount; index++ {
+		f.childLocations[commit.Parents[index]] = location
+	}
+}
+
+// readChildSlices reads the commits and links of the slices that have a child of one of l.missing. The parent is in such a slice, or a
+// link names it, so a walk of the history needs the index only for its first commit.
+func (l *lookup) readChildSlices(ctx context.Context) error {
+	locations := map[object.Hash]objectindex.Location{}
+	l.mutex.Lock()
+	for _, hash := range l.missing {
+		if _, isLinked := l.commitLinks[slice.Abbreviate(hash)]; l.cache != nil && !isLinked && l.childLocations[hash].Length > 0 {
+			locations[hash] = l.childLocations[hash]
+			delete(l.childLocations, hash)
+		}
+	}
+	l.mutex.Unlock()
+	targets, err := l.reader.readMarkers(ctx, locations)
+	if err != nil {
+		return err
+	}
+	return l.readCommitsOf(ctx, targets, maxSiblingCommitsSize)
 }
 
 // readLinkedCommits reads those of l.missing that are commits with a known link. A walk of the history thus takes one request for a
@@ -116,11 +150,16 @@ func (l *lookup) readLinkedCommits(ctx context.Context) error {
 	if l.cache == nil {
 		return nil
 	}
-	targets := l.takeCommitLinks(l.missing, func(t Target) bool { return t.Address.CommitLength <= maxLinkedCommitsSize })
-	if len(targets) == 0 {
+	return l.readCommitsOf(ctx, l.getCommitLinks(l.missing), maxLinkedCommitsSize)
+}
+
+// readCommitsOf stores the commits of those of targets that have at most maxSize bytes of them, once in each lookup.
+func (l *lookup) readCommitsOf(ctx context.Context, targets []Target, maxSize int64) error {
+	l.commitWalk.Add(slices.DeleteFunc(targets, func(t Target) bool { return t.Address.CommitLength > maxSize })...)
+	if targets = l.commitWalk.TakeRound(maxRoundCount); len(targets) == 0 {
 		return nil
 	}
-	links, err := readCommits(ctx, l.reader, l.cache, targets)
+	links, err := readCommits(ctx, l.reader, targets, func(commits []slice.Record) error { return storeRecords(commits, l.cache.WriteRecord) })
 	l.addCommitLinks(links)
 	l.totalCount -= len(l.missing)
 	l.missing = slices.DeleteFunc(l.missing, func(hash object.Hash) bool {

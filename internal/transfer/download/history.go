@@ -3,8 +3,8 @@ package download
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
-	"sync"
 
 	"github.com/cuvela/bkv/internal/catalog"
 	"github.com/cuvela/bkv/internal/failure"
@@ -34,7 +34,7 @@ func (d *Downloader) fetchAncestors(ctx context.Context, commits []object.Hash, 
 	if err != nil {
 		return err
 	}
-	roots := f.takeCommitLinks(absent, func(Target) bool { return true })
+	roots := f.getCommitLinks(absent)
 	isLinked := map[object.Hash]bool{}
 	for _, root := range roots {
 		isLinked[root.Head] = true
@@ -43,43 +43,40 @@ func (d *Downloader) fetchAncestors(ctx context.Context, commits []object.Hash, 
 	if err != nil && len(locations) == 0 {
 		return err
 	}
-	var extents []*Extent
-	located := make([]Target, 0, len(locations))
-	for hash, location := range locations {
-		located = append(located, Target{Link: slice.Link{Commit: slice.Abbreviate(hash)}, Head: hash})
-		target, partial := &located[len(located)-1], catalog.GetPartialAddress(location)
-		extents = append(extents, &Extent{Address: partial, Length: slice.MarkerSize, Consume: func(marker []byte) error {
-			address, isValid := slice.DecodeMarker(marker)
-			if !isValid || catalog.GetPartialAddress(catalog.GetMarkerLocation(address)) != partial {
-				return failure.Errorf(failure.ErrCorrupt, "the marker of a slice is invalid")
-			}
-			target.Address = address
-			return nil
-		}})
-	}
-	if err := r.Read(ctx, extents); err != nil {
+	located, err := r.readMarkers(ctx, locations)
+	if err != nil {
 		return err
 	}
-	slices.SortFunc(located, func(a, b Target) int { return a.Head.Compare(b.Head) })
 	_, err = d.FetchCommits(ctx, append(roots, located...), limits)
 	return err
 }
 
-// Locate returns the location of an intact record of those of hashes that have one. It stores nothing. With an error, a server that has
+// readMarkers returns the slice of each commit in locations whose marker is intact, in the order of the hashes.
+func (r *Reader) readMarkers(ctx context.Context, locations map[object.Hash]objectindex.Location) ([]Target, error) {
+	targets, extents := make([]Target, len(locations)), make([]*Extent, len(locations))
+	for index, hash := range slices.SortedFunc(maps.Keys(locations), object.Hash.Compare) {
+		partial := catalog.GetPartialAddress(locations[hash])
+		extents[index] = &Extent{Address: partial, Length: slice.MarkerSize, Consume: func(marker []byte) error {
+			address, isValid := slice.DecodeMarker(marker)
+			if !isValid || catalog.GetPartialAddress(catalog.GetMarkerLocation(address)) != partial {
+				return failure.Errorf(failure.ErrCorrupt, "the marker of a slice is invalid")
+			}
+			targets[index] = Target{Link: slice.Link{Address: address, Commit: slice.Abbreviate(hash)}, Head: hash}
+			return nil
+		}}
+	}
+	err := r.Read(ctx, extents)
+	return slices.DeleteFunc(targets, func(t Target) bool { return t.Address.IsZero() }), err
+}
+
+// Locate returns a location of those of hashes that an index or a table lists. It reads no record. With an error, a server that has
 // not answered may have others.
 func (d *Downloader) Locate(ctx context.Context, hashes []object.Hash) (map[object.Hash]objectindex.Location, error) {
-	var mutex sync.Mutex
 	locations := map[object.Hash]objectindex.Location{}
 	if len(hashes) == 0 {
 		return locations, nil
 	}
-	l, err := d.runLookup(ctx, hashes, func() *lookup {
-		return &lookup{store: func(object.Hash, []byte) error { return nil }, onFound: func(hash object.Hash, location objectindex.Location) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			locations[hash] = location
-		}}
-	})
+	l, err := d.runLookup(ctx, hashes, func() *lookup { return &lookup{located: locations} })
 	if err == nil && len(l.missing) > 0 {
 		err = l.reader.GetFailure()
 	}

@@ -1,9 +1,11 @@
 package download
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -39,9 +41,9 @@ type serverIndex struct {
 // packUsage decides when the index file of a pack is read: once the lookups of its objects would cost as much.
 type packUsage struct {
 	hitCount int64
-	// indexSize is 0 until it is known. isDone is set once the file has been read, or cannot be.
+	// indexSize is 0 until it is known. loaded is set when a lookup begins to read the file, and closed when it has finished.
 	indexSize int64
-	isDone    bool
+	loaded    chan struct{}
 }
 
 func (s *server) openIndex(ctx context.Context) (_ *objectindex.Index, err error) {
@@ -75,8 +77,8 @@ func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary,
 		return boundary{}, err
 	}
 	searched = boundary{s, index, index.GetCursor()}
-	// The order of the hashes is random, so each prefix is a sample.
-	pending := slices.SortedFunc(slices.Values(l.missing), object.Hash.Compare)
+	// In this order each prefix is a random sample. In that of whole hashes it would lie in one run, which would then be read whole.
+	pending := slices.SortedStableFunc(slices.Values(l.missing), func(a, b object.Hash) int { return bytes.Compare(a[4:], b[4:]) })
 	for sampleCount := firstSampleCount; len(pending) > 0; sampleCount *= 4 {
 		if len(pending) <= 2*sampleCount || l.isStrict || l.needsEveryCopy {
 			sampleCount = len(pending)
@@ -135,31 +137,44 @@ func (l *lookup) readPackIndexes(ctx context.Context, s *server, index *objectin
 		usage := l.updateUsage(packID, func(usage *packUsage) { usage.hitCount += hitCounts[packID] })
 		// A single hit may be chance.
 		savedBytes := lookupCost * (usage.hitCount + (hitCounts[packID]-1)*int64(pendingCount)/int64(len(sample)))
-		if !usage.isDone && usage.hitCount >= minHitCount && savedBytes > max(usage.indexSize, firstSampleCount*runSearchCost) {
+		if usage.loaded != nil || (usage.hitCount >= minHitCount && savedBytes > max(usage.indexSize, firstSampleCount*runSearchCost)) {
 			group.Go(func() error { return l.readPackIndex(ctx, s, packID, min(savedBytes, maxPackIndexSize)) })
 		}
 	}
 	return group.Wait()
 }
 
-// readPackIndex adds the tables in the index file of a pack, if that has at most maxSize bytes.
+// readPackIndex adds the tables in the index file of a pack, if that has at most maxSize bytes. It waits for a concurrent lookup that does so.
 func (l *lookup) readPackIndex(ctx context.Context, s *server, packID codec.ID, maxSize int64) error {
-	indexPath := s.GetPacks().GetPackPath(packID, packstore.IndexSuffix)
-	info, err := s.Client.Stat(ctx, indexPath)
-	isClaimed := false
-	l.updateUsage(packID, func(usage *packUsage) {
-		isClaimed = err == nil && info.Size <= maxSize && !usage.isDone
-		usage.indexSize, usage.isDone = info.Size, usage.isDone || isClaimed || err != nil
+	indexPath, usage := s.GetPacks().GetPackPath(packID, packstore.IndexSuffix), l.updateUsage(packID, func(*packUsage) {})
+	if usage.indexSize == 0 {
+		info, err := s.Client.Stat(ctx, indexPath)
+		if errors.Is(err, fs.ErrNotExist) {
+			info.Size = math.MaxInt64
+		} else if err != nil {
+			return err
+		}
+		usage.indexSize = info.Size
+	}
+	loaded := make(chan struct{})
+	defer close(loaded)
+	usage = l.updateUsage(packID, func(current *packUsage) {
+		if current.indexSize = usage.indexSize; current.loaded == nil && current.indexSize <= maxSize {
+			current.loaded = loaded
+		}
 	})
-	if isClaimed {
-		var data []byte
-		data, err = s.Client.ReadImmutable(ctx, indexPath, 0, info.Size)
-		l.addTables(decodePackIndex(data))
+	if usage.loaded == loaded {
+		data, err := s.Client.ReadImmutable(ctx, indexPath, 0, usage.indexSize)
+		if l.addTables(decodePackIndex(data)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	} else if usage.loaded != nil {
+		select {
+		case <-usage.loaded:
+		case <-ctx.Done():
+		}
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return nil
 }
 
 func (f *finder) updateUsage(packID codec.ID, update func(*packUsage)) packUsage {

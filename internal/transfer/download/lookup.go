@@ -33,15 +33,16 @@ type lookup struct {
 	reader *Reader
 	// cache, if not nil, gets all commits of a slice of which one is needed.
 	cache backend.Cache
-	// store gets each intact record. onFound, if not nil, gets the location of each that store has accepted. Both are called concurrently.
+	// store gets each intact record, concurrently. If it is nil, located gets a location of each object instead.
 	store   objectcache.StoreFunc
-	onFound func(hash object.Hash, location objectindex.Location)
+	located map[object.Hash]objectindex.Location
 
 	missing    []object.Hash
 	totalCount int
 	// candidates has locations of this lookup that the finder does not keep, by the abbreviation of their hash.
 	candidateMutex sync.Mutex
 	candidates     map[object.Hash][]objectindex.Location
+	commitWalk     Walk
 	isTried        map[objectindex.Entry]bool
 	// hasCorruptCopy is set if a location of one of missing has no intact record, or if a slice could not be searched.
 	hasCorruptCopy bool
@@ -53,6 +54,9 @@ type lookup struct {
 func (l *lookup) run(ctx context.Context, hashes []object.Hash) error {
 	l.missing, l.candidates, l.isTried = slices.Clone(hashes), map[object.Hash][]objectindex.Location{}, map[objectindex.Entry]bool{}
 	l.totalCount = len(hashes)
+	if err := l.readChildSlices(ctx); err != nil {
+		return err
+	}
 	if err := l.readCandidates(ctx); err != nil || len(l.missing) == 0 {
 		return err
 	}
@@ -118,8 +122,13 @@ func (l *lookup) readCandidates(ctx context.Context) error {
 		var extents []*Extent
 		isStored := make([]bool, len(l.missing))
 		for index, hash := range l.missing {
-			if location, found := l.findUntried(hash); found {
+			location, found := l.findUntried(hash)
+			if found {
 				l.isTried[objectindex.Entry{Hash: hash, Location: location}] = true
+			}
+			if found && l.store == nil {
+				l.located[hash], isStored[index] = location, true
+			} else if found {
 				extents = append(extents, &Extent{
 					Address: catalog.GetPartialAddress(location), Offset: location.Offset, Length: int64(location.Length),
 					Consume: func(record []byte) (err error) {
@@ -130,6 +139,7 @@ func (l *lookup) readCandidates(ctx context.Context) error {
 			}
 		}
 		if len(extents) == 0 {
+			l.missing = deleteFlagged(l.missing, isStored)
 			return nil
 		}
 		err := l.reader.Read(ctx, extents)
@@ -168,8 +178,8 @@ func (l *lookup) storeRecord(query object.Hash, location objectindex.Location, r
 	} else if err != nil {
 		return false, localError{err}
 	}
-	if l.onFound != nil {
-		l.onFound(hash, location)
+	if l.cache != nil && pack.GetRecordKind(record) == object.KindCommit {
+		l.addChildLocation(record, location)
 	}
 	return true, nil
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -31,6 +32,10 @@ const (
 	// maxRequestCount and maxActiveBytes bound the requests in flight to one server.
 	maxRequestCount = 256
 	maxActiveBytes  = 16 << 20
+	// Concurrent requests share a link, and end at about the same time. So on a slow link the bytes in flight are those of
+	// windowDuration, and at least minActiveBytes, which bounds what an interruption loses.
+	windowDuration = time.Second
+	minActiveBytes = 64 << 10
 	// A read of minSplitCount requests, or of minSplitSize bytes, uses both servers.
 	minSplitCount = 2 * maxRequestCount
 	minSplitSize  = maxActiveBytes
@@ -40,7 +45,9 @@ const (
 type server struct {
 	*replica.Member
 	ranges packstore.RangeCache
-	budget *semaphore.Weighted
+	// budget has maxActiveBytes, and a request takes its share of windowSize.
+	budget     *semaphore.Weighted
+	windowSize atomic.Int64
 	// hasFailed puts the server last until it answers again.
 	hasFailed atomic.Bool
 	index     serverIndex
@@ -172,6 +179,9 @@ const (
 // Read passes an intact copy of each of extents to its Consume, and leaves the others without IsRead. It fails only if no server
 // has answered, or with the error of a Consume.
 func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
+	if len(extents) == 0 {
+		return nil
+	}
 	pending := slices.SortedFunc(slices.Values(extents), func(a, b *Extent) int {
 		return cmp.Or(slices.Compare(a.Address.Pack[:], b.Address.Pack[:]), cmp.Compare(a.getStart(), b.getStart()))
 	})
@@ -185,7 +195,7 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 		steps = steps[:3]
 	} else if !r.servers[1].hasFailed.Load() {
 		slices.SortStableFunc(steps, func(a, b [2]int) int { return a[1] - b[1] })
-		if batches := coalesceExtents(pending, stageAcrossSlices); len(batches) >= minSplitCount || totalSize >= minSplitSize {
+		if batches := r.servers[0].coalesceExtents(pending, stageAcrossSlices); len(batches) >= minSplitCount || totalSize >= minSplitSize {
 			// Each server takes the next batch when it has room, so a slow one gets few.
 			var next atomic.Int64
 			group, ctx := errgroup.WithContext(ctx)
@@ -201,7 +211,7 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 		index, stage := step[0], step[1]
 		selected := slices.DeleteFunc(slices.Clone(pending), func(e *Extent) bool { return e.IsRead || e.attempts[index].isExhausted })
 		if len(selected) > 0 {
-			if err := r.readBatches(ctx, index, stage, coalesceExtents(selected, stage), &atomic.Int64{}); err != nil {
+			if err := r.readBatches(ctx, index, stage, r.servers[index].coalesceExtents(selected, stage), &atomic.Int64{}); err != nil {
 				return err
 			}
 		}
@@ -226,13 +236,14 @@ type batch struct {
 }
 
 // coalesceExtents groups extents, which are sorted by their location.
-func coalesceExtents(extents []*Extent, stage int) (batches []batch) {
+func (s *server) coalesceExtents(extents []*Extent, stage int) (batches []batch) {
+	maxSize := min(max(s.windowSize.Load()/4, minActiveBytes/2), maxBatchSize)
 	for index, extent := range extents {
 		start, end := extent.getStart(), extent.getStart()+extent.Length
 		if index > 0 && stage != stageSingle {
 			last, previous := &batches[len(batches)-1], extents[index-1].Address
 			isSameSlice := previous.Offset == extent.Address.Offset && [4]byte(previous.Digest[:]) == [4]byte(extent.Address.Digest[:])
-			if previous.Pack == extent.Address.Pack && (isSameSlice || stage == stageAcrossSlices) && start-last.end <= maxGapSize && end-last.start <= maxBatchSize {
+			if previous.Pack == extent.Address.Pack && (isSameSlice || stage == stageAcrossSlices) && start-last.end <= maxGapSize && end-last.start <= maxSize {
 				last.extents, last.end = last.extents[:len(last.extents)+1], max(last.end, end)
 				continue
 			}
@@ -250,16 +261,31 @@ func (r *Reader) readBatches(ctx context.Context, index, stage int, batches []ba
 		group.SetLimit(maxRequestCount)
 		var err error
 		for position := next.Add(1) - 1; err == nil && position < int64(len(batches)); position = next.Add(1) - 1 {
-			weight := min(batches[position].end-batches[position].start, maxActiveBytes)
+			size := batches[position].end - batches[position].start
+			weight := min(size*(maxActiveBytes/max(s.windowSize.Load(), minActiveBytes)), maxActiveBytes)
 			if err = s.budget.Acquire(ctx, weight); err == nil {
 				group.Go(func() error {
 					defer s.budget.Release(weight)
+					defer s.measureWindow(r.session.Config.Environment.Now)()
 					return r.readBatch(ctx, index, stage, batches[position])
 				})
 			}
 		}
 		return cmp.Or(group.Wait(), err)
 	})
+}
+
+// measureWindow returns a function that follows a request, and sets s.windowSize from the rate of all requests since now.
+func (s *server) measureWindow(now func() time.Time) func() {
+	startTime, startBytes := now(), s.Client.GetCounters().ReceivedBytes
+	return func() {
+		elapsed := max(now().Sub(startTime), time.Millisecond)
+		size := min((s.Client.GetCounters().ReceivedBytes-startBytes)*int64(windowDuration/time.Millisecond)/elapsed.Milliseconds(), maxActiveBytes)
+		// A short request has too few bytes to show that the link is slow.
+		if size > s.windowSize.Load() || elapsed > 2*windowDuration {
+			s.windowSize.Store(size)
+		}
+	}
 }
 
 func (r *Reader) readBatch(ctx context.Context, index, stage int, b batch) error {
@@ -290,7 +316,7 @@ func (r *Reader) readBatch(ctx context.Context, index, stage int, b batch) error
 	if err = cmp.Or(consumeErr, err); stage == stageAcrossSlices {
 		// The bytes of a torn or displaced append are no corruption, if another file of the server has the slice.
 		suspects := slices.DeleteFunc(slices.Clone(b.extents), func(e *Extent) bool { return e.attempts[index].corruption == nil })
-		for _, part := range coalesceExtents(suspects, stageWithinSlice) {
+		for _, part := range s.coalesceExtents(suspects, stageWithinSlice) {
 			if err == nil {
 				err = r.readBatch(ctx, index, stageWithinSlice, part)
 			}

@@ -18,7 +18,8 @@ const (
 	firstRoundCount = 8
 	// With up to fewHeadCount seen branches, their slices are searched before the index, whatever the hashes are.
 	fewHeadCount = 4
-	// A table above largeTableSize is searched by range reads, each of about tableSearchCost bytes, until they have cost as much as the whole.
+	// A table above largeTableSize is searched by range reads, until they have cost as much as the whole. A search counts as
+	// tableSearchCost bytes for each key, and largeTableSize for its two round trips.
 	largeTableSize  = 16 << 10
 	tableSearchCost = 4 << 10
 )
@@ -31,6 +32,8 @@ type search struct {
 	skipped, unreadable []Target
 	skippedBy           boundary
 	large               []*largeTable
+	// isExhausted has the boundaries with which a lookup has visited every slice.
+	isExhausted map[boundary]bool
 	// headsByReference has the seen heads by the trees and the parents of their commits.
 	headsByReference map[object.Hash]Target
 	isReferenced     map[object.Hash]bool
@@ -135,7 +138,7 @@ func (l *lookup) searchLargeTables(ctx context.Context, tables []*largeTable) er
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxPackIndexCount)
 	for _, t := range tables {
-		if t.spentBytes += int64(len(l.missing)) * tableSearchCost; t.spentBytes < t.Header.TableLength {
+		if t.spentBytes += largeTableSize + int64(len(l.missing))*tableSearchCost; t.spentBytes < t.Header.TableLength {
 			group.Go(func() error {
 				entries, err := l.reader.searchEntries(groupContext, &Table{Address: t.Address, Header: t.Header}, l.missing)
 				for _, entry := range entries {
@@ -172,6 +175,11 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 	if err := l.runWalk(ctx, searched, l.listHeads()); err != nil || len(l.missing) == 0 {
 		return err
 	}
+	// What an operation needs was on the servers when it began, so one pass is enough for all its lookups.
+	if l.reader.isOperation && l.isExhausted[searched] {
+		l.hasCorruptCopy = l.hasCorruptCopy || len(l.unreadable) > 0
+		return nil
+	}
 	var others []Target
 	err := l.reader.run(ctx, searched.server, func(ctx context.Context) (err error) {
 		others, err = listUnindexed(ctx, searched)
@@ -193,7 +201,7 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 	l.walk.Restore(l.unreadable)
 	l.unreadable = nil
 	err = l.runWalk(ctx, searched, others)
-	l.hasCorruptCopy = l.hasCorruptCopy || len(l.unreadable) > 0
+	l.hasCorruptCopy, l.isExhausted[searched] = l.hasCorruptCopy || len(l.unreadable) > 0, err == nil && len(l.missing) > 0
 	return err
 }
 
@@ -212,7 +220,7 @@ func listUnindexed(ctx context.Context, searched boundary) (targets []Target, er
 	for _, move := range moves {
 		targets = append(targets, NewTarget(move.Ref, move.Move))
 	}
-	for _, link := range slices.Concat(progress.Links, progress.Unreadable) {
+	for _, link := range slices.Concat(progress.NewLinks, progress.Links, progress.Unreadable) {
 		targets = append(targets, Target{Link: link})
 	}
 	return targets, err
@@ -257,7 +265,12 @@ func (l *lookup) runWalk(ctx context.Context, searched boundary, heads []Target)
 		if err := l.visitSlices(ctx, round); err != nil || len(l.missing) == 0 {
 			return err
 		}
-		if err := l.walk.AddEarlierMoves(ctx, l.reader, round, 2*count); err != nil {
+		pendingCount := len(l.walk.pending)
+		if err := l.walk.AddEarlierMoves(ctx, l.reader, round, 4*count); err != nil {
+			return err
+		}
+		l.addCommitLinks(l.walk.pending[pendingCount:])
+		if err := l.readLinkedCommits(ctx); err != nil {
 			return err
 		}
 	}

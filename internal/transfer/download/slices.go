@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,9 +22,6 @@ const (
 	manySliceCount  = 32
 	// maxMoveCount bounds the moves that one round of a bulk download reads ahead.
 	maxMoveCount = 1 << 16
-	// A killed fetch repeats at most flushSize bytes, or those of flushInterval, and the requests that were in flight.
-	flushSize     = 32 << 20
-	flushInterval = 5 * time.Second
 	// sampleCount is the number of entries of a part's table that decide whether an earlier fetch has stored the part.
 	sampleCount    = 4
 	tableEntrySize = object.HashSize + pack.RangeSize
@@ -35,11 +30,8 @@ const (
 // sliceFetch is one call of FetchSlices.
 type sliceFetch struct {
 	*Reader
-	store backend.Store
-
-	flushMutex     sync.Mutex
-	unflushedBytes int64
-	lastFlush      time.Time
+	store   backend.Store
+	flusher *flusher
 }
 
 // FetchSlices stores the objects of roots and of the slices that they link to, up to the commits of the clone's graph. It reads no
@@ -53,7 +45,7 @@ func (d *Downloader) FetchSlices(ctx context.Context, roots []Target) error {
 	}
 	defer d.reportFindings(r)
 	local := d.session.Config.Local
-	f := &sliceFetch{Reader: r, store: local.Store, lastFlush: r.session.Config.Environment.Now()}
+	f := &sliceFetch{Reader: r, store: local.Store, flusher: newFlusher(local.Store, r.session.Config.Environment.Now)}
 	walk := Walk{IsNeeded: func(t Target) bool { return t.IsPart() || !local.Graph.ContainsPrefix(t.Commit[:]) }}
 	walk.Add(roots...)
 	// The records of one round are read beside the headers of the next.
@@ -153,43 +145,37 @@ func (f *sliceFetch) newSample(address slice.Address, header *slice.Header, isSt
 
 // storeSlice stores body, the records of nodes and blobs, and then the commits.
 func (f *sliceFetch) storeSlice(next *prefix, body []byte) error {
-	records, corruption := splitRecords(body)
-	if corruption == nil {
-		records = append(records, next.commits...)
+	count := len(next.commits)
+	err := visitRecords(body, func(entry pack.Entry, record []byte) error {
+		count++
+		return f.store.WriteRecord(entry.Hash, record)
+	})
+	if err == nil {
+		err = storeRecords(next.commits, f.store.WriteRecord)
 	}
-	if err := cmp.Or(storeRecords(records, f.store.WriteRecord), corruption); err != nil {
+	if err != nil {
 		return err
 	}
-	f.session.RecordReceived(len(records), next.GetRecordsLength())
-	f.flushMutex.Lock()
-	now := f.session.Config.Environment.Now()
-	f.unflushedBytes += next.GetRecordsLength()
-	isDue := f.unflushedBytes >= flushSize || now.Sub(f.lastFlush) >= flushInterval
-	if isDue {
-		f.unflushedBytes, f.lastFlush = 0, now
-	}
-	f.flushMutex.Unlock()
-	if isDue {
-		if err := f.store.Flush(); err != nil {
-			return localError{err}
-		}
-	}
-	return nil
+	f.session.RecordReceived(count, next.GetRecordsLength())
+	return f.flusher.recordStored(next.GetRecordsLength())
 }
 
-// splitRecords returns those records of data that decode. Each is identified by the hash of its content, so an altered one that
-// still decodes is an object to which nothing refers.
-func splitRecords(data []byte) (records []slice.Record, corruption error) {
+// visitRecords visits those records of data that decode, and then returns failure.ErrCorrupt if there are other bytes. Each record is
+// identified by the hash of its content, so an altered one that still decodes is an object to which nothing refers.
+func visitRecords(data []byte, visit func(entry pack.Entry, record []byte) error) error {
 	size := 0
 	for entry := range pack.ScanRecords(data) {
-		if !entry.Hash.IsZero() {
-			records, size = append(records, slice.Record{Hash: entry.Hash, Data: data[entry.Offset:][:entry.Length]}), size+entry.Length
+		if entry.Hash.IsZero() {
+			continue
+		} else if err := visit(entry, data[entry.Offset:][:entry.Length]); err != nil {
+			return localError{err}
 		}
+		size += entry.Length
 	}
 	if size != len(data) {
-		return records, failure.Errorf(failure.ErrCorrupt, "%d bytes of records cannot be decoded", len(data)-size)
+		return failure.Errorf(failure.ErrCorrupt, "%d bytes of records cannot be decoded", len(data)-size)
 	}
-	return records, nil
+	return nil
 }
 
 func storeRecords(records []slice.Record, store func(object.Hash, []byte) error) error {

@@ -73,16 +73,10 @@ func (r *Reader) ReadEntries(ctx context.Context, tables []*Table) error {
 
 // scanRecords adds the records that decode to t.Entries, which may have some from another copy.
 func (t *Table) scanRecords(data []byte) error {
-	var size int
-	for entry := range pack.ScanRecords(data) {
-		if !entry.Hash.IsZero() {
-			t.Entries, t.HasEntries, size = append(t.Entries, entry), true, size+entry.Length
-		}
-	}
-	if size != len(data) {
-		return failure.Errorf(failure.ErrCorrupt, "%d bytes of records cannot be decoded", len(data)-size)
-	}
-	return nil
+	return visitRecords(data, func(entry pack.Entry, _ []byte) error {
+		t.Entries, t.HasEntries = append(t.Entries, entry), true
+		return nil
+	})
 }
 
 // searchEntries returns the entries of hashes by range reads of t, whose header is known. It reads all of t if that fails.

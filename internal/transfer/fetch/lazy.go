@@ -21,9 +21,10 @@ const (
 // storeCommits stores the commits of heads, and their history unless that is deferred.
 func (r *reading) storeCommits(ctx context.Context, d *download.Downloader, heads []download.Target) error {
 	local, seenHeads := r.Config.Local, map[commitlog.RefID][]object.Hash{}
-	var knownGeneration int64
+	knownSequences, knownGeneration := map[commitlog.RefID]int64{}, int64(0)
 	for _, seen := range download.ListSeenHeads(r.Members...) {
 		seenHeads[seen.GetRef()], knownGeneration = append(seenHeads[seen.GetRef()], seen.Head), max(knownGeneration, seen.Generation)
+		knownSequences[seen.GetRef()] = max(knownSequences[seen.GetRef()], seen.Sequence)
 	}
 	// continued are the heads whose predecessor has its whole history in the graph. The history of the others may be deferred.
 	var continued, others []download.Target
@@ -47,9 +48,16 @@ func (r *reading) storeCommits(ctx context.Context, d *download.Downloader, head
 	}
 	limit := cmp.Or(r.Config.Environment.Sizes.EagerHistory, defaultEagerHistory)
 	limit += limit / 12 * int64(len(others))
-	// A head has at least one new ancestor for each generation that exceeds those of the seen heads.
-	isShort := func(head download.Target) bool { return (head.Generation-knownGeneration)*minCommitSize <= limit }
-	short := slices.DeleteFunc(slices.Clone(others), func(head download.Target) bool { return !isShort(head) })
+	// A head has a new push for each sequence, and at least one new ancestor for each generation that exceeds those of the seen heads.
+	estimateSize := func(head download.Target) int64 {
+		return max(min(head.Sequence-knownSequences[head.GetRef()], limit)*download.TypicalPushSize, min(head.Generation-knownGeneration, limit)*minCommitSize)
+	}
+	slices.SortStableFunc(others, func(a, b download.Target) int { return cmp.Compare(estimateSize(a), estimateSize(b)) })
+	remaining := limit
+	short := slices.DeleteFunc(slices.Clone(others), func(head download.Target) bool {
+		remaining -= max(estimateSize(head), 0)
+		return remaining < 0
+	})
 	if _, err := d.FetchCommits(ctx, short, download.CommitLimits{Size: limit}); err != nil {
 		return err
 	}

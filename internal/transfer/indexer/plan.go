@@ -34,7 +34,10 @@ func (u *update) planBatch(ctx context.Context, batch *catalog.Batch) (entries [
 	for _, move := range moves {
 		isNew[move.Slice] = isNew[move.Slice] || move.IsNew
 	}
-	walk.Add(sliceutil.Map(batch.Links, func(link slice.Link) download.Target { return download.Target{Link: link} })...)
+	for _, link := range batch.NewLinks {
+		isNew[link.Address] = true
+	}
+	walk.Add(sliceutil.Map(slices.Concat(batch.NewLinks, batch.Links), func(link slice.Link) download.Target { return download.Target{Link: link} })...)
 	walk.Add(sliceutil.Map(moves, func(move catalog.Move) download.Target { return download.NewTarget(move.Ref, move.Move) })...)
 	remainingSize := pack.GetTableSize(min(u.sliceLimit*entriesPerSlice, maxEntryCount))
 	for checkedCount := 0; !walk.IsDone() && len(batch.Slices) < u.sliceLimit && checkedCount < 4*u.sliceLimit && remainingSize > 0; {
@@ -74,10 +77,14 @@ func (u *update) planBatch(ctx context.Context, batch *catalog.Batch) (entries [
 			return nil, err
 		}
 	}
-	batch.Refs, batch.Links = append([]catalog.ChangedRef(nil), batch.Refs[refCount:]...), nil
+	batch.Refs, batch.Links, batch.NewLinks = append([]catalog.ChangedRef(nil), batch.Refs[refCount:]...), nil, nil
 	for !walk.IsDone() {
 		for _, target := range walk.TakeRound(maxSliceLimit) {
-			batch.Links = append(batch.Links, target.Link)
+			if isNew[target.Address] {
+				batch.NewLinks = append(batch.NewLinks, target.Link)
+			} else {
+				batch.Links = append(batch.Links, target.Link)
+			}
 		}
 	}
 	u.sliceLimit = min(4*u.sliceLimit, maxSliceLimit)

@@ -1,0 +1,74 @@
+# Reads of format 3, and an object index without a global order
+
+## The problem
+
+Format 2 had one length record. It told a reader which slices were new, and its offsets were the cursors of the object index. Format 3 has a record for each ref, and
+no skip links. Three costs of 0.4 also had to go:
+
+- Each lazy lookup read every entry after the index's cursor, and up to 256 of their tables. In a burst that was 290 KB for each lab.
+- `maintain` with nothing to do read 1.4 GB, and `log -n 10` 79 MB, at 200,000 pushes.
+- An export of 10,000 small values read 48 MB, of which 45 MB were lookups.
+
+## The catalog
+
+The index needs intervals of a log on which concurrent maintainers agree. A reader needs to know where the index ends, or a missing object costs the whole history.
+I only reasoned about the rejected options.
+
+| option | result |
+|---|---|
+| A watermark for each ref: its last indexed sequence | Rejected. With 3,000 branches and 10,000 tags each step would rewrite 200 KB. It is also inexact: a push can copy a linked slice to a server that has no move for it. |
+| Append slices parents first, so that the catalog is always closed under links; feed cursors in a replaced file | Rejected. The first move of a lab that joins late links to a year of history, so a rebuild has no bounded step. |
+| Newest first, with the frontier in a replaced file | Rejected. B skips a slice that A has listed, B's file replaces A's, A dies, and A's frontier is a permanent hole. |
+| **Newest first; the frontier and the feed cursors are in the batch, and a batch counts only if it names its predecessor** | Chosen. One file, one rule. A corrupt batch breaks the chain, so it is detected exactly, and a torn one is not mistaken for it. |
+
+An entry with the slice's digest as its key says that the index has that slice. Readers and maintainers stop there.
+
+An entry must name its slice, which may be in a side file. An offset in the catalog would fit in the old 24 bytes, but cost a round trip for each object. An absolute offset in the pack would need
+a listing of 40 KB for each side file. So entries have 31 bytes.
+
+**Wrong guess:** that the frontier could be plain links. A batch that had room for 64 of a day's 2,400 pushes stored the others, and the next one looked each up, which made the index's
+cache read whole runs: 82 MB a day for both servers. With a list of links that are known to be new, it is 14 to 31 MB, merges included.
+
+## Fetch
+
+| decision | alternative | measured |
+|---|---|---|
+| Records give their own hashes, so a large slice's table is not read | tables are 40 bytes an object, 80 KB for 2,000 | 3.6 KB of index for one push of 2,000 values, 15.5 KB for ten |
+| Read a ref's record once a slice links to the same ref | one round trip for each push | 16 round trips for 810 pushes on three branches |
+| That read passes slices that the walk already has | my first version stopped there, at each merge | 131 round trips before; 126 and 20 for a deferred history |
+| No progress file: commits are stored last, and four table entries sample a part | a file of 400,000 digests at 1.5 TB | an interrupted fetch and its resumption read 0.7% more than the records |
+| One second of the link in flight, and a flush every 2 s | 16 MiB and no flush: concurrent requests end together, and a kill at 90% of 5 MB lost everything | 1.3 MB is read again. A fast link pays one round trip |
+| A history beyond the eager limit is discarded, and sequences predict that | keeping the part that was read | see `log` below; a lazy clone of 336 pushes fell from 244 to 8 KB |
+
+## Lookups
+
+Stress tests had shown that the tracked heads should come before other labs' entries. With 3,000 tracked heads that is not enough: a search that took the newest heads first read
+68 KB for a key two pushes behind `main`. Preferring the links of the slices that earlier lookups have visited gives 33 KB, against 21 KB in a clone with one branch.
+
+The prototype for bulk reads stored each child's location beside its node, which changes the format and adds about 20% to nodes. A pack's `.index` has the same information, at 40 bytes
+an object. A lookup samples the index, and reads that file once it is cheaper than the remaining lookups. In the test that is 122 bytes a value, against 1,041 without the file.
+Two mistakes cost 11 MB of an export of 17: concurrent batches did not wait for the file, and a sample in hash order lay in one run, which was then read whole.
+
+`log` first read commits on demand in every walk. That doubled the bytes of a whole log on format 2, and a killed one no longer resumed. So the caller states the count that it expects.
+With the first round of a deferred history kept, `log -n 10` read 627 KB: the parents of those 50 commits had no known link, and each needed the index.
+
+## Measurements
+
+One run each, on a shared machine, through two `bkv-fileserver`s with 40 ms and 100 Mbit/s. The remote has 100 labs with 24 pushes a day, two daily merges of 50 labs into `main`, which each lab
+merges, a branch with pushes of 35 values of 16 bytes, and one push of a million such values. A test fixture wrote it, so `main`'s trees are smaller than real merges make them.
+
+| in a new lazy clone | 5,100 pushes | 24,500 pushes |
+|---|---|---|
+| the clone of `main`; an idle fetch | 36; 1.7 KB | 21; 1.7 KB |
+| `log -n 10` | 33 KB, 0.5 s | 34 KB, 0.5 s |
+| the whole `log` | 8.3 MB, 1.4 s | 35 MB, 3.4 s |
+| a cold `get` among a million keys | 24 KB, 0.8 s | 29 KB, 0.8 s |
+| an export of the 11,760 and 16,800 values of the small pushes | 1.3 MB, 1.5 s | 2.1 MB, 2.1 s |
+| an export of 10,000 of the million | | 6.5 MB, 2.3 s |
+| an update of both indexes with nothing to do | 65 KB | 60 KB |
+
+## Open
+
+- A whole history costs one request and about 750 bytes for each push, or more where small neighbours are coalesced. Format 2 embedded the commits of 64 pushes in a header. Only an ancestry index avoids that.
+- The export from one large push misses its target of 4 MB, because a part's table has 3 MB. Reading the records beside the first hit would avoid it.
+- A download does not restart on the other server if the first is slow. Only large ones share their requests between the two.
