@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -48,7 +49,8 @@ func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
 func (a *Absent) Append(ctx context.Context, m *replica.Member, entries []loss.Entry, addresses []slice.Address) error {
 	data := a.add(entries, addresses)
 	for retry := m.StartRetry(); len(data) > 0; {
-		if err := m.Client.Append(ctx, m.GetPath(absentPath), data); err == nil {
+		request := transport.Request{Operation: transport.OperationAppend, Path: m.GetPath(absentPath), Data: data}
+		if _, err := m.Client.RunBatch(ctx, 0, request); err == nil {
 			break
 		} else if err = retry.WaitAfterFailure(ctx, err); err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/objectwalk"
@@ -45,6 +46,9 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 	h.CheckCorruptions(ctx, false)
 	t.reportUnusable()
 	result.Problems, err = t.finish(ctx, err, "checked")
+	if len(t.Members) == 1 && errors.Is(err, failure.ErrPartial) {
+		err = nil // The caller has named only this server.
+	}
 	return result, err
 }
 

@@ -73,7 +73,8 @@ func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
 		} else if err != nil {
 			return Format{}, err
 		}
-		if format, err = decodeFormat(data); err == nil {
+		format, err = decodeFormat(data)
+		if other, isOther := errors.AsType[*backend.FormatError](err); err == nil || (isOther && other.Version == LatestVersion+1) {
 			break
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // A file that an append creates has an unsynced directory entry until some append syncs its directory. The
@@ -12,11 +14,15 @@ import (
 
 func isLockPath(name string) bool { return path.Base(path.Dir(name)) == "locks" }
 
-// createParent applies r.createsParent. The request itself shows whether a failure matters.
-func (s *server) createParent(r *request) {
-	if parent := path.Dir(r.path); r.createsParent && s.disk[parent] == nil && s.getFreeBytes() > 0 {
-		_ = s.disk.setEntry(parent, &file{isDirectory: true, hasUnsyncedEntry: true}, s.getTime())
+// createParent applies r.createsParent.
+func (s *server) createParent(r *request) error {
+	parent := path.Dir(r.path)
+	if !r.createsParent || s.disk[parent] != nil {
+		return nil
+	} else if s.getFreeBytes() == 0 {
+		return transport.ErrNoSpace
 	}
+	return s.disk.setEntry(parent, &file{isDirectory: true, hasUnsyncedEntry: true}, s.getTime())
 }
 
 // syncEntries follows an fsync of each directory above name. Among the siblings of name, only the results of a replace count on that.

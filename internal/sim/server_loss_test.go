@@ -103,8 +103,9 @@ func combineDisks(current, backup disk) disk {
 		return path.Dir(name) == "packs" || strings.HasPrefix(name, store+"/packs/")
 	})
 	for name, f := range backup {
-		if name = path.Join(store, trimStore(name)); strings.HasPrefix(trimStore(name), "packs") {
-			combined[name] = f.copyFile()
+		// An emptied server has no store directory for them.
+		if strings.HasPrefix(trimStore(name), "packs") && (store != "" || name == trimStore(name)) {
+			combined[path.Join(store, trimStore(name))] = f.copyFile()
 		}
 	}
 	return combined

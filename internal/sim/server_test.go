@@ -89,7 +89,9 @@ func (s *server) getFreeBytes() int {
 // applyRequest performs any operation but an append.
 func (s *server) applyRequest(r *request) (result reply) {
 	s.recordLockChange(r)
-	s.createParent(r)
+	if err := s.createParent(r); err != nil {
+		return reply{err: err}
+	}
 	f := s.disk[r.path]
 	switch {
 	case r.operation == operationReplace:
@@ -142,7 +144,9 @@ func (s *server) applyRequest(r *request) (result reply) {
 func (s *server) appendPiece(r *request, byteCount int) (err error) {
 	if r.file == nil {
 		r.bootCount = s.bootCount
-		s.createParent(r)
+		if err := s.createParent(r); err != nil {
+			return err
+		}
 		if r.file = s.disk[r.path]; r.file == nil && r.mustExist {
 			return fs.ErrNotExist
 		} else if r.file == nil {

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"reflect"
 	"slices"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // Options are the parameters of Update.
@@ -164,12 +164,9 @@ func (u *update) extendIndex(ctx context.Context) (hasWorked bool, err error) {
 func (u *update) appendToCatalog(ctx context.Context, data []byte) error {
 	return u.runWrite(ctx, func() error {
 		for retry := u.member.StartRetry(); ; {
-			err := u.member.Client.Append(ctx, u.member.GetPath(catalog.Path), data)
-			if errors.Is(err, fs.ErrNotExist) {
-				if err = u.member.Client.Mkdir(ctx, u.member.GetPath(replica.BucketDirectory)); err == nil || errors.Is(err, fs.ErrExist) {
-					err = u.member.Client.Append(ctx, u.member.GetPath(catalog.Path), data)
-				}
-			}
+			_, err := u.member.Client.RunBatch(ctx, 0, transport.Request{
+				Operation: transport.OperationAppend, Path: u.member.GetPath(catalog.Path), Data: data, CreatesParent: true,
+			})
 			if err == nil {
 				return nil
 			} else if err = retry.WaitAfterFailure(ctx, err); err != nil {

@@ -80,6 +80,16 @@ func (b *batch) addAppendOpen(serverPath string, write transport.Request) int {
 	return b.addOpen(1, serverPath, appendFlags)
 }
 
+// getAppendError returns the first error from the open at openIndex on. If the directory is missing, the failure of the mkdir before
+// the open is the cause, as on a full disk.
+func getAppendError(requests batch, replies []reply, openIndex int) error {
+	err := getFirstError(requests[openIndex:], replies[openIndex:])
+	if errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(getFirstError(requests, replies[:openIndex]), err)
+	}
+	return err
+}
+
 // runAppend is RunPipeline for an append and the requests that follow it.
 func (t *Transport) runAppend(ctx context.Context, s *session, write transport.Request, following []transport.Request,
 ) (replies []transport.Reply, err error) {
@@ -120,7 +130,7 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 			}
 			// An empty file may have been deleted, and created again by this append.
 			hasDurableEntry = syncsEntry || (hasDurableEntry && info.Size > 0)
-			appendErr := getFirstError(requests[openIndex:], replies[openIndex:entrySyncIndex])
+			appendErr := getAppendError(requests, replies[:entrySyncIndex], openIndex)
 			if err == nil && errors.Is(appendErr, fs.ErrNotExist) {
 				appendErr = errDeletedDuringAppend
 			}
@@ -201,7 +211,7 @@ func (t *Transport) addAppend(requests *batch, s *session, write transport.Reque
 	*requests = append(*requests, own...)
 	return func(replies []reply) (transport.Reply, error) {
 		info, err := replies[statIndex].decodeAttributes()
-		return transport.Reply{Info: info}, cmp.Or(getFirstError(own[openIndex:], replies[openIndex:entrySyncIndex]), err,
+		return transport.Reply{Info: info}, cmp.Or(getAppendError(own, replies[:entrySyncIndex], openIndex), err,
 			getDirectorySyncError(own[entrySyncIndex:], replies[entrySyncIndex:]))
 	}
 }

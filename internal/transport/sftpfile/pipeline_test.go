@@ -94,3 +94,14 @@ func TestPipelineContinuesAfterAnAbsentOptionalPathAndAppendsAgain(t *testing.T)
 		t.Errorf("RunPipeline returned %+v, expected an absent path and three appends", replies)
 	}
 }
+
+// A dangling link makes the mkdir fail as a full disk does, without a status that names the cause.
+func TestAppendReportsTheFailedCreationOfItsDirectory(t *testing.T) {
+	directory := t.TempDir()
+	MustSucceed(t, os.Symlink("absent", filepath.Join(directory, "a")))
+	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, directory, nil)
+	_, err := client.RunPipeline(t.Context(), []transport.Request{
+		{Operation: transport.OperationAppend, Path: "a/file", Data: []byte("one"), CreatesParent: true},
+	})
+	ExpectError(t, err, transport.ErrWriteFailed)
+}
