@@ -44,6 +44,7 @@ func forEachFormat(t *testing.T, serverCounts []int, test func(*testing.T, *fixt
 				f := &fixture{NewLocalWithFormat(t, serverCount, version), version}
 				f.Options.Remote.AllowPartial, f.Options.Remote.RetryTimeout = false, 2*time.Second
 				f.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+				f.AnnouncesReplacements = version == 3
 				test(t, f)
 			})
 		}

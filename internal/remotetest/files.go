@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/replica"
@@ -32,7 +31,7 @@ func (r *Remote) BackUp(index int) string {
 
 // ReplaceDisk empties a server's directory, and fills it from backup unless that is empty.
 func (r *Remote) ReplaceDisk(index int, backup string) {
-	if r.version == replica.FormatVersion {
+	if r.AnnouncesReplacements {
 		replacedRoots.Store(r.URLs[index], r.Roots[index])
 		r.T.Cleanup(func() { replacedRoots.Delete(r.URLs[index]) })
 	}
@@ -51,7 +50,7 @@ func (r *Remote) ReplaceDisk(index int, backup string) {
 	}
 }
 
-// replacedRoots maps the URL of each server of format 3 to its directory, from ReplaceDisk until AnnounceReplacements.
+// replacedRoots maps the URL of each server of a Remote with AnnouncesReplacements to its directory, from ReplaceDisk until AnnounceReplacements.
 var replacedRoots sync.Map
 
 // AnnounceReplacements does what the operator of a remote of format 3 must do before the repair that follows ReplaceDisk: it gives a
@@ -60,12 +59,13 @@ func AnnounceReplacements(repository *bkv.Repository, remoteName string) (needsA
 	target, _ := repository.GetRemote(remoteName) // the repair reports an unknown name
 	for _, url := range target.URLs {
 		if root, isReplaced := replacedRoots.LoadAndDelete(url); isReplaced {
+			needsAdmission = true
 			for _, path := range MustReturn(filepath.Glob(filepath.Join(root.(string), replica.StorePrefix+"*"))) {
 				MustSucceed(os.Rename(path, filepath.Join(root.(string), replica.StorePrefix+rand.Text())))
 			}
 		}
 	}
-	return selector.ReadVersion(GetStore(repository), target.Name) == replica.FormatVersion || GetDefaultFormat() == replica.FormatVersion
+	return needsAdmission || GetDefaultFormat() == replica.FormatVersion
 }
 
 // TakeBackups copies every server, and returns the function that restores the servers at indexes, or all.

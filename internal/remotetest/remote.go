@@ -18,6 +18,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/fileserver"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/replica"
 )
 
 // Remote is a remote for one test.
@@ -30,6 +31,9 @@ type Remote struct {
 	Options bkv.Options
 	// StripsAnnotations makes the clones of a local remote append commit entries as the first release does.
 	StripsAnnotations *atomic.Bool
+
+	// AnnouncesReplacements is set for a test that is written for every format, and runs on format 3. See AnnounceReplacements.
+	AnnouncesReplacements bool
 
 	version int
 	meter   *readMeter
@@ -57,7 +61,7 @@ type Server struct {
 func (s *Server) Close() { s.fileServer.Close() }
 
 func newRemote(t *testing.T, serverCount int) *Remote {
-	r := &Remote{T: t, version: GetDefaultFormat(), StripsAnnotations: &atomic.Bool{}, meter: &readMeter{}, claimTimes: &sync.Map{}}
+	r := &Remote{T: t, version: GetDefaultFormat(), AnnouncesReplacements: GetDefaultFormat() == replica.FormatVersion, StripsAnnotations: &atomic.Bool{}, meter: &readMeter{}, claimTimes: &sync.Map{}}
 	for range serverCount {
 		r.Roots = append(r.Roots, t.TempDir())
 		r.Servers = append(r.Servers, &Server{})
