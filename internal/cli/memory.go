@@ -11,7 +11,7 @@ import (
 const (
 	// memoryLimit makes the garbage collector keep the heap below 512 MiB.
 	memoryLimit = 400 << 20
-	// stepMemoryLimit keeps a command that runs repair steps below 256 MiB.
+	// stepMemoryLimit keeps a push, and a command that runs repair steps, below 256 MiB.
 	stepMemoryLimit = 200 << 20
 	// serviceMemoryLimit keeps a watcher that imports or exports below 64 MiB.
 	serviceMemoryLimit = 32 << 20
@@ -41,6 +41,9 @@ func tuneRuntime(commandName string) {
 	if isTransfer {
 		delay = shortTransferTime
 		setGCPercent(shortTransferGCPercent)
+		if os.Getenv("GOMEMLIMIT") == "" { // a fast link fills the heap before the delay has passed
+			debug.SetMemoryLimit(min(stepMemoryLimit, debug.SetMemoryLimit(-1)))
+		}
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(1)
 		}
@@ -73,7 +76,7 @@ func limitServiceMemory() {
 // a live heap that comes close to it, as the collector would then run without a pause.
 func applyMemoryLimit(commandName string) {
 	limit := int64(memoryLimit)
-	if commandName == "repair" || commandName == "maintain" || commandName == "sync" {
+	if commandName == "repair" || commandName == "maintain" || commandName == "sync" || commandName == "push" {
 		limit = stepMemoryLimit
 	}
 	limit = min(limit, debug.SetMemoryLimit(-1)) // see limitServiceMemory
