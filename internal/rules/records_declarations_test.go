@@ -81,7 +81,11 @@ func TestTextsMergeAsUsersSaveThem(t *testing.T) {
 		for _, rule := range []*Rule{newLogRule(`^\[`), {Strategy: RecordSet, RecordStart: `^\[`}, newSettingsRule("=")} {
 			for _, texts := range []versions[string]{{base, save(left), right}, {base, left, save(right)}, {save(base), save(left), save(right)}} {
 				merged, err := mergeSymmetrically(t, rule, texts[baseIndex], texts[leftIndex], texts[rightIndex])
-				if swapped := strings.NewReplacer("[c]", "[d]", "[d]", "[c]").Replace(expected); merged != save(expected) && merged != save(swapped) {
+				saveResult := save
+				if name == "no final newline" && texts[baseIndex] == base { // the other side has appended z=1 with a line break
+					saveResult = strings.Clone
+				}
+				if swapped := strings.NewReplacer("[c]", "[d]", "[d]", "[c]").Replace(expected); merged != saveResult(expected) && merged != saveResult(swapped) {
 					t.Errorf("%s, %s: %q merged to %q, %v", name, rule.Strategy, texts, merged, err)
 				}
 			}

@@ -122,7 +122,7 @@ func TestLogKeepsEditsOfRandomSections(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var lines versions[[]string]
 		var expected []string
-		hasEqualEdit := false
+		hasEqualEdit, hasOwnEdit := false, false
 		for section := range 2 + random.IntN(6) {
 			original := generateLines(random, random.IntN(3), 3)
 			edited := slices.Clone(original)
@@ -131,6 +131,7 @@ func TestLogKeepsEditsOfRandomSections(t *testing.T) {
 			edited = slices.Replace(edited, index, end, []string{"on", "off"}[random.IntN(3):]...)
 			editors := 1 + random.IntN(3) // a bit for each side
 			hasEqualEdit = hasEqualEdit || editors == 3 && !slices.Equal(edited, original)
+			hasOwnEdit = hasOwnEdit || editors != 3 && !slices.Equal(edited, original)
 			for index := range lines {
 				body := original
 				if editors&index != 0 {
@@ -142,7 +143,7 @@ func TestLogKeepsEditsOfRandomSections(t *testing.T) {
 		}
 		texts := mapVersions(lines, joinLines)
 		merged, err := (&Rule{Strategy: Log, RecordStart: "^section"}).Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
-		if err != nil && hasEqualEdit {
+		if err != nil && hasEqualEdit && hasOwnEdit {
 			continue // among other edits, a log cannot tell an equal edit from two different ones
 		}
 		if err != nil || !slices.Equal(merged, joinLines(expected)) {

@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // This file merges the strategies Log and RecordSet. A record is its text, so an edit is a deletion and an addition.
@@ -43,6 +44,11 @@ func (r *Rule) mergeLog(lines versions[*lineList], writer *recordWriter) error {
 		writer.writeFirstGap(texts, nil)
 	}
 	records := mapVersions(texts, func(text recordText) *recordSequence { return nameRecords(text.records[commonCount:]) })
+	for _, side := range sideIndexes {
+		if err := checkLastRecord(records, side); err != nil {
+			return err
+		}
+	}
 	names, err := mergeRecordNames(records, r.Strategy == RecordSet)
 	for _, name := range names {
 		found := findVersions(records, name)
@@ -50,6 +56,30 @@ func (r *Rule) mergeLog(lines versions[*lineList], writer *recordWriter) error {
 	}
 	writer.writeTrailer(texts)
 	return err
+}
+
+// checkLastRecord refuses a last record of side that may be a partial copy of a record that side lacks: a prefix without
+// a line break, or the first lines of a record that the other side added. The other side may complete a record of the base.
+func checkLastRecord(records versions[*recordSequence], side int) error {
+	base, own, other := records[baseIndex], records[side], records[getOtherSide(side)]
+	if len(own.names) == 0 {
+		return nil
+	}
+	lastName := own.names[len(own.names)-1]
+	last, text, missing := own.elements[lastName], getRowKey(lastName), listUnshared(base, own)
+	if !base.hasElement(lastName) {
+		missing = append(missing, listUnshared(other, own)...)
+	}
+	for _, name := range missing {
+		switch rest, isPrefix := strings.CutPrefix(getRowKey(name), text); {
+		case !isPrefix || rest == "":
+		case last.lines.terminators[last.end-1] == "":
+			return newTextTruncationError(text, side)
+		case rest[0] == '\n' && !base.hasElement(name) && !other.hasElement(lastName):
+			return fmt.Errorf("one side ends in the record %.40q, and the other added a record that continues it", text)
+		}
+	}
+	return nil
 }
 
 // mergeRecordNames applies the additions and deletions of both sides.

@@ -74,6 +74,14 @@ func (r *Rule) mergeSettings(lines versions[*lineList], writer *recordWriter) (e
 	splits := mapVersions(texts, func(text *settingsText) recordText { return text.split })
 	writer.writeFirstGap(splits, r.compileRecordStart())
 	headings := mapVersions(texts, func(text *settingsText) *sequence[recordSequence] { return &text.sections })
+	for _, side := range sideIndexes {
+		if lastLine := lines[side].getUnterminatedLine(); lastLine != "" && texts[side].seemsTruncated(texts[baseIndex]) {
+			return newTextTruncationError(lastLine, side)
+		}
+	}
+	if err := checkSpellings(headings, "section"); err != nil {
+		return err
+	}
 	for _, heading := range mergeOrder(headings) {
 		if err := mergeSection(findVersions(headings, heading), writer); err != nil && heading != "" {
 			return fmt.Errorf("in the section %.40q, %w", heading, err)
@@ -89,7 +97,7 @@ func (r *Rule) mergeSettings(lines versions[*lineList], writer *recordWriter) (e
 	if err != nil {
 		return fmt.Errorf("the merged settings would be malformed: %w", err)
 	}
-	return nil
+	return checkContinuations(lines, merged)
 }
 
 func mergeSection(sections versions[*recordSequence], writer *recordWriter) error {
@@ -99,15 +107,8 @@ func mergeSection(sections versions[*recordSequence], writer *recordWriter) erro
 			sections[index] = &recordSequence{}
 		}
 	}
-	// Many programs ignore the case of a name, so two sides must not add two spellings of one.
-	leftSpellings := map[string]string{}
-	for _, name := range listUnshared(sections[leftIndex], sections[baseIndex]) {
-		leftSpellings[strings.ToLower(name)] = name
-	}
-	for _, name := range listUnshared(sections[rightIndex], sections[baseIndex]) {
-		if spelling, isAdded := leftSpellings[strings.ToLower(name)]; isAdded && !sections[leftIndex].hasElement(name) && !strings.HasPrefix(name, "\n") {
-			return fmt.Errorf("one side added the setting %.40q, and the other %.40q", spelling, name)
-		}
+	if err := checkSpellings(sections, "setting"); err != nil {
+		return err
 	}
 	for _, name := range mergeOrder(sections) {
 		records := findVersions(sections, name)
