@@ -30,8 +30,23 @@ three values for each key, random resolutions, and about 33,000 nested merges.
 | The base of a recently resolved key is a conflict, which the heads' writes settle; a head's own value is no excuse | 45 | 6 | 0 |
 
 The check also counts a value that one head changed and restored, for which three-way merging takes the other side, so 6 is an upper bound.
-I did not classify those. The price is conflicts: of the nested merges, 1,877 conflict only in version 2, and 2,343 only in version 1.
+The next section classifies them. The price is conflicts: of the nested merges, 1,877 conflict only in version 2, and 2,343 only in version 1.
 42 are clean in both with different trees, and 13,293 with the same.
+
+## The possibly lost writes, classified
+
+That check was not kept, so a reviewer rebuilt it from the description, for the same 6,000 seeds. It is wider: it has all 115,060 merges, of which 33,709 are nested, and also
+writes that every head contains. So its counts contain the kinds of the 45 and the 6, but are not those numbers. It leaves out the key with a rule.
+
+| the merge lacks the last write, and | version 1 | version 2 (nested only) | verdict |
+|---|---|---|---|
+| a head that contains the write has another value, from a resolution that a head with the written value lacks | 284 | 29 | Right: a person chose that value. |
+| the write restored the value of a base, and the other side has such a resolution | 47 | 2 | The ordinary three-way result. |
+| no write or resolution gave the other side its value since the bases | 1 | 0 | **Wrong:** [RA1](bugs/bug-RA1-repeated-change-is-lost.md). |
+
+The counts are by a program, and 11 histories of these classes were read. The wrong one (seed 3715) reduces to a history whose bases are not nested, so version 2 would not have ended it.
+With the fix, that class is empty. Of 115,057 merges in version 1, 61 clean ones became conflicts, and no other got another hash. Each of the 61 would discard a write for an older value that its
+writer had seen. The first check missed most of them because it needs a write that descends from all others. They were not read one by one.
 
 ## Measurements
 

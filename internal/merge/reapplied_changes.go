@@ -1,0 +1,98 @@
+package merge
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// After two equal changes and a revert of one, the merge of several bases can have the changed value although the real
+// merges of those bases have the reverted one. A head that makes the change again then equals the base tree, and the
+// other head seems to have replaced a value that it has never written. This file finds those keys.
+
+// listReappliedKeys returns the keys in which step index keeps the value of one of its bases, which that side has not
+// written, over a value that the other side has written after that base. roots has the result of the fold before and after the step.
+func (m *merger) listReappliedKeys(ctx context.Context, folded *fold, index int, roots [2]object.Hash) (keys [][]byte, _ error) {
+	current, pair := folded.steps[index], folded.trees[index-1]
+	if len(current.bases) < 2 || m.nested != nil { // the base tree of version 2 has a conflict for such a key
+		return nil, nil
+	}
+	keepOurs := func(_ []byte, _, ours, _ value.Ref) (value.Ref, error) { return ours, nil }
+	var ownCommits [2][]object.Hash // those of the step's head, and those of the earlier heads
+	for _, base := range current.bases {
+		// replaced differs from the result in the keys where the result has the value of base, and the base tree has another.
+		replaced, err := tree.Merge(ctx, m.objects, m.getTree(base), roots[1], pair.Base, keepOurs)
+		if err != nil {
+			return nil, err
+		}
+		for change, err := range tree.Diff(ctx, m.objects, replaced, roots[1], nil) {
+			var values []value.Ref
+			if err == nil {
+				values, err = tree.GetInTrees(ctx, m.objects, []object.Hash{pair.Side, roots[0]}, change.Key)
+			}
+			isLost := err == nil && slices.Contains(values, change.Old)
+			for side := 0; side < len(ownCommits) && isLost && err == nil; side++ {
+				if ownCommits[side] == nil {
+					heads := [2][]object.Hash{{current.head}, listHeads(folded.steps[:index])}
+					ownCommits[side], err = m.readOwnCommits(ctx, heads[side], heads[1-side])
+				}
+				var isWritten bool
+				if err == nil && values[side] == change.Old {
+					isWritten, err = m.hasWrite(ctx, ownCommits[side], change.Key, change.Old, base)
+				} else if err == nil {
+					isWritten, err = m.hasWrite(ctx, ownCommits[side], change.Key, change.New, object.Hash{})
+				}
+				isLost = isWritten == (values[side] == change.Old)
+			}
+			if err != nil {
+				return nil, err
+			} else if isLost {
+				keys = append(keys, slices.Clone(change.Key))
+			}
+		}
+	}
+	return keys, nil
+}
+
+// readOwnCommits returns the ancestors of heads that otherHeads lack, and loads them into m.writeSets.
+func (m *merger) readOwnCommits(ctx context.Context, heads, otherHeads []object.Hash) ([]object.Hash, error) {
+	// ListNew is exact only for indexed commits, and no result may depend on what this clone has indexed.
+	if m.indexedGraph == nil {
+		m.indexedGraph = m.graph.Fork(m.objects)
+	}
+	if err := m.indexedGraph.Add(ctx, slices.Concat(heads, otherHeads)...); err != nil {
+		return nil, err
+	}
+	commits, _, err := m.indexedGraph.ListNew(ctx, heads, otherHeads)
+	if err != nil {
+		return nil, err
+	}
+	return commits, m.readWriteSets(ctx, commits)
+}
+
+// hasWrite reports whether one of commits, which m.writeSets has, may have written ref to key. Unless ancestor is zero,
+// only its descendants count.
+func (m *merger) hasWrite(ctx context.Context, commits []object.Hash, key []byte, ref value.Ref, ancestor object.Hash) (bool, error) {
+	for _, commit := range commits {
+		write, isWritten := m.writeSets[commit].writes[string(key)]
+		if m.writeSets[commit].hasAllKeys {
+			refs, err := tree.GetInTrees(ctx, m.objects, append([]object.Hash{m.getTree(commit)}, m.listParentTrees(commit)...), key)
+			if err != nil {
+				return false, err
+			}
+			write.value, isWritten = refs[0], slices.ContainsFunc(refs[1:], func(parent value.Ref) bool { return parent != refs[0] })
+		}
+		if !isWritten || write.value != ref {
+			continue
+		} else if ancestor.IsZero() {
+			return true, nil
+		}
+		if isDescendant, err := m.indexedGraph.IsAncestor(ctx, ancestor, commit); isDescendant || err != nil {
+			return isDescendant, err
+		}
+	}
+	return false, nil
+}

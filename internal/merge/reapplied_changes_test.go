@@ -1,0 +1,61 @@
+package merge
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
+)
+
+// addRevertedEqualChange returns two heads that have the value original of "k". Both have merged two labs' equal change
+// to changed, and then the first lab's revert. Their bases are the second lab's change and that revert.
+func (f *fixture) addRevertedEqualChange(options Options, original, changed string) (heads [2]object.Hash) {
+	root := f.addCommit(contents{"k": original, "unrelated": fmt.Sprint(len(f.hashes))})
+	first, second := f.addCommit(contents{"k": changed}, root), f.addCommit(contents{"k": changed}, root)
+	revert := f.addCommit(contents{"k": original}, first)
+	for index := range heads {
+		heads[index] = f.mustMerge(options, f.mustMerge(options, f.addCommit(nil, second), first), revert)
+		if actual := f.contents[heads[index]]["k"]; actual != original {
+			f.Fatalf("the value is %q, expected %q", actual, original)
+		}
+	}
+	return heads
+}
+
+func TestChangeThatIsMadeAgainAfterItsRevertIsNotLost(t *testing.T) {
+	defer func(count int) { maxProjectedKeyCount = count }(maxProjectedKeyCount)
+	for seed := range 24 { // the hashes decide the order of the steps
+		maxProjectedKeyCount = []int{100, 100, 0}[seed%3]
+		f, options := newFixture(t), Options{AllowsVersion2: seed%2 == 0}
+		original, changed := fmt.Sprint("ok ", seed), []string{"faulty", ""}[seed/12]
+		heads := f.addRevertedEqualChange(options, original, changed)
+		edited := f.addCommit(contents{"k": changed}, heads[0])
+		f.expectConflict(options, "k", "common ancestors conflict", edited, heads[1])
+		f.expectConflict(options, "k", "", f.addCommit(nil, heads[1]), edited, f.addCommit(nil, heads[1]))
+		options.Resolutions = map[string]Resolution{"k": {Take: TakeOurs}}
+		if actual := f.contents[f.mustMerge(options, edited, heads[1])]["k"]; actual != changed {
+			t.Errorf("seed %d: the resolved value is %q, expected %q", seed, actual, changed)
+		}
+	}
+}
+
+func TestRevertOfAChangeThatOnlyOneBaseHasMerges(t *testing.T) {
+	f := newFixture(t)
+	root := f.addCommit(contents{"k": "ok"})
+	changed, unchanged := f.addCommit(contents{"k": "faulty"}, root), f.addCommit(nil, root)
+	left, right := f.mustMerge(Options{}, f.addCommit(nil, changed), unchanged), f.mustMerge(Options{}, f.addCommit(nil, unchanged), changed)
+	f.expectContents(f.mustMerge(Options{}, f.addCommit(contents{"k": "ok"}, left), right), contents{"k": "ok"})
+}
+
+func TestKnownIssueFieldThatIsChangedAgainAfterItsRevertIsLost(t *testing.T) {
+	f, options := newFixture(t), Options{Rules: rules.Set{{Pattern: "k", Strategy: rules.JSON}}}
+	heads := f.addRevertedEqualChange(options, `{"a":"ok","b":0}`, `{"a":"faulty","b":0}`)
+	result, err := f.runMerge(options, f.addCommit(contents{"k": `{"a":"faulty","b":0}`}, heads[0]), f.addCommit(contents{"k": `{"a":"ok","b":7}`}, heads[1]))
+	if f.check(err); result.Status != StatusConflict && f.readTree(result.Tree)["k"] != `{"a":"faulty","b":7}` {
+		err = errors.New("the merge lacks the last edit of the field")
+	}
+	knownissue.ExpectFailure(t, "RA1", "the merge lacks the last edit", err)
+}
