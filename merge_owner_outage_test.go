@@ -1,15 +1,18 @@
 package bkv_test
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -55,8 +58,10 @@ func TestRevertedRangeLeavesACommitWhosePushIsLost(t *testing.T) {
 			analyst := losePulledPush(t, author, nil)
 			MustReturn(analyst.Pull(t.Context(), bkv.PullOptions{Branch: "lab/*"}))
 			MustReturn(analyst.Revert(t.Context(), "origin/lab/19", bkv.PickOptions{MergeOptions: bkv.MergeOptions{DryRun: true}}))
-			if err := revertLab(t, analyst, "lab/18"); !errors.Is(err, bkv.ErrInvalid) {
-				t.Errorf("the revert of lab/18 returned %v, expected ErrInvalid", err)
+			for _, branch := range []string{"lab/18", "lab/19"} { // no stored fact shows which of them has pulled the lost push
+				if err := revertLab(t, analyst, branch); !errors.Is(err, bkv.ErrInvalid) {
+					t.Errorf("the revert of %s returned %v, expected ErrInvalid", branch, err)
+				}
 			}
 		})
 	}
@@ -450,4 +455,42 @@ func TestExclusionRefusesTheLostHeadOfASplitBranch(t *testing.T) {
 	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
 	_, err := analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
 	expectRefusalThroughLab18(t, err)
+}
+
+// As above, but the first clone's push has compared both servers, and is killed between them.
+func TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	pushContext, killPush := context.WithCancel(ctx)
+	defer killPush()
+	var isArmed atomic.Bool
+	lab17 := cloneLab(t, servers.WithAppendHook(1, func(path string, data []byte) error {
+		if isArmed.Load() && IsEntryAppend(path, data) {
+			killPush()
+		}
+		return pushContext.Err()
+	}), "lab/17")
+	secondClone, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	ExpectPush(t, lab17, bkv.PushSaved, nil)
+	CommitKey(t, lab17, "other", "1")
+	isArmed.Store(true)
+	if _, err := lab17.Push(pushContext, bkv.PushOptions{}); err == nil {
+		t.Fatal("the killed push has succeeded")
+	}
+	servers.Servers[0].IsDown.Store(true)
+	PushPartially(t, secondClone, "calibration")
+	_, err := lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"})
+	expectOutageError(t, err)
+	servers.Servers[0].IsDown.Store(false)
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	SaveNewCommit(t, lab18, "run")
+	_, err = analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
+	if errors.Is(err, bkv.ErrInvalid) {
+		err = nil
+	} else if err == nil && ReadAllValues(t, analyst, "HEAD")["calibration/0"] != "" {
+		err = errors.New("the commit of lab/17 was merged")
+	}
+	knownissue.ExpectFailure(t, "TN5", "the commit of lab/17 was merged", err)
 }

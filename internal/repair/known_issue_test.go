@@ -124,13 +124,23 @@ func restoreFirstServerDuringOutage(t *testing.T, servers *Remote, save func(lab
 }
 
 func TestKnownIssueHealingReplacesTheUnsavedHeadOfARestoredServer(t *testing.T) {
+	expectReplacedHead(t, "gain")
+}
+
+// The two heads do not conflict, so a merge commit could keep both on the branch.
+func TestKnownIssueHealingReplacesAMergeableUnsavedHead(t *testing.T) {
+	expectReplacedHead(t, "offset")
+}
+
+// expectReplacedHead saves the key "gain", and pushes unsavedKey to a server that was restored to before that.
+func expectReplacedHead(t *testing.T, unsavedKey string) {
 	servers := startStrictRemote(t, 2)
 	var saved bkv.Hash
 	unaware := restoreFirstServerDuringOutage(t, servers, func(lab *bkv.Repository) {
 		saved = CommitKey(t, lab, "gain", "saved")
 		ExpectPush(t, lab, bkv.PushSaved, nil)
 	})
-	unsaved := CommitKey(t, unaware, "gain", "unsaved")
+	unsaved := CommitKey(t, unaware, unsavedKey, "unsaved")
 	ExpectPush(t, unaware, bkv.PushPartial, bkv.ErrPartial)
 	servers.Servers[1].IsDown.Store(false)
 	servers.RunMaintenanceStep()

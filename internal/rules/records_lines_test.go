@@ -69,30 +69,63 @@ func joinLines(lines []string) []byte { return []byte(strings.Join(lines, "\n") 
 
 // TestLogMatchesGit compares the merges of distinct lines in which git finds no conflict.
 func TestLogMatchesGit(t *testing.T) {
+	visitGitMerges(t, func(*rand.Rand) func(int, bool) []string {
+		lineCount := 0
+		return func(count int, _ bool) (lines []string) {
+			for ; count > 0; count, lineCount = count-1, lineCount+1 {
+				lines = append(lines, fmt.Sprint(lineCount))
+			}
+			return lines
+		}
+	}, func(texts versions[[]string], merged, expected []string, err error) bool {
+		return err != nil && mayRecordsConflict(texts) || slices.Equal(merged, expected)
+	})
+}
+
+// Repeated lines have no identity, so a log may conflict, or order them otherwise. It must not lose or double one.
+func TestLogKeepsTheRepeatedLinesOfGit(t *testing.T) {
+	cleanCount := 0
+	visitGitMerges(t, func(random *rand.Rand) func(int, bool) []string {
+		distinctCount := 3 + random.IntN(12)
+		return func(count int, isBase bool) []string {
+			if isBase {
+				return generateLines(random, count, distinctCount)
+			}
+			return generateLines(random, count, distinctCount+3)
+		}
+	}, func(_ versions[[]string], merged, expected []string, err error) bool {
+		if err == nil {
+			cleanCount++
+		}
+		return err != nil || slices.Equal(slices.Sorted(slices.Values(merged)), slices.Sorted(slices.Values(expected)))
+	})
+	if cleanCount < 91 {
+		t.Errorf("only %d merges were clean", cleanCount)
+	}
+}
+
+// visitGitMerges requires isAccepted for the merge under Log of each generated text in which git finds no conflict.
+func visitGitMerges(
+	t *testing.T, newGenerator func(*rand.Rand) func(count int, isBase bool) []string,
+	isAccepted func(texts versions[[]string], merged, expected []string, err error) bool,
+) {
 	if _, err := exec.LookPath("git"); err != nil {
 		t.Skip("git is not installed")
 	}
 	directory, cleanCount := t.TempDir(), 0
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		lineCount := 0
-		generateNewLines := func(count int) (lines []string) {
-			for ; count > 0; count, lineCount = count-1, lineCount+1 {
-				lines = append(lines, fmt.Sprint(lineCount))
-			}
-			return lines
-		}
-		base := generateNewLines(10 + random.IntN(40))
-		texts := versions[[]byte]{joinLines(base)}
+		generateNewLines := newGenerator(random)
+		lines := versions[[]string]{generateNewLines(10+random.IntN(40), true)}
 		for _, side := range sideIndexes {
-			lines := slices.Clone(base)
+			lines[side] = slices.Clone(lines[baseIndex])
 			for range 1 + random.IntN(3) {
-				start := random.IntN(len(lines) + 1)
-				end := min(len(lines), start+random.IntN(3))
-				lines = slices.Replace(lines, start, end, generateNewLines(random.IntN(3))...)
+				start := random.IntN(len(lines[side]) + 1)
+				end := min(len(lines[side]), start+random.IntN(3))
+				lines[side] = slices.Replace(lines[side], start, end, generateNewLines(random.IntN(3), false)...)
 			}
-			texts[side] = joinLines(lines)
 		}
+		texts := mapVersions(lines, joinLines)
 		for index, name := range []string{"base", "left", "right"} {
 			if err := os.WriteFile(filepath.Join(directory, name), texts[index], 0o600); err != nil {
 				t.Fatal(err)
@@ -104,10 +137,7 @@ func TestLogMatchesGit(t *testing.T) {
 		}
 		cleanCount++
 		merged, err := newLogRule("").Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
-		if err != nil && mayRecordsConflict(mapVersions(texts, func(text []byte) []string { return strings.Fields(string(text)) })) {
-			continue
-		}
-		if !slices.Equal(merged, expected) {
+		if !isAccepted(lines, strings.Split(string(merged), "\n"), strings.Split(string(expected), "\n"), err) {
 			t.Errorf("seed %d: %q merged to %q, %v; expected %q", seed, texts, merged, err, expected)
 		}
 	}

@@ -353,7 +353,9 @@ func FuzzMerge(f *testing.F) {
 				}
 			}
 			if merged, err := rule.Merge(base, base, left); err == nil {
-				if !rule.HasSameContent(left, merged) {
+				// Only a declared text may be reordered.
+				differences, err := rule.Compare(left, merged)
+				if !rule.HasSameContent(left, merged) || rule.Strategy == Union && (err != nil || len(differences) > 0) {
 					t.Errorf("%s: merged to %q", rule.Strategy, merged)
 				}
 			}
