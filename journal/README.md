@@ -67,7 +67,6 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [merge.md](merge.md): Merging many heads, deterministically
 - [nested-bases.md](nested-bases.md): Version 2 of the merge algorithm, for nested bases
 - [resolutions.md](resolutions.md): Conflicts among many heads
-- [commit-ownership.md](commit-ownership.md): Whose commit is it? `--exclude` and `revert A..B`
 - [globs-and-reset.md](globs-and-reset.md): One glob grammar, `reset REV`, and a lab's pull of `main`
 - [commit-ownership.md](commit-ownership.md): Whose commit is it? `--exclude` and `revert A..B`
 - [declared-rules.md](declared-rules.md): Text merges are declared
@@ -104,6 +103,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [review.md](review.md): Independent review of the protocol
 - [healing-review.md](healing-review.md): Independent review of self-healing
 - [fault-test-review.md](fault-test-review.md): Review of the changed tests, and of the claims that no fix exists
+- [known-issue-outcomes.md](known-issue-outcomes.md): The outcome of each known issue of release 0.4
 - [user-check.md](user-check.md): A new user's check of arguments, rules, conflicts, files and setup
 - [final-check.md](final-check.md): Independent check after the last fixes
 - [last-round.md](last-round.md): The corrections of 0.4

@@ -33,7 +33,7 @@ so the branch whose first head descends from the other's has pulled. What remain
 It also took the surviving server's last head for B. If two clones had pushed to different servers, the lost head does not descend from that one
 (`TestExclusionRefusesTheLostHeadOfASplitBranch`), so B is now the last head whose push compared both servers.
 
-**Not covered,** by reasoning only: that last push is itself killed between the servers, a second clone of the branch then pushes to the other server alone, and that server is lost. Covering
+**Not covered** (`TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush`): that last push is itself killed between the servers, a second clone of the branch then pushes to the other server alone, and that server is lost. Covering
 it needs each move to state that it was saved on both servers.
 
 **A wrong guess.** I expected the new code to be half as long. Without authors and copy flags it is about as long as the old, because the bound is new. Its gain is that it reads

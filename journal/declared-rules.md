@@ -31,6 +31,20 @@ right for a log and wrong for settings, with the same bytes.
 My own wrong guess was to attach blank lines only to the following record. A first record that moves then has none, and runs into its
 predecessor. The models found that within 100 seeds. Using the diff to find moved records failed too: for a swap it blames only one of the two.
 
+## Truncated sides and spellings
+
+A tester then found wrong merges of four kinds. Each is now a conflict, except the last.
+
+| kind | example | now |
+|---|---|---|
+| Two spellings of one name | `[c]` and `[C] ; new`; also a deletion against a respelling | Names and headings are compared without case, white space, quotes and a comment, only to raise a conflict. |
+| A partial copy | `z=1` for `z=100`; `gain=0.9` beside `gain=0.97` | A conflict, on the evidence of a missing line break, as in tables. |
+| A line that continues | Two sides put different lines after a backslash | A conflict. Joining the lines would guess, since a Windows path also ends so. |
+| A removed line break | One side's missing line break was applied to the other side's last line | The line keeps it. Under `union` that would change the bytes of 0.4, so it conflicts. |
+
+Refusing every new last line without a line break would be simpler, but editors save that daily. So a *new* last setting merges as its side has it.
+Of the 3,000 golden texts, 202 results gained a line break, 46 became conflicts, and none changed otherwise.
+
 ## Agreement with release 0.4
 
 Both ran in one process, on the same inputs.

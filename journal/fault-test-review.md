@@ -264,3 +264,52 @@ These tests were added in that range, and then changed. The verdicts are by read
 
 `TestRepairFindsARetainedPushWhoseSliceTheCloneHasForgotten` failed in 8 of 12 runs, because the search took random bytes of a marker for the start of a header (YP6).
 The product was corrected, and the test is unchanged.
+
+## After release 0.4
+
+A model that wrote none of the changes read the differences of the tests from c9f5b82 to 7348f2d, outside the packages of format 3. It ran the old workload or test on the new code where a row says so.
+Of 1,858 test names of 0.4, 86 are gone. Each has a successor or a row below, and the package moves lost none.
+
+| test | change | verdict |
+|---|---|---|
+| `TestLogMatchesGit` | Only distinct lines. | Weaker than the contract needs: nothing checked repeated lines. `TestLogKeepsTheRepeatedLinesOfGit` has the old workload again. 91 merges are clean, each with git's lines. |
+| `TestLogKeepsEditsOfRandomSections` | Any conflict passed if an edit was equal. | Too wide. It now also needs another edit, as the manual says. |
+| `TestLogKeepsEveryEdit` | Four merges became conflicts, and two have another order. | Right: each follows from the manual's table. No case is missing. Under `log`, one of two different moves is dropped, which 0.4 kept. That is documented. |
+| `FuzzMerge` | Compares the records of a text, and not their order. | Weaker for `union`, whose order matters. Restored. |
+| The two models whose rate of clean merges became `mayRecordsConflict` | Each conflict needs a cause. | Right. The checks of the results are the same. |
+| The other tests of `union`, and the nine expected failures | A declaration. | Right. Some now require the exact merge. |
+| `TestGoldenHashes`, `TestReleasedMergesKeepTheirBytes`, `TestDifferentMovesOfOneLineConflict` | Other inputs or digests. | Right. 3,000 results of 0.4 pin `union`. |
+| The tests of GR1 and GR2 | Run in both versions. GR2 takes the newest value. | Right. The old policy remains, as a case that must conflict. |
+| `TestRevertedRangeLeavesACommitWhosePushIsLost` | Reverts one commit of the uninvolved lab, instead of its range. | A documented refusal, but nothing asserted it. It is asserted now. |
+| `TestExclusionRefusesACommitWhosePushIsLost`, the offline one, `TestExclusionRefusesAnUnfetchedPush`, `TestOwnerIsKnownAfterTheAcceptedLossOfAnotherBranchsHead` | Their controls need a fetch, or `ExcludeFetchedOnly`. | Weaker, by a documented contract. Every refusal remains, and one now covers a shared author. |
+| `TestHeadThatMayHaveBeenSavedHasNoSavedRival` | Deleted. | Weaker: it was the unit test of an accepted loss, a fence and a missing receipt. Restored for `listRivals`. Six cases pass unchanged. Four need the recovered branch that a repair writes, and one a descendant. So if that branch's entry is lost too, a head that a repair has published can move to `recovered/`. |
+| `TestExportKeepsImportThatRelease03Overwrote`, and `…AndCommitted` | Deleted. | Weaker: they guard an only copy, and the successor lacks a version that the record lists as committed. Restored as one test. |
+| The other tests of the records of 0.3 | Deleted or combined. | Right, by a documented contract: no such record is trusted. |
+| `TestUnattendedScriptCommitsAnIncompleteImport` | Deleted with the manual's script. | Weaker: that script must keep working. Restored with the script of 0.4. |
+| `TestUnreadableTreeBeforeTheImportHidesNoRepeatedEdit` | Deleted with the search for repeated edits. | Weaker, by a contract that markers replace. A reverted value that `put KEY VALUE` or a clone of 0.4 had stored is now imported again, where 0.4 conflicted. |
+| The tests of `put` over a staged import, and of birth times | Another directory overwrites the key, or the test is deleted. | Right: that `put` exits 2. |
+| `TestFileExportedUnderAnotherPathIsNoEdit`; the models of files | One more import; a commit before `put`; fewer exemptions. | Right. |
+| That of YH3 | Asserts the listing and a warning. | Right for a limit; see below. |
+| `TestFetchOfATagFails…`, and three tests that add `Admit` | The old case is the fix of YL4; readmission is explicit. | Right. The refusal stays, for a tag of another remote. |
+| The former expected failures of XS5, YG5, YQ5, YP5, YQ4, YL4, YN2 and YN8 | Regular tests. | Right, with the same faults. |
+| Tests without the stub of `StartUpkeep`; the read-back limit in format 1; the probe's sync | More coverage, or one more sync. | Stricter, or right. |
+| `TestMatchAgreesWithRegexp`, the simulator's setup, the sharding, and fixtures that only compile | Moved or adapted. | Right. No seed or limit changed. |
+
+The reviewer changed three tests too, and **nobody else has checked these**. `TestTextsMergeAsUsersSaveThem` and three unreleased digests expect a line break that a merge used to remove.
+The setup of `TestLastWriteOfAKeyWithTwoValuesSurvivesRegularBases` had a merge that lost a write (RA1). It now expects that conflict, and writes the old merge commit itself, with the same hash.
+
+### Claims
+
+A claim is accepted only if two histories that need different results cannot be told apart, and no safe answer is usable.
+
+| id | verdict | reason |
+|---|---|---|
+| YH3 | Accepted | The two histories have the same commits. Listing the merge with a warning omits nothing, and a refusal would end `log --until` for good after one wrong clock. |
+| KB7 | Accepted | The commits are equal. A conflict would not help, since a truncated file that only one side changed needs no merge, and refusing each deletion of last rows is unusable. |
+| TF8 | Accepted | The files are equal. bkv already gives the safe answer, and `--append-only` supplies the fact. |
+| KB17 | In part | A closed file has no writer to find, and any delay is too short for some pause. But Windows can report a writer that has the file open, so that case stays open. |
+| KB6 | In part | Without a unique key, the conflict would hit any two edits of a row. For renumbering, a conflict is usable now that `stable_rows` turns it off, as it does for KB36. |
+| LIM12 | In part | The push cannot be refused without refusing every push in an outage. With conflicting heads, healing must drop one, or keep a whole server out of service. But healing sees both heads, and can merge those that do not conflict. |
+| UF5 | Not accepted | The export cannot see the write at that instant. But it can keep the replaced file until the next export, which can compare and report it. The note itself names an unused exchange on macOS. |
+| XV5 | Not accepted | No two histories are given. bkv's own retries can use up the reserve, and nobody has ruled out a fence that needs no space. |
+| KB27 | Not accepted | Its own note describes a fix, and format 3 writes fragments. |

@@ -15,3 +15,5 @@ because programs keep complete files open for days. The next import stages the r
 **Test.** `TestFileOfPausedWriterThatClosedItIsSkipped` is an expected failure.
 
 **Cost.** `--min-age`, or a temporary name, avoids it.
+
+**Review after 0.4.** Accepted as a limit for a closed file or another machine. An open writer on a system without leases stays open. See [fault-test-review.md](../fault-test-review.md#after-release-04).

@@ -32,3 +32,5 @@ A later tester found four more cases in which a repair or a push failed on such 
 
 **Tried for checkpoints.** Appended in pieces like an index file, the test's checkpoint of 55 KB arrived, but `repair` then failed on a replication cursor
 of 63 KB, so that was undone. Cursors cannot be rewritten in place, as one lists lost heads. They would need a pointer to a file that is named by its digest.
+
+**Review after 0.4.** Not accepted as a limit. See [fault-test-review.md](../fault-test-review.md#after-release-04).

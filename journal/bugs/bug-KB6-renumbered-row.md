@@ -33,3 +33,5 @@ if no shorter script shows it, and then only for an equal row or the new cases w
 
 A conflict for every tie was rejected: appending a channel with default values would conflict with an edit of any equal channel.
 A conflict for the second pair would end merging by cell.
+
+**Review after 0.4.** Accepted as a limit for a row without a unique key. Renumbering stays open. See [fault-test-review.md](../fault-test-review.md#after-release-04).

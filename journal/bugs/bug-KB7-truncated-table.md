@@ -9,3 +9,5 @@ A conflict for every deleted last row would refuse real deletions, and still mis
 the key. A file that ends inside a row does conflict.
 
 `TestTableTruncatedBetweenRowsConflicts` is the expected failure.
+
+**Review after 0.4.** Accepted as a limit. See [fault-test-review.md](../fault-test-review.md#after-release-04).

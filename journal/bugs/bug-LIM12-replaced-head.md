@@ -20,3 +20,5 @@ out of service until a person merges. Healing drops the head, and no commit is l
 true in either case.
 
 Requiring both servers for every push would remove LIM12, and requiring the first would remove LIM10. Both stop pushes during an outage, which the design does not accept.
+
+**Review after 0.4.** Accepted as a limit for conflicting heads. Mergeable heads stay open. See [fault-test-review.md](../fault-test-review.md#after-release-04).

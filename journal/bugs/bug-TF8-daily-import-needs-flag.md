@@ -17,3 +17,5 @@ an expected failure. The script passes (a) and fails (b).
 **Cost.** None.
 
 **After 0.4.** `--append-only` declares the fact, and such a log is imported at once (`TestRotatedAppendOnlyLogWithOpenWriterIsImportedAtOnce`). Undeclared, (b) stays open.
+
+**Review after 0.4.** Accepted as a limit. See [fault-test-review.md](../fault-test-review.md#after-release-04).

@@ -38,3 +38,5 @@ Two other parts are fixed. The check runs during every outage, whatever the auth
 excluded head's author is refused (`TestOfflineExclusionRefusesACommitOfTheExcludedAuthorAfterALoss`), so labs with one author then need a server.
 
 **Outcome.** Fixed by replacing the mechanism; see [commit-ownership.md](../commit-ownership.md). The text above describes release 0.4.
+
+**Review after 0.4.** The case that it does not cover is reproduced by `TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush`. See [fault-test-review.md](../fault-test-review.md#after-release-04).

@@ -13,3 +13,5 @@ Moving the old file away first would catch that write, but a reader, a kill or a
 macOS has an exchange of its own, which is not used, because it could not be tested.
 
 **Test.** `TestKnownIssueSuspendedOpenWritesToTheReplacedFile` and `TestKnownIssueRenameBeforeAReplacementWithoutExchangeIsLost` are expected to fail.
+
+**Review after 0.4.** Not accepted as a limit. See [fault-test-review.md](../fault-test-review.md#after-release-04).

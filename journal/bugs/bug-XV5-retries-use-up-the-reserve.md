@@ -14,3 +14,5 @@
 
 **Open.** Other writes can still take that space: another program, an earlier release, or the entries of thousands of retries. No pack may be truncated without its seal.
 `TestKnownIssueInterruptedCopiesStayOnceTheReserveIsUsed` is the expected failure.
+
+**Review after 0.4.** Not accepted as a limit. See [fault-test-review.md](../fault-test-review.md#after-release-04).

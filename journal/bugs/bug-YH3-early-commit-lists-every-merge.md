@@ -14,3 +14,5 @@
 In the first history only the commit dated 5 had a wrong clock, and the merge was made at 105. In the second the clock was 110 ahead until it was corrected before that commit, and the merge
 was made at -5. Both give the same bytes, because a merge has no time, and cannot get one without changing its hash on each machine. `log --until 50` must omit the merge in the first, and list it in the second. So
 every program is wrong in one. The manual promises the merges that *can* have been made in the period, and an omission would break that promise.
+
+**Review after 0.4.** Accepted as a limit. See [fault-test-review.md](../fault-test-review.md#after-release-04).

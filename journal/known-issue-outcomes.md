@@ -1,0 +1,111 @@
+# The outcome of each known issue of release 0.4
+
+The first 61 rows are the known issues of 0.4 (c9f5b82), in the order of its README. Of those, 11 are fixed, 10 ended by a change of the contract, and 3 are limits that an independent
+[review](fault-test-review.md#after-release-04) has checked. 33 are open, and 4 more are open in part. The other 40 rows were found afterwards.
+
+An open issue's format 3 rule is read from [the specification](../docs/format/remote-3.md). **No such rule has been tested against its issue**, and formats 1 and 2 keep the issue.
+The test of an open issue is an expected failure, unless the row says otherwise. Each named test was checked to exist.
+
+| issue | outcome | how, or the rule that will end it | test |
+|---|---|---|---|
+| KB14 | open | Format 3: one record for each ref, so no entry depends on another writer's unacknowledged bytes. | `TestKnownIssueFailedSyncOfAKilledWriterBreaksALaterPush` |
+| TA7 | open | Format 3: an append counts only if one handle wrote and synced every byte. | `TestKnownIssueLateSyncHidesTheWritebackErrorOfTheNextAttempt` |
+| KB15 | open | Format 3: a slice that was whole at the seal is never removed. | `TestKnownIssueTruncateFromBeforeARestoreCutsAPausedPush` |
+| TS5 | open | Format 3: the upgrade fences out releases 0.1 to 0.4. | `TestKnownIssueEarlierReleaseHealsARetiredServerWithoutDerivedFiles` |
+| TO1 | open | Format 3: the upgrade fences out releases 0.1 to 0.4. | `TestKnownIssueLabReportsTheLostEpochsOfAnEarlierRelease` |
+| UO7 | open | Format 3: only `repair --admit` changes the members, which have identities. | `TestKnownIssueOldBackupWithALostPushTakesTheOtherServerOutOfService` |
+| UG21 | open | No format 3 rule yet: it depends on the replacement of `--accept-loss`. | `TestKnownIssueKeyInALostTreeNodeCannotBeWritten` |
+| GP15 | open | No format 3 rule yet: it depends on the replacement of `--accept-loss`. | `TestKnownIssueAcceptLossRereadsALostObjectForEachCommit` |
+| GP16 | open | No format 3 rule yet: it depends on the replacement of `--accept-loss`. | `TestKnownIssueAcceptLossFailsForItsOwnHeadBehindAGap` |
+| UG22 | open | No format 3 rule yet: it depends on the replacement of `--accept-loss`. | `TestKnownIssueCommitThatWasPushedAfterALossIsNotMergedAcrossItsGap` |
+| PR4 | open | Format 3 changes the contract: the refs of one push move separately. | `TestKnownIssuePushSplitsAPushThatOnlyAStaleServerHas` |
+| YC3 | open | Format 3 changes the contract: the refs of one push move separately. | `TestKnownIssueCloneSplitsItsOwnInterruptedPush` |
+| PR5 | open | Format 3: only `repair --admit` changes the members, which have identities. | `TestKnownIssueRestoreOfBothServersDoesNotRetireTheMovedOne` |
+| YQ6 | open | Format 3: only `repair --admit` changes the members, which have identities. | `TestKnownIssueRehearsalThatHealsASpareRetiresTheIntactServer` |
+| YL4 | fixed | A saved tag replaces an unpublished one, for tags created after 0.4. | `TestSavedTagReplacesARefusedOne` |
+| XC2 | open | Format 3 changes the contract: the refs of one push move separately. | `TestKnownIssueEarlierEntryBeforeTheCheckpointHidesAMissedPush` |
+| XS5 | fixed | Salvage needs evidence that a head was accepted. | `TestRefusedPushWithATagDoesNotGetTheBranch`, `TestRepairOfGeneratedRacesKeepsSavedHeads`, `TestCorruptRecordSchedules` |
+| YG5 | fixed | Salvage needs evidence that a head was accepted. | `TestRefusedPushDoesNotGetTheBranchAfterAnEarlierRepair` |
+| YQ5 | fixed | Salvage needs evidence that a head was accepted. | `TestRefusedPushDoesNotGetTheBranchIfTheWinnerIsIncomplete` |
+| YP2 | open | Format 3: a loss ends with a new epoch in `state`, and not in a derived file. | `TestKnownIssueFindingOutlastsARepairWhoseScrubCursorIsDeleted` |
+| YP1 | open | Format 3: only `repair --admit` changes the members, which have identities. | `TestKnownIssueExchangedServersWithOneNewURLAreRefused` |
+| YP5 | fixed | Every sync retries a lost tag. | `TestSyncOfAnotherBranchPushesBackAKeptTag` |
+| XS3 | open | Format 3: the upgrade fences out releases 0.1 to 0.4. | `TestKnownIssueCancellationWithoutItsOfferIsSalvaged` |
+| XV2 | open | Format 3: dates come from each ref's moves, which healing copies, and a restore needs an admission. | `TestKnownIssueRestoredServerThatHasMissedAPushLeavesAGap` |
+| XV3 | open | Format 3: dates come from each ref's moves, which healing copies, and a restore needs an admission. | `TestKnownIssueDeletionOfDerivedFilesExtendsTheGapOfARestore` |
+| YP4 | open | Format 3 fences out the earlier releases. Their entries from before the upgrade stay affected. | `TestKnownIssueEarlierRepairFromABackupLeavesNoGap` |
+| YP3 | open | Format 3: the upgrade fences out releases 0.1 to 0.4. | `TestKnownIssueEarlierRepairOfAPairDoesNotSupersedeASyncFailure` |
+| YQ4 | fixed | `set-url` keeps the unrecorded failure. | `TestChangeOfURLKeepsAnUnrecordedSyncFailure` |
+| XV5 | open | Not accepted as a limit. No format 3 rule. | `TestKnownIssueInterruptedCopiesStayOnceTheReserveIsUsed` |
+| LIM12 | limit (checked), and open | A limit if the heads conflict, and open if they merge. Format 3 ends it only for announced restores. | `TestKnownIssueHealingReplacesTheUnsavedHeadOfARestoredServer`, `TestKnownIssueHealingReplacesAMergeableUnsavedHead` |
+| H1 | open | Format 3 fences out the earlier releases. Their entries from before the upgrade stay affected. | `TestKnownIssueDelayOfAnEarlierReleaseGivesAWrongHead` |
+| YH3 | limit (checked) | It now has a warning. | `TestMergeThatContradictingClocksSelectHasAWarning` |
+| KB6 | limit (checked), and open | A limit for a row without a unique key, and open for renumbered rows. No format 3 rule. | `TestRowReplacedInItsPositionKeepsItsEdit`, `TestRenumberedEqualRowKeepsItsEdit` |
+| KB7 | limit (checked) | Only the writer knows the length. | `TestTableTruncatedBetweenRowsConflicts` |
+| UI1 | open | Format 3: only `repair --admit` changes the members, which have identities. | `TestKnownIssueRestoreToBeforeAReplacementReturnsTheRetiredServer` |
+| WM10 | contract changed | The rule declares the text, and `union` conflicts. | `TestDeclarationDecidesBetweenTwoReadings` |
+| WM3 | contract changed | The rule declares the text, and `union` conflicts. | `TestTwoLinesWithOneNameMergeInALogAndConflictAsSettings` |
+| MR8 | contract changed | The rule declares the text, and `union` conflicts. | `TestDeclarationDecidesBetweenTwoReadings` |
+| TN5 | fixed, and open | Exclusion uses no authors. One case with a killed push and a second clone is open. No format 3 rule. | `TestExclusionRefusesACommitWhosePushIsLost`, `TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush` |
+| KB36 | contract changed | It merges under `stable_rows = true`, and otherwise still conflicts. | `TestEditsThatResembleRenumberingMerge` |
+| XT2 | contract changed | It merges under `log`. | `TestAppendedRecordsOfAnyShapeMerge` |
+| XN3 | contract changed | The rule declares the text, and `union` conflicts. | `TestTwoLinesWithOneNameMergeInALogAndConflictAsSettings` |
+| YN8 | fixed | The ID of a conflict omits superseded values. | `TestUnrelatedCommitsOutdateNoResolution`, `TestConflictIDChangesOnlyWithTheKey` |
+| YN2 | fixed | A backup remote is not asked. | `TestBackupRemoteRefusesNoRevertedRange` |
+| GR1 | open | Format 3 is to allow version 2 of the merge algorithm, with which the test passes. | `TestWorkOfDailyMergesOfOneSharedKeyDoesNotGrowWithTheHistory` |
+| GR2 | open | As GR1. | `TestResolvedConflictOfADailyUpdatedKeyDoesNotRecur` |
+| KB18 | fixed | By markers. It remains possible in a directory that is declared `--exclusive`, and if the other clone runs 0.4. | `TestImportOfAnotherCloneMakesEachDifferenceAConflict`, `TestCloneThatIsRolledBackInPlaceUndoesNoRevert` |
+| XL1 | fixed | A failed search is a conflict. | `TestOfflineImportOfASiblingDirectoryRestoresNoDeletedKey` |
+| XT5 | contract changed | `put` over a staged import exits 2. | `TestEditMergesAfterCorrectionsOfAnImport` |
+| YS5 | contract changed | As XT5. | `TestPutCannotDropTheDeletionOfASecondImport` |
+| YF2 | contract changed | As XT5. | `TestEditMergesAfterACorrectionOfAForcedImport` |
+| XM6 | fixed | No record of 0.3 is trusted. | `TestBackupOfRelease03UndoesNoRevert` |
+| UF5 | open | Not accepted as a limit. No format 3 rule. | `TestKnownIssueSuspendedOpenWritesToTheReplacedFile`, `TestKnownIssueRenameBeforeAReplacementWithoutExchangeIsLost` |
+| KB17 | limit (checked), and open | A limit for a closed file or another machine. Open, without a test, for an open file on a system without leases. | `TestFileOfPausedWriterThatClosedItIsSkipped` |
+| WG4 | contract changed | Every record of 0.3 now needs one `import --force`. | `TestRecordOfRelease03NeedsOneForcedImport` |
+| TF8 | limit (checked) | `--append-only` ends it for the files that it matches. | `TestRotatedLogWithOpenWriterIsImportedAtOnce`, `TestRotatedAppendOnlyLogWithOpenWriterIsImportedAtOnce` |
+| UP5 | open | Format 3 changes the contract: the refs of one push move separately. | `TestKnownIssueHungWritesDelayAPushBehindAMissedGroup` |
+| TA6 | open | Format 3 continues no interrupted append, and writes fragments instead. | `TestKnownIssueLostReplyToAShortPieceRestartsTheAppend` |
+| KB27 | open | Not accepted as a limit. Format 3 has no checkpoint or replication cursor, and writes fragments. | `TestKnownIssueRepairFailsIfNoConnectionOutlastsACheckpoint` |
+| KB25 | open | Format 3: a push reads only its own ref's record. | `TestKnownIssueOverloadRaisesTheCostOfEachPush` |
+| KB33 | open | It needs a pipelined scrub. No format 3 rule. | `TestKnownIssueLatencyLowersTheRateOfTheScrub` |
+| ZS1 | open | It is in the clone. No format 3 rule. | `TestKnownIssueCorruptListOfAcceptedLossesFailsAMerge` |
+| ZS2 | open | Format 3 ends it unless it keeps unsaved uploads by head. | `TestKnownIssueDiscardedCommitOfAnInterruptedPushFailsLaterPushes` |
+| MV1 | open | As UI1. | `TestKnownIssueAdmissionOfAnUnmarkedCopyDoesNotRetireTheOriginal` |
+| RA1 | fixed, and open | A conflict for a whole value. Open for a field beside another edit. No format 3 rule. | `TestChangeThatIsMadeAgainAfterItsRevertIsNotLost`, `TestKnownIssueFieldThatIsChangedAgainAfterItsRevertIsLost` |
+| A quota of ProFTPD deletes packs | contract changed | Writes need `BKV_PROFTPD_NO_HARD_QUOTA=1`. A server that hides its name is not recognised. | `TestWritesToProFTPDNeedAStatementOnItsQuota` |
+| gesftpserver cannot sync a directory | fixed | The probe refuses it. | `TestProbeRefusesServerThatFailsToSyncADirectory` |
+| A failed `remote init` cannot be repeated | fixed | While the server answers. After a kill, the directory must be emptied by hand. | `TestFailedInitIsRepeatable` |
+| `%C` omits the jump host | fixed | The test can fail only with a recent OpenSSH. | `TestTokensAreExpandedAsByOpenSSH` |
+| A copy of one server is accepted as the other | fixed | It is refused. | `TestCopyOfTheOtherServerIsRefused` |
+| `repair` readmits a retired server | contract changed | That needs `--admit`. | `TestOnlyAnExplicitAdmissionUndoesAReplacement` |
+| Replication copies a refused entry after a gap | fixed | A window extends until its last gap is decided. | `TestCorruptRecordSchedules` |
+| Replication combines two disks of its source | fixed | It checks the position after each window. | `TestReplayDoesNotCombineTwoDisksOfItsSource` |
+| A refused head gets its closure late | fixed | The branch is examined again before the server returns to service. | `TestRefusedHeadWithoutItsClosureLosesTheBranch` |
+| Maintenance overlaps `set-url` | fixed | The earlier servers get no head of the new ones. | `TestMaintenanceGivesTheEarlierURLsNoHeadOfTheNewOnes`, `TestMaintenanceThatOverlapsAReplacementLeavesItInService` |
+| Watchers under load seem not to save | open | Not reproduced, and the cause is unknown. A commit that is already saved is now logged. | `TestWatcherLogsEachNewCommitEvenIfItWasSavedAlready` |
+| Seeds 901471207 and 901158066 | open | They are UO7. | `TestKnownIssueOldBackupWithALostPushTakesTheOtherServerOutOfService` |
+| Seed 901178258 | no fault | The auditor ignores the entry copies that clients read. | None |
+| Seed 3000000000358 | open | `--accept-loss` outlasts the simulated timeout, probably by GP15. | None of its own |
+| One lost login after black holes exits 6 | fixed | The login is repeated in time. | `TestLostLoginAfterRepeatedBlackHolesIsRepeatedInTime` |
+| An unpushed secret cannot be dropped | fixed | `reset REV`. | `TestNoObjectOfADroppedCommitReachesAServer` |
+| Globs ignore brackets and braces | fixed | One grammar, except in rules. | `TestMatchAcceptsEachConstruct` |
+| An empty selection is silent | fixed | It has a warning. | `empty_selection.txtar` |
+| The advice of `revert` deletes other labs' results | fixed | `revert --author` replaces it. | `TestRevertOfAnAuthorUndoesOnlyThatAuthorsChanges` |
+| A lab's pull of `main` downloads every value | fixed | The clone becomes lazy. | `TestPullOfMainIntoALabsCloneDownloadsNoValue` |
+| A Btrfs snapshot undoes later changes | fixed | By markers. | `TestRestoredSnapshotUndoesNoLaterVersion` |
+| One path ends an export | fixed | It is reported and skipped. | `TestUnwritableSubdirectoryEndsNoExport`, `TestOnlyAnErrorOfTheFileSystemEndsAnExport` |
+| OverlayFS loses the versions | fixed | By markers. | `TestCurrentCopyWithMarkersKeepsItsVersions` |
+| A name in another case becomes a second key | fixed | Not run on Windows. | `TestNameInAnotherCaseKeepsItsKeyOnlyIfCaseIsIgnored` |
+| An open file ends an export on Windows | fixed | Run only under Wine. | `TestNextExportDeletesTheLinkToAFileThatWasNotReplaced` |
+| Invalid and reserved Windows names | fixed | Run only under Wine. | `TestCheckWindowsName` |
+| `rsync -X` removes the marker | contract changed | Edits conflict until one `--exclusive`, which the message names. | `TestEditUnderARemovedMarkerNeedsOneDeclaration` |
+| Another clone's new subdirectory restores a deleted key | fixed | It gets the search of the history. | `TestSubdirectoryThatAnotherCloneImportedRestoresNoDeletedKey` |
+| `export` after `reset REV` deletes the only copy | fixed | The file is kept. | `TestExportKeepsFileWhoseImportWasDroppedWithItsCommit` |
+| `reset` drops a commit of a removed remote | fixed | It is refused. | `TestResetRefusesACommitOfARemovedRemote` |
+| Python: moves lose values, and names select other keys | fixed | Never released. | `test_move_keeps_every_value`, `test_copies_to_and_from_the_root_keep_their_names`, `test_name_with_brackets_selects_its_own_key` |
+| `settings` keeps one section twice | fixed | A conflict. | `TestTwoSpellingsOfAHeadingConflict` |
+| `settings` separates a continuation line | fixed | A conflict. | `TestMergeKeepsEachContinuationLine` |
+| A truncated last line merges as an edit | fixed | A conflict. | `TestTextThatIsTruncatedInsideALineConflicts` |
+| `log` keeps a partial line beside its complete form | fixed | A conflict. | `TestPartialRecordIsNotKeptBesideItsCompleteForm` |
+| A text merge removes a line break | fixed | The line keeps it, and `union` conflicts. | `TestMergeRemovesNoLineBreakOfAnAddedLine` |
