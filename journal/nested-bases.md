@@ -44,7 +44,7 @@ writes that every head contains. So its counts contain the kinds of the 45 and t
 | the write restored the value of a base, and the other side has such a resolution | 47 | 2 | The ordinary three-way result. |
 | no write or resolution gave the other side its value since the bases | 1 | 0 | **Wrong:** [RA1](bugs/bug-RA1-repeated-change-is-lost.md). |
 
-The counts are by a program, and 11 histories of these classes were read. The wrong one (seed 3715) reduces to a history whose bases are not nested, so version 2 would not have ended it.
+The counts are by a program, and six histories of these classes were traced by hand. The wrong one (seed 3715) reduces to a history whose bases are not nested, so version 2 would not have ended it.
 With the fix, that class is empty. Of 115,057 merges in version 1, 61 clean ones became conflicts, and no other got another hash. Each of the 61 would discard a write for an older value that its
 writer had seen. The first check missed most of them because it needs a write that descends from all others. They were not read one by one.
 
