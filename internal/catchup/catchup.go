@@ -177,7 +177,7 @@ func WrapSourceError(err error) error {
 	return fmt.Errorf("%w: %w", ErrSourceFailed, err)
 }
 
-// planRef adds the backlog of ref, unless the target has its head or a later one.
+// planRef adds the backlog of ref if the target is behind, and notes if it has diverged.
 func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 	record, err := c.source.ReadRecord(ctx, ref)
 	if err != nil {
@@ -185,15 +185,33 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 	}
 	own, err := c.target.ReadRecord(ctx, ref)
 	head, last := own.GetMove(), record.GetMove()
-	if err != nil || last.Head.IsZero() || last.Head == head.Head || (!ref.IsTag && last.Generation < head.Generation) {
+	if err != nil || last.Head.IsZero() {
 		return err
 	}
 	b := &backlog{ref: ref, name: record.Name, head: head.Head, last: last, readSequence: head.Sequence}
-	isBehind := head.Head.IsZero()
-	if isBehind && ref.IsTag && c.source.GetIndex() == 0 {
-		isBehind, err = c.confirmTag(ctx, record)
-	} else if !isBehind && !ref.IsTag {
-		isBehind, err = c.findCommonMove(ctx, b, head)
+	var isBehind, isAhead bool
+	switch {
+	case last.Head == head.Head:
+		// A stale member must not return with the entry of a killed healer, which may be unsynced.
+		if c.target.GetError() != nil && !own.IsOwn && own.Epoch == c.target.GetMembership().Epoch {
+			_, err = c.target.TakeBase(ctx, ref, false)
+		}
+		return err
+	case head.Head.IsZero():
+		if isBehind = true; ref.IsTag && c.source.GetIndex() == 0 {
+			isBehind, err = c.confirmTag(ctx, record)
+		}
+	case ref.IsTag:
+	case last.Generation < head.Generation:
+		if isAhead, _, err = c.containsMove(ctx, c.target, ref, head, last); err != nil && !errors.Is(err, ErrNoCopy) {
+			return err
+		}
+	default:
+		var isInRecord bool
+		// If the source never had the target's head, its moves may not all descend from that, so only the last one is copied.
+		if isBehind, isInRecord, err = c.containsMove(ctx, c.source, ref, last, head); !isInRecord {
+			b.moves, b.readSequence = []commitlog.Move{last}, last.Sequence
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -204,21 +222,20 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 		return WrapSourceError(err)
 	case isBehind:
 		c.backlogs = append(c.backlogs, b)
-	case !head.Head.IsZero():
+	case !isAhead && !head.Head.IsZero():
 		c.Diverged = append(c.Diverged, ref)
 	}
 	return nil
 }
 
-// findCommonMove reports whether the source's head descends from head, the target's last move. If the source never had that
-// head, its own moves may not descend from it either, so b gets only the last one.
-func (c *Copier) findCommonMove(ctx context.Context, b *backlog, head commitlog.Move) (bool, error) {
-	common, err := c.source.FindMove(ctx, b.ref, head.Sequence)
-	if err != nil || (common.Head == head.Head && head.Sequence < b.last.Sequence) {
-		return true, err
+// containsMove reports whether last, the last move of ref on m, descends from other, that of the other server.
+func (c *Copier) containsMove(ctx context.Context, m *replica.Member, ref commitlog.RefID, last, other commitlog.Move) (isDescendant, isInRecord bool, _ error) {
+	common, err := m.FindMove(ctx, ref, other.Sequence)
+	if err != nil || (common.Head == other.Head && other.Sequence < last.Sequence) {
+		return err == nil, true, err
 	}
-	b.moves, b.readSequence = []commitlog.Move{b.last}, b.last.Sequence
-	return IsAncestor(ctx, c.session, c.source, head.Head, head.Generation, b.last)
+	isDescendant, err = IsAncestor(ctx, c.session, m, other.Head, other.Generation, last)
+	return isDescendant, false, err
 }
 
 // confirmTag repeats a tag on the first server. A power loss could otherwise remove it there, after the second has got it.

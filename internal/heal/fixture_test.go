@@ -130,9 +130,17 @@ func newOperator(r *Remote) *bkv.Repository {
 	return repository
 }
 
+// expectRepair differs from ExpectRepair in that it announces no replaced disk.
+func expectRepair(t *testing.T, repository *bkv.Repository, options bkv.RepairOptions, expectedErr error) bkv.RepairResult {
+	t.Helper()
+	result, err := repository.Repair(t.Context(), options)
+	expectError(t, "Repair", err, expectedErr)
+	return result
+}
+
 func (f *fixture) repair(options bkv.RepairOptions, expectedErr error) bkv.RepairResult {
 	f.T.Helper()
-	return ExpectRepair(f.T, newOperator(f.Remote), options, expectedErr)
+	return expectRepair(f.T, newOperator(f.Remote), options, expectedErr)
 }
 
 func (f *fixture) runSteps() {

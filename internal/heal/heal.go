@@ -2,7 +2,7 @@
 //
 // A slice has one address on both servers, so all healing is the copying of package catchup. Three searches find what to copy, each
 // at a cost that follows its kind of damage: the change feeds name the refs that a server has missed (replicate.go), the listings
-// show short and missing files (ranges.go), and hashing finds bit rot (hash.go). Healer.heal in repair.go puts them in order.
+// show short and missing files (ranges.go), and hashing finds bit rot (hash_pass.go). Healer.heal in repair.go puts them in order.
 //
 // Only a rollback and `remote gc` remove bytes, and both first rule out that an accepted move reaches them. Every file under buckets/
 // only saves work. docs/format/remote-3.md gives the rules, and journal/format-3-healing.md the reasons.
@@ -108,7 +108,7 @@ func isFatal(ctx context.Context, err error) bool {
 
 // isDeferred reports whether err leaves the work to a later step, or to another client.
 func isDeferred(err error) bool {
-	return errors.Is(err, catchup.ErrStopped) || errors.Is(err, catchup.ErrBusy) || errors.Is(err, errNeedsRepair)
+	return errors.Is(err, catchup.ErrStopped) || errors.Is(err, catchup.ErrBusy)
 }
 
 // isStale reports whether m is a member that answers, and is out of service.

@@ -45,10 +45,8 @@ func newProgressWriter(session *replica.Session, m *replica.Member) func(context
 
 // ReadProgress returns how far the healing and the scrub of m have come. isBehind says whether m lacks a head, or is out of service.
 func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result backend.RepairProgress, _ error) {
-	scrub, err := readDerivedFile[scrubProgress](ctx, m, scrubFileName)
-	if scrub.Epoch == m.GetMembership().Epoch {
-		result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: scrub.LastHashEnd, MissingCommitCount: scrub.LostCount}
-	}
+	scrub, err := readScrubProgress(ctx, m)
+	result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: scrub.LastHashEnd, MissingCommitCount: scrub.LostCount}
 	if err != nil || !isBehind {
 		result.ReplicatedPercent = 100
 		return result, err

@@ -3,6 +3,7 @@ package heal
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
@@ -121,8 +122,21 @@ func (t *task) heal(ctx context.Context, members []*replica.Member) (err error) 
 	if err == nil && t.hasVoidedEvidence { // A new epoch has the same effect on a member that was stale.
 		err = t.raiseCollectionCount(ctx)
 		t.hasVoidedEvidence = err != nil
+		if err == nil && len(t.problems) == 0 {
+			err = t.runOn(ctx, t.ListUsable(), forgetLostSlices)
+		}
 	}
 	return err
+}
+
+// forgetLostSlices ends the report of the slices that only the moves in the list of absent ones reach.
+func forgetLostSlices(ctx context.Context, m *replica.Member) error {
+	progress, err := readScrubProgress(ctx, m)
+	if err != nil || progress.LostCount == 0 {
+		return err
+	}
+	progress.Lost, progress.LostCount = nil, 0
+	return writeDerivedFile(ctx, m, scrubFileName, &progress)
 }
 
 // returnProgress is the file from which a step continues a return to service. It is on the stale member, so a restore removes it too.
@@ -204,35 +218,54 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 }
 
 // hashMember hashes every slice that a move on m reaches, writes the damaged ones again, and returns the refs that reach a lost one.
+// It continues the pass of an interrupted repair.
 func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, error) {
-	if t.duration > 0 {
-		return nil, errNeedsRepair
-	}
 	c, err := t.getCopier(ctx, m)
 	if err != nil {
 		return nil, err
 	}
 	c.HashesFound = true // A record that has lost its end leaves such slices.
-	records, err := listRecords(ctx, m)
-	walk := storeWalk{member: m, absent: c.Absent, visit: t.newRewritingVisitor(m, c)}
-	if err == nil {
-		err = walk.run(ctx, records)
+	if release := catchup.AcquireLease(ctx, t.Session, m, scrubLease); release != nil {
+		defer release()
 	}
-	if err == nil && len(walk.lost) > 0 && t.request.AcceptsLoss {
-		if err = t.acceptLostValues(ctx, m, c, walk.lost); err == nil {
-			walk = storeWalk{member: m, absent: c.Absent, visit: walk.visit}
-			err = walk.run(ctx, records)
+	pass, err := readScrubProgress(ctx, m)
+	id, isExpired := t.GetSnapshot().ID, t.startTimer()
+	// A stale member gets no push, so its finished pass stays valid while steps copy to it.
+	if isCurrent := pass.IsHashing || (isStale(m) && t.request.Mode != backend.RepairFull); pass.RepairID != id || !isCurrent {
+		pass.hashPass = newHashPass(t.Config.Environment.Now())
+		pass.RepairID = id
+	}
+	finishPass := func() error {
+		pass.retryLost()
+		return t.hashMoves(ctx, m, &pass, func() int64 { return math.MaxInt64 }, func(int64) (bool, error) {
+			return !isExpired(), writeDerivedFile(ctx, m, scrubFileName, &pass)
+		})
+	}
+	if err == nil {
+		err = finishPass()
+	}
+	if err == nil && len(pass.Lost) > 0 && t.request.AcceptsLoss {
+		if err = t.acceptLostValues(ctx, m, c, pass.Lost); err == nil {
+			err = finishPass()
 		}
 	}
+	if err != nil {
+		return nil, err
+	} else if pass.IsHashing {
+		return nil, catchup.ErrStopped
+	} else if pass.LostCount > len(pass.Lost) {
+		t.addProblem(m, "", object.Hash{}, "%d slices have no intact copy, and one repair handles %d; run `bkv repair` again", pass.LostCount, len(pass.Lost))
+	}
+	records, err := listRecords(ctx, m)
 	hasListedHead := slices.ContainsFunc(records, func(record replica.Record) bool { return c.Absent.HasSlice(record.GetMove().Slice) })
-	if err != nil || (len(walk.lost) == 0 && !hasListedHead) {
+	if err != nil || (len(pass.Lost) == 0 && !hasListedHead) {
 		return nil, err
 	}
-	slices.SortFunc(walk.lost, catchup.CompareLocations)
+	slices.SortFunc(pass.Lost, catchup.CompareLocations)
 	return t.findBroken(ctx, m, records, nil, func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 		headers, err := t.newHeaderVisitor(m)(ctx, addresses)
 		for index, address := range addresses {
-			if _, isLost := slices.BinarySearchFunc(walk.lost, address, catchup.CompareLocations); isLost {
+			if _, isLost := slices.BinarySearchFunc(pass.Lost, address, catchup.CompareLocations); isLost {
 				headers[index] = nil
 			}
 		}

@@ -162,7 +162,7 @@ func TestRepairThatIsKilledAgainAndAgainFinishesWithoutCopyingTwice(t *testing.T
 	})
 }
 
-func TestMaintenanceReturnsAServerUnlessItMustBeHashed(t *testing.T) {
+func TestMaintenanceReturnsAMemberToService(t *testing.T) {
 	forEachLoss(t, func(t *testing.T, f *fixture, options bkv.RepairOptions, main *lab) {
 		if f.runSteps(); options.Admit {
 			if f.isInService(1) {
@@ -170,11 +170,6 @@ func TestMaintenanceReturnsAServerUnlessItMustBeHashed(t *testing.T) {
 			}
 			f.repair(bkv.RepairOptions{Start: true}, nil)
 			f.runSteps()
-		}
-		if isSeeded := strings.Contains(t.Name(), "seeded"); f.isInService(1) == isSeeded {
-			t.Fatalf("isInService is %t", isSeeded)
-		} else if isSeeded {
-			MustReturn(newOperator(f.Remote).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 		}
 		f.expectHealed()
 		main.save(1)
@@ -189,7 +184,7 @@ func TestRestoreDuringARepairVoidsTheReturn(t *testing.T) {
 		var snapshot string
 		var hasCopied, hasRolledBack atomic.Bool
 		var once sync.Once
-		ExpectRepair(t, newOperator(f.withWriteHook(func(index int, path string, data []byte) error {
+		expectRepair(t, newOperator(f.withWriteHook(func(index int, path string, data []byte) error {
 			if index == 1 && strings.Contains(path, "/packs/") {
 				once.Do(func() { snapshot = f.BackUp(1) })
 				hasCopied.Store(true)
@@ -220,7 +215,7 @@ func TestServerStaysOutOfServiceWhileTheOtherCannotSupplyAValue(t *testing.T) {
 				if f.repair(bkv.RepairOptions{Quick: true, Admit: true}, bkv.ErrCorrupt); f.isInService(1) {
 					t.Fatal("the server is in service without a saved value")
 				}
-				ExpectRepair(t, main.Repository, bkv.RepairOptions{}, nil)
+				expectRepair(t, main.Repository, bkv.RepairOptions{}, nil)
 				f.expectHealed()
 			})
 		})
@@ -249,12 +244,15 @@ func TestLastUploadOfARolledBackServerIsWrittenAgainAndItsRecordsAreFenced(t *te
 }
 
 func TestHeadThatOnlyAStaleMemberHas(t *testing.T) {
-	for _, name := range []string{"ahead", "diverged", "incomplete"} {
+	for _, name := range []string{"ahead", "diverged", "diverged further", "incomplete"} {
 		t.Run(name, func(t *testing.T) {
 			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 				main := f.newLab("main")
 				main.save(1)
 				author := f.newLab("main")
+				if name == "diverged further" {
+					author.pushWithout(0)
+				}
 				value, unsaved := author.getValue(author.pushWithout(0)), f.expected["main"]
 				f.restore(1, f.BackUp(1))
 				switch name {
@@ -262,7 +260,7 @@ func TestHeadThatOnlyAStaleMemberHas(t *testing.T) {
 					path, _ := f.findValue(1, value)
 					MustSucceed(os.Remove(path))
 					f.expected["main"] = ReadAllValues(t, main.Repository, "HEAD")
-				case "diverged":
+				case "diverged", "diverged further":
 					main.pushWithout(1)
 					f.expected[fmt.Sprintf("recovered/main-%.8s", MustReturn(author.Resolve(t.Context(), "HEAD")))] = unsaved
 				}
@@ -312,7 +310,7 @@ func TestCloneRestoresWhatEveryServerHasLost(t *testing.T) {
 					if f.verify(false, map[bool]error{true: bkv.ErrInvalid, false: bkv.ErrCorrupt}[name == "disk"]); strings.Contains(name, "a") {
 						f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
 					}
-					ExpectRepair(t, main.Repository, bkv.RepairOptions{Admit: true}, nil)
+					expectRepair(t, main.Repository, bkv.RepairOptions{Admit: true}, nil)
 					f.expectHealed()
 					first.save(1)
 					f.expectHealed()
@@ -354,7 +352,7 @@ func TestAcceptedLossOfAValueMovesNoRefAndIsReversible(t *testing.T) {
 		if problems := f.verify(false, bkv.ErrCorrupt).Problems; len(problems) != 2 || !strings.Contains(problems[0].Message, "accepted loss") {
 			t.Errorf("the problems are %v, expected an accepted loss on each server", problems)
 		}
-		ExpectRepair(t, main.Repository, bkv.RepairOptions{}, nil)
+		expectRepair(t, main.Repository, bkv.RepairOptions{}, nil)
 		f.expectHealed()
 	})
 }
@@ -367,6 +365,7 @@ func TestAcceptedLossOfAnUploadMovesItsBranchBack(t *testing.T) {
 		path, _ := f.findValue(0, author.getValue(author.save(1)))
 		MustSucceed(os.Remove(path))
 		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		expectAtMost(t, "MissingCommitCount", int64(f.readProgress(0).MissingCommitCount), 0)
 		lost := f.expected["main"]
 		f.expected["main"] = kept
 		f.expectHealed()
@@ -398,5 +397,27 @@ func TestAdmissionAfterARestoreInPlaceLetsClonesPushBack(t *testing.T) {
 		f.repair(bkv.RepairOptions{Admit: true}, nil)
 		MustReturn(main.Fetch(t.Context(), bkv.FetchOptions{}))
 		f.expectHealed()
+	})
+}
+
+func TestInterruptedHashContinuesWhereItStopped(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.commit(80, 100<<10)
+		main.push(nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		var batchCount atomic.Int64
+		_, err := newOperator(f.withWriteHook(func(_ int, path string, _ []byte) error {
+			if strings.HasSuffix(path, "/scrub") && batchCount.Add(1) == 4 {
+				cancel()
+			}
+			return ctx.Err()
+		})).Repair(ctx, bkv.RepairOptions{})
+		expectError(t, "Repair", err, context.Canceled)
+		size := f.sumSizes(0, ".data")
+		expectAtMost(t, "the bytes that the second repair has hashed", f.repair(bkv.RepairOptions{}, nil).Servers[0].CheckedBytes, size/2)
+		if checked := f.repair(bkv.RepairOptions{}, nil).Servers[0].CheckedBytes; checked != size || f.readProgress(0).LastScrubTime.IsZero() {
+			t.Errorf("the third repair has hashed %d of %d bytes, or has not recorded its pass", checked, size)
+		}
 	})
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
-	"github.com/cuvela/bkv/internal/slice"
 )
 
 // ScrubLimitSetting names the setting of a remote with the bytes that each clone's bounded steps may read in a day for the scrub.
@@ -31,8 +30,6 @@ const (
 	hashPassInterval    = 7 * 24 * time.Hour
 	listingPassInterval = 24 * time.Hour
 	maxTemporaryFileAge = time.Hour
-	// The batches of a step double from minScrubBatchSize, so that a slow link completes one.
-	minScrubBatchSize, maxScrubBatchSize = 1 << 20, 64 << 20
 	// listedFileSize and scrubbedMoveSize are about what one name of a listing, and one move with its links, cost to read.
 	listedFileSize, scrubbedMoveSize = 129, 2 << 10
 	maxWitnessReadSize               = 1 << 20
@@ -48,15 +45,16 @@ type scrubProgress struct {
 	ListingStart  time.Time
 	NextDirectory string
 
-	HashStart, LastHashEnd time.Time
-	IsHashing              bool
-	// The pass continues with Pending, from its end, and then with the moves of Ref up to Sequence and those of the later refs.
-	Pending  []slice.Address
-	Ref      commitlog.RefID
-	Sequence int64
-	Percent  int
-	// LostCount is the number of slices without an intact copy in the current or last pass.
-	LostCount int
+	hashPass
+	LastHashEnd time.Time
+}
+
+func readScrubProgress(ctx context.Context, m *replica.Member) (scrubProgress, error) {
+	progress, err := readDerivedFile[scrubProgress](ctx, m, scrubFileName)
+	if epoch := m.GetMembership().Epoch; progress.Epoch != epoch {
+		progress = scrubProgress{Epoch: epoch}
+	}
+	return progress, err
 }
 
 // scrubBudget is a clone's file with the bytes that it has read on Day.
@@ -94,22 +92,21 @@ func (t *task) writeScrubBudget(budget *scrubBudget) {
 
 // scrub continues the passes over m that are due, within budget.
 func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget) error {
-	progress, err := readDerivedFile[scrubProgress](ctx, m, scrubFileName)
+	progress, err := readScrubProgress(ctx, m)
 	if err != nil || budget.getRemaining() <= 0 {
 		return err
 	}
 	now, isExpired := t.Config.Environment.Now(), t.startTimer()
-	if epoch := m.GetMembership().Epoch; progress.Epoch != epoch {
-		progress = scrubProgress{Epoch: epoch}
-	}
 	if progress.NextDirectory == "" && (t.duration == 0 || now.Sub(progress.ListingStart).Abs() >= listingPassInterval) {
 		progress.ListingStart, progress.NextDirectory = now, "000"
 	}
-	if !progress.IsHashing && (now.Sub(progress.HashStart).Abs() >= hashPassInterval || (t.duration == 0 && progress.LostCount > 0)) {
-		progress.HashStart, progress.IsHashing, progress.Ref, progress.Sequence, progress.LostCount = now, true, commitlog.RefID{}, math.MaxInt64, 0
+	if !progress.IsHashing && now.Sub(progress.HashStart).Abs() >= hashPassInterval {
+		progress.hashPass = newHashPass(now)
 		if err := checkWitnesses(ctx, m); err != nil {
 			return err
 		}
+	} else if t.duration == 0 {
+		progress.retryLost()
 	}
 	// Each batch is stored, as the step may yield to a transfer at any time.
 	finishBatch := func(byteCount int64) (continues bool, _ error) {
@@ -121,7 +118,10 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 		continues, err = t.compareListings(ctx, m, &progress, finishBatch)
 	}
 	if err == nil && continues && progress.IsHashing {
-		err = t.hashMoves(ctx, m, &progress, budget, finishBatch)
+		lostCount := progress.LostCount
+		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); progress.LostCount > lostCount {
+			m.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
+		}
 	}
 	t.hasMore.CompareAndSwap(false, (progress.IsHashing || progress.NextDirectory != "") && budget.getRemaining() > 0)
 	return err
@@ -178,90 +178,6 @@ func (t *task) compareListings(ctx context.Context, m *replica.Member, progress 
 		byteCount = 0
 	}
 	return false, err
-}
-
-// hashMoves hashes the slices that the moves on m reach, and writes the damaged ones again.
-func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrubProgress, budget *scrubBudget, finishBatch batchFinisher) error {
-	c, err := t.getCopier(ctx, m)
-	if err != nil {
-		return err
-	}
-	sizes, err := listRecordSizes(ctx, m)
-	refs, visit, isVisited := sortRefs(sizes), t.newRewritingVisitor(m, c), map[slice.Address]bool{}
-	byteCount := int64(len(refs)) * listedFileSize
-	for continues, batchSize := true, int64(minScrubBatchSize); err == nil && continues && progress.IsHashing; batchSize = min(2*batchSize, maxScrubBatchSize) {
-		batchSize = min(batchSize, max(budget.getRemaining()/2, 1)) // The other server has the same budget.
-		if len(progress.Pending) == 0 {
-			if err := progress.takeMoves(ctx, m, c.Absent, refs, batchSize); err != nil {
-				return err
-			}
-		}
-		start, size := len(progress.Pending), int64(0)
-		for ; start > 0 && size < batchSize; start-- {
-			size += progress.Pending[start-1].Length + scrubbedMoveSize
-		}
-		batch := slices.SortedFunc(slices.Values(progress.Pending[start:]), catchup.CompareLocations)
-		headers, visitErr := visit(ctx, batch)
-		if visitErr != nil {
-			return visitErr
-		}
-		if len(isVisited) > moveBatchSize {
-			clear(isVisited)
-		}
-		for _, address := range batch {
-			isVisited[address] = true
-		}
-		var links []slice.Link
-		for index, header := range headers {
-			if header == nil {
-				progress.LostCount++
-				m.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", batch[index])
-				continue
-			}
-			for _, link := range header.Links {
-				if !isVisited[link.Address] && !link.Address.IsZero() {
-					isVisited[link.Address], links = true, append(links, link)
-				}
-			}
-		}
-		// A slice that a move names has its own turn.
-		if links, err = catchup.SelectUnproven(ctx, m, c.Absent, links); err != nil {
-			return err
-		}
-		progress.Pending = progress.Pending[:start]
-		for _, link := range links {
-			progress.Pending = append(progress.Pending, link.Address)
-		}
-		if index, _ := slices.BinarySearchFunc(refs, progress.Ref, commitlog.RefID.Compare); len(progress.Pending) > 0 || progress.Sequence > 0 {
-			progress.Percent = 100 * index / (len(refs) + 1)
-		} else {
-			progress.IsHashing, progress.Percent, progress.LastHashEnd = false, 100, t.Config.Environment.Now()
-		}
-		continues, err = finishBatch(byteCount + size)
-		byteCount = 0
-	}
-	return err
-}
-
-// takeMoves adds the slices of the next moves to p.Pending, up to about size bytes. It sets p.Sequence to 0 after the last of refs.
-func (p *scrubProgress) takeMoves(ctx context.Context, m *replica.Member, absent *catchup.Absent, refs []commitlog.RefID, size int64) error {
-	index, _ := slices.BinarySearchFunc(refs, p.Ref, commitlog.RefID.Compare)
-	for ; index < len(refs) && p.Sequence > 0; index++ {
-		if refs[index] != p.Ref {
-			p.Ref, p.Sequence = refs[index], math.MaxInt64
-		}
-		for move, err := range m.IterateMoves(ctx, p.Ref, p.Sequence) {
-			if err != nil || size <= 0 {
-				p.Sequence = max(move.Sequence, 1)
-				return err
-			}
-			if size -= move.Slice.Length + scrubbedMoveSize; !move.Slice.IsZero() && !absent.HasSlice(move.Slice) {
-				p.Pending = append(p.Pending, move.Slice)
-			}
-		}
-	}
-	p.Sequence = 0
-	return nil
 }
 
 // checkWitnesses reports a loss unless m has the position of the newest recent witness of each ref. A command checks only the last one.

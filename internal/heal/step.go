@@ -23,7 +23,7 @@ import (
 const (
 	// A step is due after every pushesPerStep saved pushes of all clients, and after a push of largePushSize bytes.
 	pushesPerStep = 16
-	largePushSize = 16 << 20
+	largePushSize = 4 << 20
 	// sweptItemsPerTimeout spaces the sweeps, so that their cost over time does not grow with the locks and records.
 	sweptItemsPerTimeout = 100
 	// maxNoteCount is the number of unread notes beyond which the records are listed instead.
@@ -32,11 +32,9 @@ const (
 	stepLease = "step"
 )
 
-// errNeedsRepair ends a bounded step that would have to hash a whole server.
-var errNeedsRepair = errors.New("the server must be hashed; run `bkv repair --quick`")
-
-// GetNeed is backend.Maintainer.FinishTransfer for a session that has pushed or synced. It sends no request.
-func (h *Healer) GetNeed() backend.MaintenanceNeed {
+// GetNeed is backend.Maintainer.FinishTransfer for a session that has pushed or synced. It sends no request
+// unless a step is due.
+func (h *Healer) GetNeed(ctx context.Context) backend.MaintenanceNeed {
 	s := h.session
 	usable := s.ListUsable()
 	if len(usable) == 0 {
@@ -47,7 +45,17 @@ func (h *Healer) GetNeed() backend.MaintenanceNeed {
 	if s.IsEveryServerUsable() {
 		isDue = isDue || first.GetWitnessCount()%pushesPerStep == pushesPerStep-1
 	}
-	return backend.MaintenanceNeed{IsDue: (len(usable) == 2 && h.recordLag()) || isDue}
+	need := backend.MaintenanceNeed{IsDue: (len(usable) == 2 && h.recordLag()) || isDue}
+	if need.IsDue && first.GetWitnessCount() >= pushesPerStep {
+		_ = first.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { // A failure leaves the step to the background.
+			times, err := readDerivedFile[sweepTimes](ctx, m, sweepsFileName)
+			if err == nil {
+				need.MissedCount = max(m.GetWitnessCount()-times.WitnessCount, 0) / pushesPerStep
+			}
+			return err
+		})
+	}
+	return need
 }
 
 // recordLag reports whether the heads that the clone has seen differ between the servers, other than at the previous call. A
@@ -126,7 +134,9 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 	}
 	var err error
 	if peer := usable[0].GetPeer(); peer != nil && canReturn(peer) {
-		err = t.heal(ctx, []*replica.Member{peer})
+		if err = t.heal(ctx, []*replica.Member{peer}); peer.GetError() == nil {
+			t.hasMore.Store(true) // The pushes that it has missed meanwhile.
+		}
 	} else if len(usable) == 2 {
 		err = t.replicateChanges(ctx)
 	}
@@ -211,6 +221,8 @@ type sweepTimes struct {
 	LocksPause, NotesPause time.Duration
 	// LocksServerTime is the result of sweepLocks.
 	LocksServerTime time.Time
+	// WitnessCount is the number of saved pushes at the last step.
+	WitnessCount int64
 }
 
 const sweepsFileName = "sweeps"
@@ -226,6 +238,7 @@ func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete bool) e
 		previous = sweepTimes{}
 	}
 	next, now, count := previous, t.Config.Environment.Now().UTC().Round(0), 0
+	next.WitnessCount = m.GetWitnessCount()
 	getPause := func() time.Duration {
 		return t.Config.Environment.LockTimeout * time.Duration(1+count/sweptItemsPerTimeout)
 	}

@@ -43,17 +43,10 @@ func (w *storeWalk) run(ctx context.Context, records []replica.Record) error {
 	if w.isQueued == nil {
 		w.isQueued, w.starts = map[codec.ID]bool{}, map[commitlog.RefID]int64{}
 	}
-	// Knowing the slices of all moves ends the walk of each batch at its own uploads.
-	err := w.forEachBatch(ctx, records, func(links []slice.Link) error {
-		for _, link := range links {
-			w.isQueued[getKey(link.Address)] = true
-		}
-		return nil
-	})
-	if err != nil {
+	if err := w.queueMoves(ctx, records); err != nil {
 		return err
 	}
-	err = w.forEachBatch(ctx, records, func(roots []slice.Link) error {
+	err := w.forEachBatch(ctx, records, func(roots []slice.Link) error {
 		isFirstLevel := true
 		closure, err := catchup.Walk{Visit: w.visit, SelectLinks: func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
 			defer func() { isFirstLevel = false }()
@@ -75,6 +68,16 @@ func (w *storeWalk) run(ctx context.Context, records []replica.Record) error {
 		w.starts[record.Ref] = record.Start
 	}
 	return err
+}
+
+// queueMoves adds the slices of the moves to w.isQueued. That ends the walk of each batch at its own uploads.
+func (w *storeWalk) queueMoves(ctx context.Context, records []replica.Record) error {
+	return w.forEachBatch(ctx, records, func(links []slice.Link) error {
+		for _, link := range links {
+			w.isQueued[getKey(link.Address)] = true
+		}
+		return nil
+	})
 }
 
 // forEachBatch passes the slices of the new moves of records to visit, one call at a time.

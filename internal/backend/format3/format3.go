@@ -76,5 +76,5 @@ func (s *Session) FinishTransfer(ctx context.Context) backend.MaintenanceNeed {
 	if s.CheckCorruptions(ctx, s.hasWritten); !s.hasWritten {
 		return backend.MaintenanceNeed{}
 	}
-	return s.GetNeed()
+	return s.GetNeed(ctx)
 }

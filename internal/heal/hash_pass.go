@@ -1,0 +1,166 @@
+package heal
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+const (
+	// The batches of a pass double from minHashBatchSize, so that a slow link completes one.
+	minHashBatchSize, maxHashBatchSize = 1 << 20, 64 << 20
+	// Records are read whole and together, up to a total of maxRecordGroupSize.
+	maxRecordGroupSize = 128 << 10
+	maxListedLostCount = 1 << 14
+)
+
+// hashPass is the stored position of a pass that hashes every slice which the moves on one server reach. The scrub and repair share it.
+type hashPass struct {
+	HashStart time.Time
+	IsHashing bool
+	// RepairID is the snapshot under which a repair has begun the pass, or zero.
+	RepairID codec.ID
+	// The pass continues with Pending, from its end, and then with the moves of Ref up to Sequence and those of the later refs.
+	// Sequence is 0 after the last ref.
+	Pending  []slice.Address
+	Ref      commitlog.RefID
+	Sequence int64
+	Percent  int
+	// Lost has the first of the LostCount slices without an intact copy.
+	Lost      []slice.Address
+	LostCount int
+}
+
+func newHashPass(now time.Time) hashPass {
+	return hashPass{HashStart: now, IsHashing: true, Sequence: math.MaxInt64}
+}
+
+// retryLost makes p visit its lost slices again, which another client may be able to restore.
+func (p *hashPass) retryLost() {
+	p.IsHashing = p.IsHashing || len(p.Lost) > 0
+	p.Pending, p.Lost, p.LostCount = append(p.Pending, p.Lost...), nil, p.LostCount-len(p.Lost)
+}
+
+// hashMoves continues the pass of progress over m, and writes the damaged slices again. No batch exceeds half of getBudget by much.
+func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrubProgress, getBudget func() int64, finishBatch batchFinisher) error {
+	c, err := t.getCopier(ctx, m)
+	if err != nil {
+		return err
+	}
+	sizes, err := listRecordSizes(ctx, m)
+	refs, visit := sortRefs(sizes), t.newRewritingVisitor(m, c)
+	// A slice that a move names has its own turn. Without a time limit, reading all records is the cheapest way to know those.
+	named := storeWalk{member: m, absent: c.Absent, isQueued: map[codec.ID]bool{}}
+	if err == nil && t.duration == 0 {
+		var records []replica.Record
+		if records, err = readRecords(ctx, m, refs); err == nil {
+			err = named.queueMoves(ctx, records)
+		}
+	}
+	byteCount := int64(len(refs)) * listedFileSize
+	for continues, batchSize := true, int64(minHashBatchSize); err == nil && continues && progress.IsHashing; batchSize = min(2*batchSize, maxHashBatchSize) {
+		batchSize = min(batchSize, max(getBudget()/2, 1))
+		if len(progress.Pending) == 0 {
+			if err := progress.takeMoves(ctx, m, c.Absent, refs, sizes, batchSize); err != nil {
+				return err
+			}
+		}
+		for _, address := range progress.Pending {
+			named.isQueued[getKey(address)] = true
+		}
+		start := len(progress.Pending)
+		for limit := byteCount + batchSize; start > 0 && byteCount < limit; start-- {
+			byteCount += progress.Pending[start-1].Length + scrubbedMoveSize
+		}
+		batch := slices.Compact(slices.SortedFunc(slices.Values(progress.Pending[start:]), catchup.CompareLocations))
+		headers, visitErr := visit(ctx, batch)
+		if visitErr != nil {
+			return visitErr
+		}
+		var links []slice.Link
+		for index, header := range headers {
+			if header == nil {
+				progress.addLost(batch[index])
+				continue
+			}
+			for _, link := range header.Links {
+				if key := getKey(link.Address); !named.isQueued[key] && !link.Address.IsZero() {
+					named.isQueued[key], links = true, append(links, link)
+				}
+			}
+		}
+		if links, err = catchup.SelectUnproven(ctx, m, c.Absent, links); err != nil {
+			return err
+		}
+		progress.Pending = progress.Pending[:start]
+		for _, link := range links {
+			progress.Pending = append(progress.Pending, link.Address)
+		}
+		if index, _ := slices.BinarySearchFunc(refs, progress.Ref, commitlog.RefID.Compare); len(progress.Pending) > 0 || progress.Sequence > 0 {
+			progress.Percent = 100 * index / (len(refs) + 1)
+		} else {
+			progress.IsHashing, progress.Percent, progress.LastHashEnd = false, 100, t.Config.Environment.Now()
+		}
+		continues, err = finishBatch(byteCount)
+		byteCount = 0
+	}
+	return err
+}
+
+func (p *hashPass) addLost(address slice.Address) {
+	if slices.Contains(p.Lost, address) {
+		return
+	} else if p.LostCount++; len(p.Lost) < maxListedLostCount {
+		p.Lost = append(p.Lost, address)
+	}
+}
+
+// takeMoves adds the slices of the next moves to p.Pending: those of some small records, or about size bytes of a large one.
+func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, absent *catchup.Absent, refs []commitlog.RefID, sizes map[commitlog.RefID]int64, size int64) error {
+	start, isFound := slices.BinarySearchFunc(refs, p.Ref, commitlog.RefID.Compare)
+	if start == len(refs) || p.Sequence == 0 {
+		p.Sequence = 0
+		return nil
+	} else if !isFound {
+		p.Ref, p.Sequence = refs[start], math.MaxInt64
+	}
+	end, groupSize := start+1, sizes[refs[start]]
+	for ; end < len(refs) && groupSize+sizes[refs[end]] <= min(size/16, maxRecordGroupSize); end++ {
+		groupSize += sizes[refs[end]]
+	}
+	var mutex sync.Mutex
+	var nextSequence int64
+	err := replica.RunParallel(ctx, refs[start:end], func(ctx context.Context, ref commitlog.RefID) error {
+		sequence := int64(math.MaxInt64)
+		if ref == p.Ref {
+			sequence = p.Sequence
+		}
+		for move, err := range m.IterateMoves(ctx, ref, sequence) {
+			if err != nil {
+				return err
+			} else if end == start+1 && size <= 0 {
+				nextSequence = move.Sequence
+				return nil
+			}
+			mutex.Lock()
+			if size -= move.Slice.Length + scrubbedMoveSize; !move.Slice.IsZero() && !absent.HasSlice(move.Slice) {
+				p.Pending = append(p.Pending, move.Slice)
+			}
+			mutex.Unlock()
+		}
+		return nil
+	})
+	slices.SortFunc(p.Pending, catchup.CompareLocations)
+	if p.Sequence = nextSequence; nextSequence == 0 && end < len(refs) {
+		p.Ref, p.Sequence = refs[end], math.MaxInt64
+	}
+	return err
+}
