@@ -103,7 +103,7 @@ func (p benchmarkPair) runFill(b *testing.B, link *sshtest.ProxyConfig, clientCo
 	}
 	var memory runtime.MemStats
 	var maxHeapSize uint64
-	for err := error(bkv.ErrCorrupt); err != nil; time.Sleep(100 * time.Millisecond) {
+	for err := bkv.ErrCorrupt; err != nil; time.Sleep(100 * time.Millisecond) {
 		runtime.ReadMemStats(&memory)
 		maxHeapSize = max(maxHeapSize, memory.HeapInuse)
 		if _, err = bkv.ListRemote(b.Context(), p.roots[1:], bkv.RemoteOptions{AllowPartial: true}); b.Elapsed() > 20*time.Minute {
