@@ -295,6 +295,15 @@ Of 1,858 test names of 0.4, 86 are gone. Each has a successor or a row below, an
 | Tests without the stub of `StartUpkeep`; the read-back limit in format 1; the probe's sync | More coverage, or one more sync. | Stricter, or right. |
 | `TestMatchAgreesWithRegexp`, the simulator's setup, the sharding, and fixtures that only compile | Moved or adapted. | Right. No seed or limit changed. |
 
+From 7348f2d to 066d768, by reading:
+
+| test | change | verdict |
+|---|---|---|
+| The simulation's harness | The checks of formats 1 and 2 moved behind a layout. | Right. Each check, range of seeds and required event remains. The new allowances need a failed fsync that only format 3 draws. Traces were not compared. |
+| The recovery tests of `tracking`; the simulation's `findHalfGroup` | Check the heads, and atomic entries only in formats 1 and 2. | Stricter for those formats. In format 3, the refs of a push move separately by its contract. |
+
+`TestNewURLMustHaveWhatTheOldOneHasAcknowledged` was replaced in a package of format 3, and was not reviewed.
+
 The reviewer changed three tests too, and **nobody else has checked these**. `TestTextsMergeAsUsersSaveThem` and three unreleased digests expect a line break that a merge used to remove.
 The setup of `TestLastWriteOfAKeyWithTwoValuesSurvivesRegularBases` had a merge that lost a write (RA1). It now expects that conflict, and writes the old merge commit itself, with the same hash.
 
