@@ -99,3 +99,18 @@ func FuzzDecodeSnapshot(f *testing.F) {
 		}
 	})
 }
+
+func FuzzIterateItems(f *testing.F) {
+	f.Add(Item{Kind: ItemOffer, ID: codec.ID{1}, Servers: [2]bool{true}, Head: [32]byte{0xFF}, UnixTime: 5}.Encode()[1:])
+	f.Add([]byte{byte(ItemReceipt), 1, 2, 3, 4, 5, 6, 7, 8, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 0, 1, 1, 2, 3, 4, 5, 6, 7, 8})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, item := range IterateItems(slices.Concat([]byte{frameStart}, data, encodeFrame(data, 0))) {
+			var decoded Item
+			for _, decoded = range IterateItems(item.Encode()) {
+			}
+			if !reflect.DeepEqual(decoded, item) {
+				t.Errorf("%+v is decoded as %+v", item, decoded)
+			}
+		}
+	})
+}

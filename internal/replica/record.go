@@ -104,6 +104,12 @@ func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read
 	return record, err
 }
 
+// GetCachedRecord returns the record of ref as this clone has last read it in the member's epoch, without a request. It may be zero.
+func (m *Member) GetCachedRecord(ref commitlog.RefID) Record {
+	record, _ := newRecord(ref, logView{tail: m.newRecordRead(ref).known}) // a malformed entry is none
+	return record
+}
+
 // ReadRecord returns the current record of ref. That takes one round trip, or two if the record is absent or has grown by several entries.
 func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, error) {
 	read := m.newRecordRead(ref)

@@ -125,8 +125,9 @@ func getFirstSequence(entry Entry) int64 { return entry.Moves[0].Sequence }
 // the cached record if that has reached maxSequence, and otherwise reads the record. It yields an error last.
 func (m *Member) IterateMoves(ctx context.Context, ref commitlog.RefID, maxSequence int64) iter.Seq2[commitlog.Move, error] {
 	return func(yield func(commitlog.Move, error) bool) {
-		record, err := newRecord(ref, logView{tail: m.newRecordRead(ref).known})
-		if err != nil || record.GetMove().Sequence < maxSequence {
+		var err error
+		record := m.GetCachedRecord(ref)
+		if record.GetMove().Sequence < maxSequence {
 			record, err = m.ReadRecord(ctx, ref)
 		}
 		var last Entry

@@ -9,7 +9,9 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/heal"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/transfer/fetch"
+	"github.com/cuvela/bkv/internal/transfer/offers"
 	"github.com/cuvela/bkv/internal/transfer/push"
 	"github.com/cuvela/bkv/internal/transfer/reflog"
 )
@@ -69,6 +71,12 @@ func (s *Session) Push(ctx context.Context, request backend.PushRequest) (backen
 	}
 	s.hasWritten = true
 	return s.Pusher.Push(ctx, request)
+}
+
+// BeginSync implements backend.Syncer.
+func (s *Session) BeginSync(name string, mergeRules rules.Set) backend.BranchSync {
+	s.hasWritten = true
+	return offers.New(s.Session, s.Pusher, name, mergeRules)
 }
 
 // FinishTransfer implements backend.Maintainer.

@@ -1,0 +1,295 @@
+package offers
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transfer/push"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+const (
+	// maxBatchSize bounds the offers in one merge commit.
+	maxBatchSize = 512
+	// A leader fails once it has lost minFatalLossCount races, and has run for maxLeadDuration.
+	minFatalLossCount = 16
+	maxLeadDuration   = 5 * time.Minute
+	// maxFileSize is the size at which a leader deletes an offers file without pending offers.
+	maxFileSize = 4 << 20
+)
+
+var errNotMerged = errors.New("the commit cannot be merged with the heads of the branch")
+
+// leader merges on an overlay, as a lazy clone would. It reads no value that a rule does not need, and no other author's commit
+// reaches the clone before a fetch has found it on the branch.
+type leader struct {
+	*Sync
+	queue *queue
+	own   *offer
+	// fork is a session whose Local is the overlay.
+	fork    *replica.Session
+	pusher  *push.Pusher
+	overlay *objectcache.Overlay
+	// id is that of the current attempt. batch are the offers that it merges, and rejected those that it leaves to their authors.
+	id       codec.ID
+	batch    []*offer
+	rejected []codec.ID
+}
+
+// lead pushes merges of own and the other pending offers. Unless isDone, the queue has changed, and the caller looks at it again.
+// Otherwise s.merged is the receipt, or nil if the sync must merge for itself.
+func (s *Sync) lead(ctx context.Context, q *queue, own *offer) (isDone bool, _ error) {
+	l := &leader{Sync: s, queue: q, own: own, fork: s.session.Fork(), overlay: objectcache.NewOverlay(s.session.Config.Local.Store)}
+	defer l.overlay.Close()
+	l.pusher = push.New(l.fork)
+	defer func() {
+		for index, m := range l.fork.Members {
+			if m.HasFailed() {
+				s.session.Members[index].SetError(errors.Unwrap(m.GetError()))
+			}
+		}
+	}()
+	for lossCount, startTime := 0, time.Now(); ; lossCount++ {
+		receipt, err := l.runAttempt(ctx, lossCount > 0 || q.receiptCount > 0)
+		switch {
+		case ctx.Err() != nil:
+			return true, context.Cause(ctx)
+		case len(l.fork.ListUsable()) == 0:
+			return true, cmp.Or(err, l.fork.GetFailure(ctx))
+		case receipt != nil:
+			s.merged = receipt
+			return true, nil
+		case !errors.Is(err, failure.ErrRefused):
+			return true, nil // the sync's own fetch and merge show the cause
+		case lossCount >= minFatalLossCount && time.Since(startTime) > maxLeadDuration:
+			return true, failure.Errorf(failure.ErrUnreachable, "other clients have moved %s during each of %d merges; sync again", s.name, lossCount)
+		}
+		// Another leader may have merged the commit, and be about to send its receipt.
+		if reliable.Sleep(ctx, s.session.DrawDuration(getTakeoverDelay(q.member)/8<<min(lossCount, 4))) != nil || l.getHost().GetError() != nil ||
+			s.sendItem(ctx, q, nil) != nil {
+			return false, context.Cause(ctx)
+		}
+		if l.own = q.byID[own.ID]; l.own == nil || !l.own.isPending() {
+			return false, nil
+		}
+	}
+}
+
+// getHost returns the member of the fork that has the offers file.
+func (l *leader) getHost() *replica.Member {
+	return l.fork.Members[slices.Index(l.session.Members, l.queue.member)]
+}
+
+// runAttempt merges and pushes once, and returns the receipt if a server has the merge. Without mayHaveMoved, a leader that has no
+// follower assumes that the branch still has the fetched head.
+func (l *leader) runAttempt(ctx context.Context, mayHaveMoved bool) (*commitlog.Item, error) {
+	l.id, l.rejected = l.session.GenerateID(), nil
+	pending := slices.DeleteFunc(l.queue.listPending(l.scope), func(o *offer) bool { return o.ID == l.own.ID })
+	l.batch = append([]*offer{l.own}, pending[:min(len(pending), maxBatchSize-1)]...)
+	stopHeartbeats := l.startHeartbeats(ctx)
+	merged, err := l.own.Head, error(nil)
+	if mayHaveMoved || len(l.batch) > 1 {
+		merged, err = l.mergeBatch(ctx)
+	}
+	// Refused means that no entry has been accepted, or will be.
+	result := push.Result{PushResult: backend.PushResult{Status: backend.Refused}}
+	if err == nil {
+		result, err = l.pushMerge(ctx, merged)
+	} else {
+		l.rejected = append(l.rejected, l.own.ID)
+	}
+	stopHeartbeats()
+	receipt := commitlog.Item{Kind: commitlog.ItemReceipt, ID: l.id, Scope: getScope(l.fork.GetSnapshot()), Rejected: l.rejected}
+	if result.Status.IsAccepted() && !result.WasRefused {
+		receipt.Offers = getIDs(l.batch)
+		partial, _ := errors.AsType[*failure.PartialError](err)
+		for _, m := range l.fork.ListUsable() {
+			receipt.Servers[m.GetIndex()] = partial == nil || partial.CompletedURL == m.URL
+		}
+	} else if result.Status != backend.Refused {
+		// The claim stays, since an entry may have been visible.
+		if result.WasRefused {
+			err = failure.ErrRefused
+		}
+		return nil, err
+	}
+	if host := l.queue.member; receipt.Offers != nil && l.queue.extent.GetEnd() > maxFileSize && len(l.queue.listPending(l.scope)) == 1 {
+		_ = host.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { return m.Client.Delete(ctx, l.queue.path) })
+	} else if l.getHost().GetError() == nil {
+		// A follower without a receipt takes over.
+		_ = l.sendItem(ctx, l.queue, &receipt)
+	}
+	if receipt.Offers == nil {
+		return nil, err
+	}
+	return &receipt, nil
+}
+
+func getIDs(offers []*offer) []codec.ID {
+	return sliceutil.Map(offers, func(o *offer) codec.ID { return o.ID })
+}
+
+// startHeartbeats keeps the followers from taking over. The first heartbeat is omitted if the leader is the one that they expect.
+func (l *leader) startHeartbeats(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	host, heartbeat := l.queue.member, commitlog.Item{Kind: commitlog.ItemHeartbeat, ID: l.id}.Encode()
+	if pending := l.queue.listPending(l.scope); len(pending) > 0 && pending[0].ID != l.own.ID {
+		host.AppendUnsynced(l.queue.path, heartbeat)
+	}
+	var group sync.WaitGroup
+	group.Go(func() {
+		for reliable.Sleep(ctx, getTakeoverDelay(host)/3) == nil {
+			host.AppendUnsynced(l.queue.path, heartbeat)
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+// mergeBatch returns a merge of the servers' heads, the leader's commit, and those other offers that cause no conflict.
+func (l *leader) mergeBatch(ctx context.Context) (merged object.Hash, err error) {
+	ref, clone := commitlog.GetRefID(l.name), l.session.Config.Local
+	err = l.fork.ContinueOperation(ctx, func(ctx context.Context) error {
+		targets := sliceutil.Map(l.batch, func(o *offer) download.Target {
+			return download.Target{Link: slice.Link{Address: o.Address, Commit: slice.Abbreviate(o.Head)}, Head: o.Head}
+		})
+		// The offers' commits are read while the records are.
+		var downloads sync.WaitGroup
+		downloads.Go(func() { l.downloadOffers(ctx, targets[1:]) })
+		refs, err := l.fork.ReadRefs(ctx, backend.Patterns{l.name})
+		if downloads.Wait(); err != nil {
+			return err
+		} else if getScope(l.fork.GetSnapshot()) != l.scope {
+			return errNotMerged
+		}
+		required := []object.Hash{l.own.Head}
+		for _, m := range l.fork.ListUsable() {
+			if move := refs[m][l.name].GetMove(); !move.Head.IsZero() && !slices.Contains(required, move.Head) {
+				required, targets = append(required, move.Head), slices.Insert(targets, 0, download.NewTarget(ref, move))
+			}
+		}
+		d := download.NewDownloader(l.fork, l.overlay, download.Options{Heads: targets, IsQuiet: true})
+		if _, err := d.FetchCommits(ctx, slices.DeleteFunc(slices.Clone(targets), func(t download.Target) bool { return !d.NeedsDownload(t.Head) }),
+			download.CommitLimits{}); err != nil {
+			return err
+		}
+		l.fork.Config.Local = backend.Local{Store: l.overlay, Graph: d.NewGraph(), Reader: d, IsLazy: true}
+		// An offer that cannot be read is left to its author.
+		l.rejectOffers(func(o *offer) bool { return d.NeedsDownload(o.Head) })
+		merged, err = l.mergeWithoutConflicts(ctx, required)
+		return err
+	})
+	if err != nil {
+		l.fork.Config.Local = clone
+	}
+	return merged, err
+}
+
+// downloadOffers stores the objects of small offers with one read of each, which saves their lookups. Those remain after a failure.
+func (l *leader) downloadOffers(ctx context.Context, targets []download.Target) {
+	const maxSliceSize, maxTotalSize = 64 << 10, 4 << 20
+	var extents []*download.Extent
+	for _, target := range targets {
+		if isStored, _ := l.overlay.Has(target.Head); isStored || target.Address.Length > min(maxSliceSize, maxTotalSize/int64(len(targets))) {
+			continue
+		}
+		extents = append(extents, &download.Extent{Address: target.Address, Length: target.Address.Length, Consume: func(data []byte) error {
+			_, _, records, err := slice.Decode(target.Address, data)
+			for entry := range pack.ScanRecords(records) {
+				if !entry.Hash.IsZero() && err == nil {
+					err = l.overlay.WriteRecord(entry.Hash, records[entry.Offset:][:entry.Length])
+				}
+			}
+			return err
+		}})
+	}
+	_ = download.NewReader(l.fork, l.fork.ListUsable()...).Read(ctx, extents)
+}
+
+func (l *leader) rejectOffers(isRejected func(*offer) bool) {
+	l.batch = slices.DeleteFunc(l.batch, func(o *offer) bool {
+		if o == l.own || !isRejected(o) {
+			return false
+		}
+		l.rejected = append(l.rejected, o.ID)
+		return true
+	})
+}
+
+// mergeWithoutConflicts merges required with the batch, and rejects offers until that succeeds.
+func (l *leader) mergeWithoutConflicts(ctx context.Context, required []object.Hash) (object.Hash, error) {
+	local := l.fork.Config.Local
+	objects := struct {
+		object.Reader
+		object.Writer
+	}{local.Reader, l.overlay}
+	for {
+		// A partial push can make an offered commit a server's head, which the merge cannot omit.
+		optional := slices.DeleteFunc(sliceutil.RemoveDuplicates(sliceutil.Map(l.batch, func(o *offer) object.Hash { return o.Head })),
+			func(head object.Hash) bool { return slices.Contains(required, head) })
+		others := sliceutil.Map(slices.Concat(required[1:], optional), func(commit object.Hash) merge.Head { return merge.Head{Commit: commit} })
+		if len(others) == 0 {
+			return required[0], nil
+		}
+		// Only an author who permits unrelated histories can offer an unrelated commit.
+		result, err := merge.Merge(ctx, objects, local.Graph, required[0], others, merge.Options{Rules: l.rules, AllowUnrelated: true, IsLazy: true})
+		if err == nil && result.Status != merge.StatusConflict {
+			return result.Commit, local.Graph.Add(ctx, result.Commit)
+		}
+		omitted := slices.DeleteFunc(result.ListConflictingCommits(), func(commit object.Hash) bool { return !slices.Contains(optional, commit) })
+		if len(optional) == 0 || ctx.Err() != nil || errors.Is(err, failure.ErrUnreachable) || (len(omitted) == 0 && err == nil) {
+			return object.Hash{}, errors.Join(errNotMerged, err)
+		} else if len(omitted) == 0 {
+			omitted = optional[len(optional)/2:] // err names no offer
+		}
+		l.rejectOffers(func(o *offer) bool { return slices.Contains(omitted, o.Head) })
+	}
+}
+
+// pushMerge claims the batch in round trip 1 of the push, which goes on only if the file then has each offer before the claim, and
+// no cancellation of one.
+func (l *leader) pushMerge(ctx context.Context, merged object.Hash) (push.Result, error) {
+	var isClaimed atomic.Bool
+	ids := getIDs(l.batch)
+	return l.pusher.Run(ctx, push.Request{
+		PushRequest: backend.PushRequest{Heads: []backend.Head{{Name: l.name, Commit: merged}}}, SkipsFailed: true,
+		Offers: sliceutil.Map(l.batch, func(o *offer) push.Uploaded {
+			return push.Uploaded{Head: o.Head, Address: o.Address, Servers: o.Servers}
+		}),
+		FirstStep: func(ctx context.Context, m *replica.Member) error {
+			for retry := m.StartRetry(); m == l.getHost() && !isClaimed.Load(); {
+				err := l.updateQueue(ctx, l.queue, &commitlog.Item{Kind: commitlog.ItemClaim, ID: l.id, Offers: ids})
+				if err == nil {
+					isClaimed.Store(!slices.ContainsFunc(ids, func(id codec.ID) bool {
+						o := l.queue.byID[id]
+						return o == nil || o.isCancelled || !slices.Contains(o.claims, l.id)
+					}))
+					return nil
+				} else if err = retry.WaitAfterFailure(ctx, err); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+		MayCommit: isClaimed.Load,
+	})
+}

@@ -1,0 +1,421 @@
+// Package offers combines the syncs of one branch on a remote of format 3, so that a fleet's commits cost few entries.
+//
+// A sync uploads its commit, and appends an offer to the branch's offers file on the first usable server. The author of the oldest
+// pending offer, the leader, merges them all and makes an ordinary push. The others wait for its receipt, and take over if it is
+// silent. Any number of leaders is safe. The order of claims and cancellations in the file decides whether a sync with a conflict may
+// report that nothing has changed. docs/format/remote-3.md gives the rules.
+package offers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/transfer/push"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+const (
+	// Each rank adds pollIntervalPerRank, so that a server's load grows only with the logarithm of the queue's length.
+	minPollInterval     = 10 * time.Millisecond
+	pollIntervalPerRank = 100 * time.Microsecond
+	// A leader may be silent for minTakeoverDelay and takeoverRequestCount round trips.
+	minTakeoverDelay     = 500 * time.Millisecond
+	takeoverRequestCount = 6
+	// slowLeaderFactor times that delay is how long a leader may work without a receipt, since another may have a faster link.
+	slowLeaderFactor = 20
+	// crowdedGrowth is about ten offers. Once that many have followed a clone's last sync, its next one begins with an offer.
+	crowdedGrowth = 1 << 10
+	// maxOfferCount bounds the offers that one wait sends, if they keep vanishing.
+	maxOfferCount = 4
+)
+
+// Sync implements backend.BranchSync.
+type Sync struct {
+	session *replica.Session
+	pusher  *push.Pusher
+	name    string
+	rules   rules.Set
+	// fileName is that of the offers file in the store directory.
+	fileName string
+
+	queues map[*replica.Member]*queue
+	// knownSize is that of the offers file after this clone's last sync.
+	knownSize int64
+	// hasFetched is set by Fetch. isShared is set once the branch has shown another writer, and isCrowded once a race is likely.
+	hasFetched, isShared, isCrowded bool
+
+	// upload is that of the offered commit, under scope. sent are all offers of this sync, of which the last is current.
+	upload push.Uploaded
+	scope  codec.ID
+	sent   []sentOffer
+	// merged is the receipt for the commit of upload, or nil.
+	merged *commitlog.Item
+
+	tasks             sync.WaitGroup
+	stopProbe         context.CancelFunc
+	hasServerReturned atomic.Bool
+}
+
+var _ backend.BranchSync = (*Sync)(nil)
+
+type sentOffer struct {
+	queue *queue
+	id    codec.ID
+}
+
+// New starts the sync of the branch name. It sends no request. Only syncs with equal mergeRules share an offers file.
+func New(session *replica.Session, pusher *push.Pusher, name string, mergeRules rules.Set) *Sync {
+	fileName := commitlog.GetRefID(name).Digest.String()
+	if mergeRules != nil {
+		digest := mergeRules.ComputeDigest()
+		fileName += "-" + codec.ComputeDigest(digest[:]).String()
+	}
+	s := &Sync{
+		session: session, pusher: pusher, name: name, rules: mergeRules, fileName: path.Join(replica.OfferDirectory, fileName),
+		queues: map[*replica.Member]*queue{},
+	}
+	if stored, err := session.Config.Files.ReadFile(s.getStateName()); err == nil {
+		s.knownSize, _ = strconv.ParseInt(string(stored), 10, 64) // any wrong size only costs a fetch
+	}
+	return s
+}
+
+func (s *Sync) getStateName() string {
+	return fmt.Sprint("offers-", codec.ComputeDigest([]byte(s.session.Config.Name+"\x00"+s.fileName)))
+}
+
+// getScope returns the digest of what makes the acknowledgement of an upload expire.
+func getScope(snapshot commitlog.Snapshot) codec.ID {
+	encoded := codec.AppendInt(nil, snapshot.CollectionCount)
+	for _, member := range snapshot.Members {
+		encoded = append(encoded, member.Epoch[:]...)
+	}
+	return codec.ComputeDigest(encoded)
+}
+
+// hasCachedRecord reports whether one of members is known to have a record of the branch that isSelected accepts.
+func (s *Sync) hasCachedRecord(members []*replica.Member, isSelected func(replica.Record) bool) bool {
+	return slices.ContainsFunc(members, func(m *replica.Member) bool { return isSelected(m.GetCachedRecord(commitlog.GetRefID(s.name))) })
+}
+
+// IsOnlyWriter implements backend.BranchSync.
+func (s *Sync) IsOnlyWriter(commit object.Hash) bool {
+	return !s.hasCachedRecord(s.session.Members, func(record replica.Record) bool {
+		return !record.IsOwn || record.IsRepeat || record.GetMove().Head == commit
+	})
+}
+
+// HasMovedTo implements backend.BranchSync.
+func (s *Sync) HasMovedTo(commit object.Hash) bool {
+	return !s.hasCachedRecord(s.session.ListUsable(), func(record replica.Record) bool { return record.GetMove().Head != commit })
+}
+
+// Fetch implements backend.BranchSync. It reads the end of the offers file beside the fetch, if the clone knows where that is.
+func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) error {
+	readContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var reads sync.WaitGroup
+	var host *replica.Member
+	var opened *queue
+	if index := slices.IndexFunc(s.session.Members, func(m *replica.Member) bool { return m.GetIndex() == 0 }); index >= 0 && !s.hasFetched {
+		host = s.session.Members[index]
+		reads.Go(func() {
+			if q, err := openQueue(readContext, host, s.fileName); err == nil && (q.initialSize == s.knownSize || s.updateQueue(readContext, q, nil) == nil) {
+				opened = q
+			}
+		})
+	}
+	err := fetch(ctx)
+	// Those requests take fewer round trips than a fetch, so they are complete unless their server has stalled.
+	cancel()
+	if reads.Wait(); opened != nil && opened.path == host.GetPath(s.fileName) {
+		s.queues[host] = opened
+		s.isCrowded = opened.initialSize > s.knownSize+crowdedGrowth || len(opened.listPending(getScope(s.session.GetSnapshot()))) > 0
+	}
+	s.hasFetched = true
+	s.isShared = s.isShared || s.isCrowded || s.hasCachedRecord(s.session.ListUsable(), func(record replica.Record) bool { return record.Name != "" && !record.IsOwn })
+	return err
+}
+
+func (s *Sync) updateQueue(ctx context.Context, q *queue, item *commitlog.Item) error {
+	return q.update(ctx, item, s.session.Config.Environment.Now())
+}
+
+// sendItem is updateQueue under the failure monitor. A server that does not answer fails for the rest of the round.
+func (s *Sync) sendItem(ctx context.Context, q *queue, item *commitlog.Item) error {
+	err := q.member.RunMonitored(ctx, func(ctx context.Context, _ *replica.Member) error { return s.updateQueue(ctx, q, item) })
+	if errors.Is(err, failure.ErrUnreachable) {
+		q.member.SetError(err)
+	}
+	return err
+}
+
+// PrepareOffer implements backend.BranchSync. Fetch has done its work.
+func (s *Sync) PrepareOffer(context.Context) {}
+
+// ConfirmSaved implements backend.BranchSync.
+func (s *Sync) ConfirmSaved(_ context.Context, commit object.Hash) bool {
+	state := &s.session.State
+	if state.SavedHeads[s.name] != commit || len(state.SentCommits) > 0 || !s.session.IsEveryServerUsable() || !s.HasMovedTo(commit) {
+		return false
+	}
+	state.SavedAt = s.session.Config.Environment.Now()
+	return s.session.SaveState(false) == nil
+}
+
+// Push implements backend.BranchSync.
+func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (backend.PushResult, error) {
+	head, mayOffer := request.Heads[0], request.MayOffer
+	if receipt := s.merged; receipt != nil && !mayOffer && head.Commit == s.upload.Head {
+		if result, err := s.acceptReceipt(ctx, head, receipt); result.Status != "" {
+			return result, err
+		}
+	}
+	if len(s.sent) > 0 && s.session.State.SavedHeads[s.name] == head.Commit {
+		// A fetch has found the offer in both heads, which does not show that they are durable.
+		delete(s.session.State.SavedHeads, s.name)
+		s.session.State.CommonHeads[s.name] = head.Commit
+	}
+	request.MayOffer, s.merged = false, nil
+	plain := push.Request{PushRequest: request, SkipsFailed: s.isShared}
+	if s.isShared {
+		s.startProbe(ctx)
+	}
+	// Of the entries of simultaneous syncs, all but one would be void. An offer costs a lone sync three more round trips.
+	isNew := s.hasCachedRecord(s.session.ListUsable(), func(record replica.Record) bool { return record.GetMove().Head != head.Commit })
+	isOffered := mayOffer && isNew && (s.isCrowded || len(s.sent) > 0)
+	if !isOffered {
+		if !s.hasFetched {
+			plain.FirstStep, plain.MayCommit = s.newOfferCheck()
+		}
+		result, err := s.pusher.Run(ctx, plain)
+		if s.isShared = s.isShared || result.WasRefused; !mayOffer || !result.WasRefused || ctx.Err() != nil {
+			return result.PushResult, err
+		} else if result.Status != backend.Refused {
+			s.upload = push.Uploaded{} // WaitForMerge leads to another fetch
+			return result.PushResult, err
+		}
+	}
+	plain.IsUploadOnly, plain.SkipsFailed = true, true
+	result, err := s.pusher.Run(ctx, plain)
+	if err != nil {
+		return result.PushResult, err
+	}
+	s.upload, s.scope = result.Uploads[0], getScope(s.session.GetSnapshot())
+	if state := &s.session.State; !slices.Contains(state.SentCommits, head.Commit) {
+		state.SentCommits = append(state.SentCommits, head.Commit)
+		_ = s.session.SaveState(false) // the upload has warned of a failure
+	}
+	if !s.sendOffer(ctx) {
+		plain.IsUploadOnly, s.upload = false, push.Uploaded{}
+		result, err = s.pusher.Run(ctx, plain)
+		return result.PushResult, err
+	}
+	return backend.PushResult{Status: backend.Refused, WasRefused: true}, failure.Errorf(failure.ErrRefused, "push refused: other syncs are moving the branch")
+}
+
+// newOfferCheck returns the FirstStep and MayCommit of a push that precedes the fetch. That push yields if another sync has made an
+// offer since this clone's last one. A sync on a slow link would otherwise lose every race.
+func (s *Sync) newOfferCheck() (replica.Step, func() bool) {
+	var hasNewItems atomic.Bool
+	return func(ctx context.Context, m *replica.Member) error {
+		if m.GetIndex() != 0 {
+			return nil
+		}
+		q, err := openQueue(ctx, m, s.fileName)
+		hasNewItems.Store(q.initialSize != s.knownSize)
+		return err
+	}, func() bool { return !hasNewItems.Load() }
+}
+
+// acceptReceipt returns the verdict of a receipt, or a zero result if a push could do better.
+func (s *Sync) acceptReceipt(ctx context.Context, head backend.Head, receipt *commitlog.Item) (backend.PushResult, error) {
+	usable, snapshot := s.session.ListUsable(), s.session.GetSnapshot()
+	isSaved := !slices.Contains(receipt.Servers[:len(snapshot.Members)], false)
+	if receipt.Scope != getScope(snapshot) || (!isSaved && (len(usable) != 1 || !receipt.Servers[usable[0].GetIndex()])) {
+		return backend.PushResult{}, nil
+	}
+	if s.pusher.RecordMerged(ctx, head, isSaved); isSaved {
+		return backend.PushResult{Status: backend.UpToDate}, nil
+	}
+	partial := s.session.NewPartialError(usable[0], "saved on %s only", usable[0].URL)
+	partial.Message += "; sync again to complete it"
+	return backend.PushResult{Status: backend.Partial}, partial
+}
+
+// sendOffer offers s.upload on the first server that answers, and reports whether it may have done so.
+func (s *Sync) sendOffer(ctx context.Context) bool {
+	for _, m := range s.session.ListUsable() {
+		if q := s.queues[m]; q == nil || q.path != m.GetPath(s.fileName) {
+			if s.session.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) (err error) {
+				s.queues[m], err = openQueue(ctx, m, s.fileName)
+				return err
+			}) != nil || m.GetError() != nil {
+				delete(s.queues, m)
+				continue
+			}
+		}
+		item := commitlog.Item{
+			Kind: commitlog.ItemOffer, ID: m.GenerateID(), Servers: s.upload.Servers, Scope: s.scope,
+			Head: s.upload.Head, Address: s.upload.Address, UnixTime: max(0, s.session.Config.Environment.Now().Unix()),
+		}
+		s.sent = append(s.sent, sentOffer{s.queues[m], item.ID})
+		// After a lost reply, the next read shows whether the offer has arrived.
+		if err := s.sendItem(ctx, s.queues[m], &item); !reliable.IsDefinite(err) && m.GetError() == nil {
+			return true
+		} else if reliable.IsDefinite(err) && s.sendItem(ctx, s.queues[m], nil) == nil && s.queues[m].byID[item.ID] == nil {
+			s.sent = s.sent[:len(s.sent)-1] // the server has answered that append, so it cannot arrive later
+		}
+	}
+	return false
+}
+
+func getTakeoverDelay(m *replica.Member) time.Duration {
+	return minTakeoverDelay + takeoverRequestCount*m.Client.GetTiming().GetRoundTripTime()
+}
+
+// WaitForMerge implements backend.BranchSync.
+func (s *Sync) WaitForMerge(ctx context.Context, commit object.Hash) (isMerged bool, _ error) {
+	if commit != s.upload.Head {
+		return false, nil
+	}
+	var activityCount, receiptCount int
+	lastActivity, lastReceipt := time.Now(), time.Now()
+	for sentCount, wasMissing := len(s.sent), false; ; {
+		q := s.sent[len(s.sent)-1].queue
+		own := q.byID[s.sent[len(s.sent)-1].id]
+		if q.activityCount != activityCount {
+			activityCount, lastActivity = q.activityCount, time.Now()
+		}
+		if q.receiptCount != receiptCount {
+			receiptCount, lastReceipt = q.receiptCount, time.Now()
+		}
+		rank := slices.Index(q.listPending(s.scope), own)
+		// The next sync in the queue takes over first, and its heartbeat makes the others wait again.
+		delay := time.Duration(float64(getTakeoverDelay(q.member)) * math.Log2(float64(1+max(rank, 0))))
+		if rank == 0 && q.hasLeader() {
+			delay = getTakeoverDelay(q.member)
+		}
+		switch {
+		case own != nil && own.receipt != nil:
+			s.merged = own.receipt
+			return true, nil
+		case q.member.GetError() != nil || (own == nil && wasMissing):
+			if wasMissing = false; len(s.sent) >= sentCount+maxOfferCount || !s.sendOffer(ctx) {
+				return false, context.Cause(ctx)
+			}
+			continue
+		case own == nil:
+			wasMissing = true
+		case rank < 0:
+			return false, nil // a leader has found a conflict
+		case time.Since(lastActivity) >= delay || time.Since(lastReceipt) >= slowLeaderFactor*delay:
+			if isDone, err := s.lead(ctx, q, own); isDone || err != nil {
+				return s.merged != nil, err
+			}
+			continue
+		}
+		if err := reliable.Sleep(ctx, minPollInterval+time.Duration(max(rank, 0))*pollIntervalPerRank); err != nil {
+			return false, err
+		}
+		if err := s.sendItem(ctx, q, nil); err != nil && q.member.GetError() == nil {
+			return false, context.Cause(ctx)
+		} else if len(s.session.ListUsable()) == 0 {
+			return false, s.session.GetFailure(ctx)
+		}
+	}
+}
+
+// CancelOffers implements backend.BranchSync. It withdraws every offer of this sync.
+func (s *Sync) CancelOffers(ctx context.Context, _ []object.Hash) backend.Cancellation {
+	idsByQueue, queues := map[*queue][]codec.ID{}, []*queue{}
+	for _, sent := range s.sent {
+		if idsByQueue[sent.queue] = append(idsByQueue[sent.queue], sent.id); !slices.Contains(queues, sent.queue) {
+			queues = append(queues, sent.queue)
+		}
+	}
+	result := backend.CancellationConfirmed
+	for _, q := range queues {
+		result = min(result, s.cancelIn(ctx, q, idsByQueue[q]))
+	}
+	return result
+}
+
+func (s *Sync) cancelIn(ctx context.Context, q *queue, ids []codec.ID) backend.Cancellation {
+	// A leader reads nothing before an offer, so only a cancellation after the offer counts.
+	isOpen := func(id codec.ID) bool { return q.byID[id] == nil || !q.byID[id].isCancelled }
+	for attemptCount := 0; attemptCount == 0 || slices.ContainsFunc(ids, isOpen); attemptCount++ {
+		if attemptCount == 3 || q.member.HasFailed() {
+			return backend.CancellationUnconfirmed
+		}
+		if s.sendItem(ctx, q, &commitlog.Item{Kind: commitlog.ItemCancellation, ID: q.member.GenerateID(), Offers: ids}) != nil {
+			q.reset(q.extent.Offset) // it may not be durable
+		}
+	}
+	for deadline := time.Now().Add(2 * getTakeoverDelay(q.member)); ; {
+		var isClaimed, isMerged bool
+		for _, id := range ids {
+			o := q.byID[id]
+			isClaimed = isClaimed || o == nil || slices.ContainsFunc(o.claims, func(claim codec.ID) bool { return q.claims[claim] })
+			isMerged = isMerged || (o != nil && o.receipt != nil && o.Head == s.upload.Head)
+		}
+		switch {
+		case isMerged:
+			return backend.CancellationOvertaken
+		case !isClaimed:
+			return backend.CancellationConfirmed
+		case time.Now().After(deadline) || reliable.Sleep(ctx, minPollInterval) != nil || s.sendItem(ctx, q, nil) != nil:
+			return backend.CancellationUnconfirmed
+		}
+	}
+}
+
+// startProbe sets hasServerReturned once a server that the pushes skip accepts a write. A sync starts at most one probe.
+func (s *Sync) startProbe(ctx context.Context) {
+	for _, m := range s.session.Members {
+		if s.stopProbe == nil && errors.Is(m.GetError(), failure.ErrUnreachable) {
+			ctx, s.stopProbe = context.WithCancel(ctx)
+			s.tasks.Go(func() {
+				if m.GetDirectory() == "" {
+					_, err := m.Client.Stat(ctx, replica.FormatPath)
+					s.hasServerReturned.Store(err == nil)
+				} else {
+					s.hasServerReturned.Store(m.MeasureClock(ctx) == nil)
+				}
+			})
+		}
+	}
+}
+
+// HasServerReturned implements backend.BranchSync.
+func (s *Sync) HasServerReturned() bool { return s.hasServerReturned.Swap(false) }
+
+// Close implements backend.BranchSync.
+func (s *Sync) Close() {
+	if s.stopProbe != nil {
+		s.stopProbe()
+	}
+	s.tasks.Wait()
+	for m, q := range s.queues {
+		// While an offer is pending, the next sync must look at the file again.
+		size := max(q.initialSize, q.extent.GetEnd())
+		if m.GetIndex() == 0 && size != s.knownSize && len(q.listPending(getScope(s.session.GetSnapshot()))) == 0 {
+			_ = s.session.Config.Files.WriteFile(s.getStateName(), strconv.AppendInt(nil, size, 10), false) // a wrong size only costs a fetch
+		}
+	}
+}
