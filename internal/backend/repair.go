@@ -32,6 +32,28 @@ type Administrator interface {
 	// CollectGarbage deletes the uploads that no accepted move reaches, and returns their bytes on all servers. It needs every server
 	// in service, and is safe beside any operation. A push whose upload it deletes sends that again.
 	CollectGarbage(ctx context.Context, request CollectRequest) (freedBytes int64, err error)
+	// SendHeartbeat replaces the heartbeat of the branch name on each usable server.
+	SendHeartbeat(ctx context.Context, name string, heartbeat Heartbeat) error
+	// ListBranchStatuses returns every branch in name order. Its caller ends with Session.CheckReadComplete.
+	ListBranchStatuses(ctx context.Context) ([]BranchStatus, error)
+}
+
+// Heartbeat is what a watcher says about itself. No server authenticates it.
+type Heartbeat struct {
+	Author  string `json:"author"`
+	Release string `json:"release"`
+	// Error is that of its last sync, or empty.
+	Error string `json:"error,omitempty"`
+}
+
+// BranchStatus is the last push of a branch, and the last heartbeat of its watcher.
+type BranchStatus struct {
+	Head
+	Author    string
+	Time      time.Time
+	Heartbeat Heartbeat
+	// HeartbeatTime is on a server's clock, and is zero if no watcher has sent one.
+	HeartbeatTime time.Time
 }
 
 // CollectRequest is the argument of Administrator.CollectGarbage.

@@ -22,7 +22,7 @@ const (
 	// ItemCancellation withdraws Offers.
 	ItemCancellation
 	// ItemReceipt ends the attempt of the leader with ID. Servers durably have a merge of Offers, and Rejected are left to their
-	// authors. Without Servers, no entry of that attempt has been or will be accepted.
+	// authors. Only a receipt without Servers says that no entry of that attempt has been accepted, or will be.
 	ItemReceipt
 )
 
@@ -36,10 +36,12 @@ type Item struct {
 	// Scope is a digest of the epochs and the collection count under which Servers counts.
 	Scope codec.ID
 
-	// These fields belong to an offer. UnixTime is on its author's clock.
-	Head     object.Hash
-	Address  slice.Address
-	UnixTime int64
+	// These fields belong to an offer. Rules is the digest of its explicit merge rules, or zero for the stored ones.
+	Head    object.Hash
+	Address slice.Address
+	Rules   codec.ID
+	// RoundTripMilliseconds is that of its author, who may become the leader.
+	UnixTime, RoundTripMilliseconds int64
 
 	// Offers and Rejected are the IDs of offers.
 	Offers, Rejected []codec.ID
@@ -52,7 +54,8 @@ func (i Item) Encode() []byte {
 		body = append(codec.AppendBool(codec.AppendBool(body, i.Servers[0]), i.Servers[1]), i.Scope[:]...)
 	}
 	if i.Kind == ItemOffer {
-		return encodeFrame(codec.AppendInt(slice.AppendAddress(append(body, i.Head[:]...), i.Address), i.UnixTime), 0)
+		body = append(slice.AppendAddress(append(body, i.Head[:]...), i.Address), i.Rules[:]...)
+		return encodeFrame(codec.AppendInt(codec.AppendInt(body, i.UnixTime), i.RoundTripMilliseconds), 0)
 	}
 	for _, ids := range [][]codec.ID{i.Offers, i.Rejected} {
 		body = codec.AppendInt(body, len(ids))
@@ -74,7 +77,8 @@ func IterateItems(data []byte) iter.Seq2[int, Item] {
 			}
 			if item.Kind == ItemOffer {
 				fields.ReadInto(item.Head[:])
-				item.Address, item.UnixTime = slice.ReadAddress(fields), fields.ReadInt()
+				item.Address, item.Rules = slice.ReadAddress(fields), fields.ReadID()
+				item.UnixTime, item.RoundTripMilliseconds = fields.ReadInt(), fields.ReadInt()
 			} else {
 				item.Offers = readIDs(fields)
 				item.Rejected = readIDs(fields)

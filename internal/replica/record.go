@@ -122,6 +122,7 @@ func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, e
 
 // TakeBase returns the current record of ref with a Base, or ErrChanged if the snapshot that follows the base is a new one.
 // It appends a barrier unless this clone's last append is still a base. That takes one round trip if the clone has guessed right.
+// Base is zero if another writer has already overtaken the barrier.
 // A barrier also observes the server's clock, and needsClock forces one unless ObserveClock has been called.
 func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock bool) (Record, error) {
 	read := m.newRecordRead(ref)
@@ -136,30 +137,24 @@ func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock b
 			return record, err
 		}
 	}
-	for retry := m.StartRetry(); ; {
-		record, err := m.appendAnchored(ctx, ref, retry, commitlog.EncodeBarrier)
-		if err != nil || !record.Base.IsZero() {
-			// The next push will probably find another writer's entry too, and saves a round trip by a barrier.
-			defer m.lock()()
-			cached := m.records[ref]
-			cached.isShared = !record.IsOwn && record.Name != "" && read.known.own.Offset > 0
-			m.records[ref] = cached
-			return record, err
-		}
-		if err := retry.WaitAfterRace(ctx); err != nil {
-			return Record{}, err
-		}
+	record, err := m.appendAnchored(ctx, ref, commitlog.EncodeBarrier)
+	// The next push will probably find another writer's entry too, and saves a round trip by a barrier.
+	defer m.lock()()
+	if cached, isCached := m.records[ref]; isCached && err == nil {
+		cached.isShared = !record.IsOwn && record.Name != "" && read.known.own.Offset > 0
+		m.records[ref] = cached
 	}
+	return record, err
 }
 
 // Fence makes every entry for ref that is in transit void, and returns the record after that. Its Base may be zero.
 func (m *Member) Fence(ctx context.Context, ref commitlog.RefID) (Record, error) {
-	return m.appendAnchored(ctx, ref, m.StartRetry(), commitlog.EncodeFence)
+	return m.appendAnchored(ctx, ref, commitlog.EncodeFence)
 }
 
 // AppendReceipt bounds the time of the entry of record, which Commit has returned. It is for a push whose second server has failed.
 func (m *Member) AppendReceipt(ctx context.Context, record Record) (Record, error) {
-	return m.appendAnchored(ctx, record.Ref, m.StartRetry(), m.newReceiptEncoder(record))
+	return m.appendAnchored(ctx, record.Ref, m.newReceiptEncoder(record))
 }
 
 func (m *Member) newReceiptEncoder(record Record) func(codec.ID) []byte {
@@ -168,8 +163,8 @@ func (m *Member) newReceiptEncoder(record Record) func(codec.ID) []byte {
 }
 
 // appendAnchored repeats an append that is no entry until one is acknowledged.
-func (m *Member) appendAnchored(ctx context.Context, ref commitlog.RefID, retry *Retry, encode func(nonce codec.ID) []byte) (Record, error) {
-	for {
+func (m *Member) appendAnchored(ctx context.Context, ref commitlog.RefID, encode func(nonce codec.ID) []byte) (Record, error) {
+	for retry := m.StartRetry(); ; {
 		read := m.newRecordRead(ref)
 		read.nonce = m.GenerateID()
 		read.appended = encode(read.nonce)
@@ -289,6 +284,10 @@ func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record)
 		var update *commitlog.Update
 		if update, err = decide(record); update == nil || err != nil {
 			break
+		}
+		if record.Base.IsZero() {
+			err = retry.WaitAfterRace(ctx)
+			continue
 		}
 		var last Outcome
 		if record, last, err = m.commit(ctx, record, *update, retry.failureCount); outcome == Void || last == Accepted {

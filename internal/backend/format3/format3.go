@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/transfer/offers"
 	"github.com/cuvela/bkv/internal/transfer/push"
 	"github.com/cuvela/bkv/internal/transfer/reflog"
+	"github.com/cuvela/bkv/internal/transfer/status"
 )
 
 // Version is the format version.
@@ -46,10 +47,12 @@ type Session struct {
 	*push.Pusher
 	reflog.Reader
 	*heal.Healer
-	unfinished
+	status.Reporter
 	// hasWritten is set once the session has pushed or synced.
 	hasWritten bool
 }
+
+var _ backend.Administrator = (*Session)(nil)
 
 // Open implements backend.Protocol.
 func (Protocol) Open(config backend.Config) (backend.Session, error) {
@@ -57,7 +60,10 @@ func (Protocol) Open(config backend.Config) (backend.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{Session: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers), Reader: reflog.NewReader(servers), Healer: heal.New(servers)}, nil
+	return &Session{
+		Session: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers), Reader: reflog.NewReader(servers), Healer: heal.New(servers),
+		Reporter: status.NewReporter(servers),
+	}, nil
 }
 
 // Create implements backend.Session.

@@ -31,6 +31,7 @@ const (
 	// A leader fails once it has lost minFatalLossCount races, and has run for maxLeadDuration.
 	minFatalLossCount = 16
 	maxLeadDuration   = 5 * time.Minute
+	heartbeatInterval = minTakeoverDelay / 2
 	// maxFileSize is the size at which a leader deletes an offers file without pending offers.
 	maxFileSize = 4 << 20
 )
@@ -71,11 +72,11 @@ func (s *Sync) lead(ctx context.Context, q *queue, own *offer) (isDone bool, _ e
 		switch {
 		case ctx.Err() != nil:
 			return true, context.Cause(ctx)
-		case len(l.fork.ListUsable()) == 0:
-			return true, cmp.Or(err, l.fork.GetFailure(ctx))
 		case receipt != nil:
 			s.merged = receipt
 			return true, nil
+		case len(l.fork.ListUsable()) == 0:
+			return true, cmp.Or(err, l.fork.GetFailure(ctx))
 		case !errors.Is(err, failure.ErrRefused):
 			return true, nil // the sync's own fetch and merge show the cause
 		case lossCount >= minFatalLossCount && time.Since(startTime) > maxLeadDuration:
@@ -101,21 +102,21 @@ func (l *leader) getHost() *replica.Member {
 // follower assumes that the branch still has the fetched head.
 func (l *leader) runAttempt(ctx context.Context, mayHaveMoved bool) (*commitlog.Item, error) {
 	l.id, l.rejected = l.session.GenerateID(), nil
-	pending := slices.DeleteFunc(l.queue.listPending(l.scope), func(o *offer) bool { return o.ID == l.own.ID })
+	pending := slices.DeleteFunc(l.queue.listPending(l.scope), func(o *offer) bool { return o.ID == l.own.ID || o.Rules != l.own.Rules })
 	l.batch = append([]*offer{l.own}, pending[:min(len(pending), maxBatchSize-1)]...)
-	stopHeartbeats := l.startHeartbeats(ctx)
+	attemptContext, stopWatch := l.startWatch(ctx)
 	merged, err := l.own.Head, error(nil)
 	if mayHaveMoved || len(l.batch) > 1 {
-		merged, err = l.mergeBatch(ctx)
+		merged, err = l.mergeBatch(attemptContext)
 	}
 	// Refused means that no entry has been accepted, or will be.
 	result := push.Result{PushResult: backend.PushResult{Status: backend.Refused}}
 	if err == nil {
-		result, err = l.pushMerge(ctx, merged)
-	} else {
+		result, err = l.pushMerge(attemptContext, merged)
+	} else if attemptContext.Err() == nil {
 		l.rejected = append(l.rejected, l.own.ID)
 	}
-	stopHeartbeats()
+	rivalReceipt := stopWatch()
 	receipt := commitlog.Item{Kind: commitlog.ItemReceipt, ID: l.id, Scope: getScope(l.fork.GetSnapshot()), Rejected: l.rejected}
 	if result.Status.IsAccepted() && !result.WasRefused {
 		receipt.Offers = getIDs(l.batch)
@@ -124,11 +125,9 @@ func (l *leader) runAttempt(ctx context.Context, mayHaveMoved bool) (*commitlog.
 			receipt.Servers[m.GetIndex()] = partial == nil || partial.CompletedURL == m.URL
 		}
 	} else if result.Status != backend.Refused {
-		// The claim stays, since an entry may have been visible.
-		if result.WasRefused {
+		if receipt.Servers = [2]bool{true, true}; result.WasRefused { // the claim stays, since an entry may have been visible
 			err = failure.ErrRefused
 		}
-		return nil, err
 	}
 	if host := l.queue.member; receipt.Offers != nil && l.queue.extent.GetEnd() > maxFileSize && len(l.queue.listPending(l.scope)) == 1 {
 		_ = host.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { return m.Client.Delete(ctx, l.queue.path) })
@@ -137,7 +136,7 @@ func (l *leader) runAttempt(ctx context.Context, mayHaveMoved bool) (*commitlog.
 		_ = l.sendItem(ctx, l.queue, &receipt)
 	}
 	if receipt.Offers == nil {
-		return nil, err
+		return rivalReceipt, err
 	}
 	return &receipt, nil
 }
@@ -146,22 +145,36 @@ func getIDs(offers []*offer) []codec.ID {
 	return sliceutil.Map(offers, func(o *offer) codec.ID { return o.ID })
 }
 
-// startHeartbeats keeps the followers from taking over. The first heartbeat is omitted if the leader is the one that they expect.
-func (l *leader) startHeartbeats(ctx context.Context) (stop func()) {
+// startWatch sends the heartbeats that keep the followers from taking over. The first is omitted if the leader is the one that they
+// expect. The returned context ends once a faster leader has merged the leader's own offer, and stop then returns that receipt.
+func (l *leader) startWatch(ctx context.Context) (_ context.Context, stop func() *commitlog.Item) {
 	ctx, cancel := context.WithCancel(ctx)
 	host, heartbeat := l.queue.member, commitlog.Item{Kind: commitlog.ItemHeartbeat, ID: l.id}.Encode()
 	if pending := l.queue.listPending(l.scope); len(pending) > 0 && pending[0].ID != l.own.ID {
 		host.AppendUnsynced(l.queue.path, heartbeat)
 	}
+	// The claim uses l.queue meanwhile.
+	view := &queue{member: host, path: l.queue.path}
+	view.reset(l.queue.extent.Offset + int64(l.queue.parsedLength))
+	view.addItem(l.own.Item, false)
+	own := view.byID[l.own.ID]
 	var group sync.WaitGroup
 	group.Go(func() {
-		for reliable.Sleep(ctx, getTakeoverDelay(host)/3) == nil {
-			host.AppendUnsynced(l.queue.path, heartbeat)
+		for reliable.Sleep(ctx, heartbeatInterval) == nil {
+			host.AppendUnsynced(view.path, heartbeat)
 		}
 	})
-	return func() {
+	group.Go(func() {
+		for own.receipt == nil && reliable.Sleep(ctx, heartbeatInterval) == nil {
+			if _ = l.updateQueue(ctx, view, nil); own.receipt != nil {
+				cancel()
+			}
+		}
+	})
+	return ctx, func() *commitlog.Item {
 		cancel()
 		group.Wait()
+		return own.receipt
 	}
 }
 

@@ -34,7 +34,7 @@ type queue struct {
 
 	offers []*offer
 	byID   map[codec.ID]*offer
-	// leaders has the attempts without a receipt, and claims those that have one and may have moved the branch, or have none.
+	// leaders is true for the attempts without a receipt, and claims for those that may have moved the branch, or still may.
 	leaders map[codec.ID]bool
 	claims  map[codec.ID]bool
 	// activityCount counts the items of leaders, and receiptCount their receipts.

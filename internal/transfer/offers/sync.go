@@ -46,10 +46,11 @@ const (
 
 // Sync implements backend.BranchSync.
 type Sync struct {
-	session *replica.Session
-	pusher  *push.Pusher
-	name    string
-	rules   rules.Set
+	session     *replica.Session
+	pusher      *push.Pusher
+	name        string
+	rules       rules.Set
+	rulesDigest codec.ID
 	// fileName is that of the offers file in the store directory.
 	fileName string
 
@@ -78,16 +79,15 @@ type sentOffer struct {
 	id    codec.ID
 }
 
-// New starts the sync of the branch name. It sends no request. Only syncs with equal mergeRules share an offers file.
+// New starts the sync of the branch name. It sends no request. Syncs with other mergeRules take turns with it, and do not merge its commit.
 func New(session *replica.Session, pusher *push.Pusher, name string, mergeRules rules.Set) *Sync {
-	fileName := commitlog.GetRefID(name).Digest.String()
+	s := &Sync{
+		session: session, pusher: pusher, name: name, rules: mergeRules, fileName: path.Join(replica.OfferDirectory, commitlog.GetRefID(name).Digest.String()),
+		queues: map[*replica.Member]*queue{},
+	}
 	if mergeRules != nil {
 		digest := mergeRules.ComputeDigest()
-		fileName += "-" + codec.ComputeDigest(digest[:]).String()
-	}
-	s := &Sync{
-		session: session, pusher: pusher, name: name, rules: mergeRules, fileName: path.Join(replica.OfferDirectory, fileName),
-		queues: map[*replica.Member]*queue{},
+		s.rulesDigest = codec.ComputeDigest(digest[:])
 	}
 	if stored, err := session.Config.Files.ReadFile(s.getStateName()); err == nil {
 		s.knownSize, _ = strconv.ParseInt(string(stored), 10, 64) // any wrong size only costs a fetch
@@ -270,9 +270,11 @@ func (s *Sync) sendOffer(ctx context.Context) bool {
 				continue
 			}
 		}
+		_, now := s.session.GetTimeBounds()
 		item := commitlog.Item{
 			Kind: commitlog.ItemOffer, ID: m.GenerateID(), Servers: s.upload.Servers, Scope: s.scope,
-			Head: s.upload.Head, Address: s.upload.Address, UnixTime: max(0, s.session.Config.Environment.Now().Unix()),
+			Head: s.upload.Head, Address: s.upload.Address, Rules: s.rulesDigest,
+			UnixTime: max(0, now), RoundTripMilliseconds: m.Client.GetTiming().GetRoundTripTime().Milliseconds(),
 		}
 		s.sent = append(s.sent, sentOffer{s.queues[m], item.ID})
 		// After a lost reply, the next read shows whether the offer has arrived.
@@ -305,11 +307,15 @@ func (s *Sync) WaitForMerge(ctx context.Context, commit object.Hash) (isMerged b
 		if q.receiptCount != receiptCount {
 			receiptCount, lastReceipt = q.receiptCount, time.Now()
 		}
-		rank := slices.Index(q.listPending(s.scope), own)
+		pending := q.listPending(s.scope)
+		rank, delay := slices.Index(pending, own), getTakeoverDelay(q.member)
+		if rank > 0 && pending[0].Rules != s.rulesDigest {
+			// This sync cannot merge that offer, so a takeover would only make its slower author lose the race.
+			delay += takeoverRequestCount * time.Duration(min(pending[0].RoundTripMilliseconds, 10_000)) * time.Millisecond
+		}
 		// The next sync in the queue takes over first, and its heartbeat makes the others wait again.
-		delay := time.Duration(float64(getTakeoverDelay(q.member)) * math.Log2(float64(1+max(rank, 0))))
-		if rank == 0 && q.hasLeader() {
-			delay = getTakeoverDelay(q.member)
+		if rank > 0 || !q.hasLeader() {
+			delay = time.Duration(float64(delay) * math.Log2(float64(1+max(rank, 0))))
 		}
 		switch {
 		case own != nil && own.receipt != nil:

@@ -115,3 +115,12 @@ func (t *Interruptible) Close() error {
 	}
 	return t.directory.Close()
 }
+
+// ReadSpace implements transport.SpaceReader.
+func (t *Interruptible) ReadSpace(ctx context.Context) (transport.Space, error) {
+	reader, isReader := t.directory.(transport.SpaceReader)
+	if !isReader {
+		return transport.Space{}, nil
+	}
+	return runCall(ctx, t, func() (transport.Space, error) { return reader.ReadSpace(ctx) })
+}

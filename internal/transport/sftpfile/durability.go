@@ -134,22 +134,43 @@ func (t *Transport) diagnoseFailure(ctx context.Context, s *session, operation, 
 	if operation != "delete" && operation != "truncate" {
 		genericErr = failure.Errorf(transport.ErrWriteFailed, "%w", genericErr) // statvfs does not show a user's quota.
 	}
-	if len(replies) < 2 || replies[1].getError(typeExtendedReply) != nil {
+	if len(replies) < 2 {
 		return genericErr
 	}
-	// The fields of struct statvfs: bsize, frsize, blocks, bfree, bavail, files, ffree, favail, fsid, flag.
-	var fields [10]uint64
-	d := decoder{rest: replies[1].payload}
-	for fieldIndex := range fields {
-		fields[fieldIndex] = d.readUint64()
-	}
 	const fullThreshold, readOnlyFlag = 1 << 20, 1
-	switch {
-	case d.err != nil:
+	switch fields, isValid := replies[1].decodeStatvfs(); {
+	case !isValid:
 	case fields[9]&readOnlyFlag != 0:
 		return failure.Errorf(transport.ErrRejected, "the server's file system is read-only")
 	case fields[1]*fields[4] < fullThreshold, fields[5] > 0 && fields[7] == 0:
 		return fmt.Errorf("%w; free space there, or raise the quota", transport.ErrNoSpace)
 	}
 	return genericErr
+}
+
+// decodeStatvfs returns the fields of struct statvfs: bsize, frsize, blocks, bfree, bavail, files, ffree, favail, fsid, flag.
+func (r reply) decodeStatvfs() (fields [10]uint64, isValid bool) {
+	d := decoder{rest: r.payload}
+	for fieldIndex := range fields {
+		fields[fieldIndex] = d.readUint64()
+	}
+	return fields, r.getError(typeExtendedReply) == nil && d.err == nil
+}
+
+// ReadSpace implements transport.SpaceReader.
+func (t *Transport) ReadSpace(ctx context.Context) (space transport.Space, _ error) {
+	err := t.runOperation(ctx, "statvfs", ".", func(s *session) error {
+		if !s.extensions[statvfsExtension] {
+			return nil
+		}
+		replies, err := s.runBatch(ctx, batch{{packetType: typeExtended, extension: statvfsExtension, fields: appendString(nil, t.basePath)}})
+		if err != nil {
+			return err
+		}
+		if fields, isValid := replies[0].decodeStatvfs(); isValid {
+			space = transport.Space{FreeBytes: int64(fields[1] * fields[4]), TotalBytes: int64(fields[1] * fields[2])}
+		}
+		return nil
+	})
+	return space, err
 }

@@ -1,0 +1,203 @@
+// Package status describes the servers and the branches of a remote of format 3, for an administrator. It needs no write access.
+package status
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/heal"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transfer/fetch"
+	"github.com/cuvela/bkv/internal/transfer/indexer"
+)
+
+// Reporter implements the methods of package backend that give a status.
+type Reporter struct{ session *replica.Session }
+
+// NewReporter returns the Reporter of session. It has no state of its own.
+func NewReporter(session *replica.Session) Reporter { return Reporter{session} }
+
+// ReadStatus implements backend.Inspector.
+func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (statuses []backend.ServerStatus, _ error) {
+	s := r.session
+	err := s.RunOperation(ctx, func(ctx context.Context) error {
+		statuses = make([]backend.ServerStatus, len(s.Members))
+		refs, err := s.ReadRefs(ctx, backend.Patterns{"*"})
+		if err == nil {
+			err = s.CheckLosses(ctx)
+		}
+		if err == nil {
+			err = r.compareRefs(ctx, refs, statuses)
+		}
+		if errors.Is(err, replica.ErrChanged) || (err != nil && len(s.ListUsable()) > 0) {
+			return err
+		}
+		return cmp.Or(s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *replica.Member) (err error) {
+			status := &statuses[slices.Index(s.Members, m)]
+			if status.RefCount = len(refs[m]); m.GetError() == nil {
+				status.Usage, err = r.readUsage(ctx, m)
+			}
+			if err == nil && m.GetIndex() >= 0 {
+				status.RepairProgress, err = heal.ReadProgress(ctx, m, m.GetError() != nil || len(status.BehindRefs) > 0)
+			}
+			return err
+		}), err)
+	})
+	// A server that cannot be used is a status, but a wrong URL or another format is an error.
+	if _, isOtherFormat := errors.AsType[*backend.FormatError](err); isOtherFormat || errors.Is(err, failure.ErrInvalid) || ctx.Err() != nil ||
+		statuses == nil || (err != nil && len(s.ListUsable()) > 0) {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	var lost []backend.MissingHead
+	if s.IsEveryServerUsable() {
+		lost, _ = fetch.NewClient(s).ListLostHeads(ctx, expected) // a failure shows as the error of a member
+	}
+	for index, m := range s.Members {
+		status := &statuses[index]
+		if status.URL, status.Epoch = m.URL, m.GetMembership().EpochCount; !m.HasFailed() && m.GetDirectory() != "" {
+			status.Format = replica.FormatVersion
+		}
+		switch err := errors.Unwrap(m.GetError()); {
+		case errors.Is(err, failure.ErrCorrupt):
+			status.Health, status.Reason = backend.Lost, err.Error()
+		case err != nil:
+			status.Health, status.Reason = backend.Unreachable, err.Error()
+		case slices.ContainsFunc(lost, isSaved):
+			head := lost[slices.IndexFunc(lost, isSaved)]
+			status.Health, status.Reason = backend.Lost, fmt.Sprintf("%q no longer has commit %s; run `bkv sync` in this clone to push it back", head.Name, head.Commit)
+		case len(status.SplitRefs) > 0:
+			status.Health = backend.Split
+		case len(status.BehindRefs) > 0:
+			status.Health = backend.Behind
+		default:
+			status.Health = backend.Healthy
+		}
+	}
+	if len(s.Members) == 1 {
+		return statuses, cmp.Or(context.Cause(ctx), s.CheckReadComplete())
+	}
+	return statuses, context.Cause(ctx)
+}
+
+func isSaved(head backend.MissingHead) bool { return head.WasSaved }
+
+// compareRefs sets BehindRefs and SplitRefs. A ref whose history is corrupt counts as split.
+func (r Reporter) compareRefs(ctx context.Context, refs replica.Refs, statuses []backend.ServerStatus) error {
+	members := r.session.Members
+	if len(r.session.ListUsable()) < 2 {
+		return nil
+	}
+	var heads []download.Target
+	names := slices.DeleteFunc(refs.ListNames(), func(name string) bool {
+		return refs[members[0]][name].GetMove().Head == refs[members[1]][name].GetMove().Head
+	})
+	for _, name := range names {
+		for _, records := range []map[string]replica.Record{refs[members[0]], refs[members[1]]} {
+			if record, found := records[name]; found {
+				heads = append(heads, download.NewTarget(record.Ref, record.GetMove()))
+			}
+		}
+	}
+	history := fetch.NewHistory(r.session, heads)
+	defer history.Close()
+	var mutex sync.Mutex
+	err := replica.RunParallel(ctx, names, func(ctx context.Context, name string) (err error) {
+		olderIndex := 0
+		if refs[members[0]][name].GetMove().Generation > refs[members[1]][name].GetMove().Generation {
+			olderIndex = 1
+		}
+		older, newer := refs[members[olderIndex]][name].GetMove(), members[1-olderIndex]
+		isBehind := older.Head.IsZero()
+		if !isBehind {
+			isBehind, err = history.Contains(ctx, newer, refs[newer][name], older.Head, older.Generation)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isBehind {
+			statuses[olderIndex].BehindRefs = append(statuses[olderIndex].BehindRefs, name)
+		} else if err == nil || errors.Is(err, failure.ErrCorrupt) {
+			statuses[0].SplitRefs, statuses[1].SplitRefs = append(statuses[0].SplitRefs, name), append(statuses[1].SplitRefs, name)
+			return nil
+		}
+		return err
+	})
+	for _, status := range statuses {
+		slices.Sort(status.BehindRefs)
+		slices.Sort(status.SplitRefs)
+	}
+	return err
+}
+
+// readUsage lists the packs. Only a walk of all moves could tell an upload that was never saved, so only torn slices count as uncommitted.
+func (r Reporter) readUsage(ctx context.Context, m *replica.Member) (usage backend.Usage, _ error) {
+	packs := m.GetPacks()
+	directories, err := packs.ListDirectoryNames(ctx)
+	if err != nil {
+		return usage, err
+	}
+	locks, err := packs.ListLocks(ctx)
+	if err != nil {
+		return usage, err
+	}
+	var mutex sync.Mutex
+	locked := map[codec.ID]packstore.Pack{}
+	for _, packID := range locks {
+		locked[packID] = packstore.Pack{}
+	}
+	if err := replica.RunParallel(ctx, directories, func(ctx context.Context, name string) error {
+		directory, err := packs.ListDirectory(ctx, name)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for packID, pack := range directory {
+			if _, isLocked := locked[packID]; isLocked {
+				locked[packID] = pack
+			}
+			ranges := pack.ListRangesBeyond(packstore.Pack{})
+			usage.PackCount += min(len(ranges), 1)
+			for _, covered := range ranges {
+				usage.CommittedBytes += covered.To - covered.From
+			}
+		}
+		return err
+	}); err != nil {
+		return usage, err
+	}
+	// Each clone keeps its pack open between its pushes, so only a torn end is a push in progress.
+	environment := r.session.Config.Environment
+	if err := replica.RunParallel(ctx, locks, func(ctx context.Context, packID codec.ID) error {
+		pack := locked[packID]
+		if pack.DataSize == 0 {
+			return nil
+		}
+		end, err := packs.FindTornSlice(ctx, packID, pack.DataSize)
+		if err != nil || end == pack.DataSize {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		usage.UncommittedBytes, usage.CommittedBytes = usage.UncommittedBytes+pack.DataSize-end, usage.CommittedBytes-(pack.DataSize-end)
+		if usage.LockCount++; environment.Now().Sub(pack.ModTime) > environment.LockTimeout+time.Second {
+			usage.StaleLockCount++
+		}
+		return nil
+	}); err != nil {
+		return usage, err
+	}
+	if usage.IndexLagBytes, err = indexer.GetLag(ctx, m); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, failure.ErrCorrupt) {
+		return usage, err
+	}
+	space, err := m.Client.ReadSpace(ctx)
+	usage.FreeBytes = space.FreeBytes
+	return usage, err
+}
