@@ -82,6 +82,9 @@ func (w *world) healServers(healers []*client) {
 		w.repairManually() // only its clones can tell what a single server has lost
 		return
 	}
+	if w.initialFormat >= format3 && !w.hasIntactServer() {
+		w.repairManually() // a restore needs an admission, and without a member in service that is a whole repair
+	}
 	if len(healers) > 0 && w.runHealing(healers) {
 		w.countEvent("recovery: healed by a new clone")
 		return

@@ -120,6 +120,7 @@ func (w *world) acceptRequest(r *request) {
 	}
 	p.requestCount++
 	r.number = p.requestCount
+	w.require(r.offset >= 0 && r.length >= 0, "unexpected request: %s has offset %d and length %d", r, r.offset, r.length)
 	r.server.layout.recordRequest(r)
 	w.tracef("%s offset=%d length=%d data=%d", r, r.offset, r.length, len(r.data))
 	fields := binary.AppendVarint(binary.AppendVarint(append(append(w.hashInput.AvailableBuffer(), r.operation...), r.path...), r.offset), r.length)
