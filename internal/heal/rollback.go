@@ -178,13 +178,15 @@ func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount i
 		info, err := m.Client.Stat(ctx, m.GetFeedPath(index))
 		if next.FeedSizes[index] = info.Size; errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size <= previous.FeedSizes[index]) {
 			return nil
+		} else if err != nil {
+			return err
 		}
 		start := max(previous.FeedSizes[index]-commitlog.NoteSize, info.Size-maxSweptFeedSize, 0)
-		extent, readErr := m.ReadExtent(ctx, m.GetFeedPath(index), start, info.Size-start)
+		extent, err := m.ReadExtent(ctx, m.GetFeedPath(index), start, info.Size-start)
 		for _, note := range commitlog.IterateNotes(extent.Data) {
 			isNoted.Store(notedEntry{note.Ref, note.BaseOffset}, true)
 		}
-		return cmp.Or(err, readErr)
+		return err
 	}); err != nil {
 		return 0, err
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"cmp"
-	"encoding/hex"
 	"slices"
 	"strings"
 	"time"
@@ -240,11 +239,10 @@ func (a *storeAuditor) checkRepair() {
 // checkAllClosures is checkClosure for each accepted move, except those that the file "absent" exempts.
 func (a *storeAuditor) checkAllClosures() {
 	clear(a.isComplete)
-	absent := a.getVisible().readFile("absent")
-	a.isDamaged = a.isDamaged || len(loss.DecodeEntries(absent)) > 0
+	a.isDamaged = a.isDamaged || len(loss.DecodeEntries(a.getVisible().readFile("absent"))) > 0
 	for _, entry := range a.getVisible().listAllEntries() {
 		for _, move := range entry.update.Moves {
-			if !a.hasEverLostData || !bytes.Contains(absent, hex.AppendEncode(nil, slice.EncodeMarker(move.Slice))) {
+			if !a.hasEverLostData || !a.getVisible().isListedAbsent(move.Slice) {
 				a.checkClosure(entry.update.Name, move)
 			}
 		}

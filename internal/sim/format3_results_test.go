@@ -86,14 +86,16 @@ func (a *storeAuditor) checkNote(p *process, head savedHead) {
 }
 
 func (a *storeAuditor) checkRefStatus(p *process, head savedHead, status bkv.PushStatus) {
-	w := a.world
+	w, overall := a.world, p.status
+	p.status = status
+	defer func() { p.status = overall }()
 	switch {
 	case a.index > 0:
 	case status == bkv.PushRefused:
 		w.history.refusals[p] = append(w.history.refusals[p], head)
 		hasMoved := func(move acceptedMove) bool { return move.sender == p && move.isOriginal() && move.getHead() == head }
 		w.require(!slices.ContainsFunc(w.history.moves, hasMoved), "promise 3: the push of %s was reported as refused, and has moved %s", p.name, head.name)
-	case status == p.status: // reportPushed checks it
+	case status == overall: // reportPushed checks it
 	case status == bkv.PushSaved || status == bkv.PushUpToDate:
 		w.countEvent("command: ref saved by a failed push")
 		w.recordSave(p, head)
@@ -138,9 +140,7 @@ func (a *storeAuditor) checkRecoveredRemote(reader *client) {
 	hasIdleDay := w.drawBool(0.2)
 	if hasIdleDay {
 		w.countEvent("recovery: maintenance after an idle day")
-		for range 50 {
-			w.runFor(maxWaitTime / 2)
-		}
+		w.runForDays(2)
 		w.runCommand(reader, "maintain", runCompleteUpkeep)
 	}
 	for _, s := range w.servers {
@@ -166,6 +166,22 @@ func (w *world) writeBackRecords() {
 				f.durableLength, f.hasUnsyncedEntry = len(f.data), false
 				s.disk.syncEntries(name)
 			}
+		}
+	}
+}
+
+// renameRetiredStores follows the advice of the error for a directory whose snapshot names other members than the newest one does.
+// An operator has restored it from before an admission, under its name of that time.
+func (w *world) renameRetiredStores() {
+	for _, s := range w.servers {
+		a, isFormat3 := s.layout.(*storeAuditor)
+		if !isFormat3 {
+			return
+		}
+		own, other := a.getVisible().getSnapshot(), a.getPeer().getVisible().getSnapshot()
+		if own.FindMember(a.store) >= 0 && other.FindMember(a.store) < 0 && other.Compare(own) >= 0 && other.FindMember(a.getPeer().store) >= 0 {
+			w.countEvent("recovery: retired directory renamed")
+			s.replaceDisk(renameStore(s.disk.copyFiles(), storePrefix+w.drawName()), 0)
 		}
 	}
 }

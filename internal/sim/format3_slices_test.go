@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strconv"
@@ -122,11 +123,19 @@ func (v storeView) hasSlice(address slice.Address) bool {
 	return hasRest(address.Offset, "")
 }
 
-// listReachedSlices returns the slices that accepted moves reach.
+// isListedAbsent reports whether a repair has declared the moves that name address incomplete.
+func (v storeView) isListedAbsent(address slice.Address) bool {
+	return bytes.Contains(v.readFile("absent"), hex.AppendEncode(nil, slice.EncodeMarker(address)))
+}
+
+// listReachedSlices returns the slices that accepted moves reach, unless those are listed as absent.
 func (v storeView) listReachedSlices() (reached []slice.Address) {
 	isVisited := map[slice.Address]bool{}
 	for _, entry := range v.listAllEntries() {
 		for _, move := range entry.update.Moves {
+			if v.isListedAbsent(move.Slice) {
+				continue
+			}
 			v.world.walkSlices(move.Slice, isVisited, func(address slice.Address) bool {
 				reached = append(reached, address)
 				return true

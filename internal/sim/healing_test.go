@@ -17,6 +17,7 @@ const maxHealingRoundCount = 8
 // checkHealing requires that work goes on against an intact server, and that the servers come to hold
 // verified copies of everything, also after the requests from before a restore have landed (I8, I9).
 func (w *world) checkHealing() {
+	w.renameRetiredStores()
 	var healers []*client
 	if w.hasIntactServer() {
 		healers = []*client{w.addHealer(w.drawBool(0.3) && !w.hasOnlyFullClones)}
@@ -37,6 +38,7 @@ func (w *world) checkHealing() {
 		}
 		w.runUntilIdle()
 	}
+	w.renameRetiredStores()
 	if len(healers) == 0 || w.findDefect(healers[0]) != nil {
 		w.healServers(healers)
 	}
@@ -111,6 +113,9 @@ func (w *world) listClones() []*client {
 func (w *world) runHealing(healers []*client) bool {
 	var defect error
 	for round := range maxHealingRoundCount {
+		if w.initialFormat >= format3 && round > 1 {
+			w.runForDays(8) // a scrub begins once a week
+		}
 		if slices.ContainsFunc(w.servers, func(s *server) bool { return s.layout.needsAdmission() }) {
 			w.countEvent("recovery: empty disk admitted")
 			w.runCommand(healers[0], "repair --start", runRepair(bkv.RepairOptions{Start: true}))

@@ -281,3 +281,9 @@ func (w *world) runFor(duration time.Duration) {
 func (w *world) runUntilIdle() {
 	w.runUntil("all processes to exit", func() bool { return len(w.processes) == 0 && w.events.Len() == 0 })
 }
+
+func (w *world) runForDays(dayCount time.Duration) {
+	for range dayCount * 48 {
+		w.runFor(30 * time.Minute)
+	}
+}
