@@ -26,6 +26,7 @@ const (
 	kindFirstCopy = 1 + iota
 	kindSecondCopy
 	kindReceipt
+	kindConfirmation
 )
 
 // encodeFrame returns the frame of body, padded to at least minLength bytes.

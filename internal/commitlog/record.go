@@ -109,6 +109,11 @@ func EncodeReceipt(nonce, entryNonce codec.ID, unixTime int64) []byte {
 	return appendAnchor(encodeFrame(codec.AppendInt(append([]byte{kindReceipt}, entryNonce[:]...), unixTime), 0), nonce)
 }
 
+// EncodeConfirmation returns an append which states that the push of the entry with entryNonce has been saved.
+func EncodeConfirmation(nonce, entryNonce codec.ID) []byte {
+	return appendAnchor(encodeFrame(append([]byte{kindConfirmation}, entryNonce[:]...), 0), nonce)
+}
+
 // Entry is an intact entry of a record.
 type Entry struct {
 	// Start is the offset of its first frame. End is that of its append, unless another one has split it.
@@ -116,6 +121,8 @@ type Entry struct {
 	Nonce      codec.ID
 	Base       Position
 	Payload    []byte
+	// IsConfirmed is set if a confirmation of the entry has been read.
+	IsConfirmed bool
 }
 
 // Extent is a range of a file's bytes.
@@ -149,6 +156,8 @@ type Contents struct {
 	Orphans []Entry
 	// ArrivalTimes has the time of each receipt, by the nonce of its entry.
 	ArrivalTimes map[codec.ID]int64
+	// IsConfirmed has the nonce of each entry that has a confirmation.
+	IsConfirmed map[codec.ID]bool
 	// HasUndecided is set if Decode has omitted an entry.
 	HasUndecided bool
 }
@@ -156,13 +165,16 @@ type Contents struct {
 // Decode applies the window rule. It omits an entry whose base's anchor precedes e, which cannot happen to one that
 // starts LookbehindSize bytes into e.
 func (e Extent) Decode() (contents Contents) {
-	contents.ArrivalTimes = map[codec.ID]int64{}
+	contents.ArrivalTimes, contents.IsConfirmed = map[codec.ID]int64{}, map[codec.ID]bool{}
 	isDecided := map[codec.ID]bool{}
 	for next := range iterateFrames(e.Data) {
 		if next.kind == kindReceipt {
 			if nonce, unixTime := next.fields.ReadID(), next.fields.ReadInt(); !next.fields.HasFailed() {
 				contents.ArrivalTimes[nonce] = unixTime
 			}
+			continue
+		} else if next.kind == kindConfirmation {
+			contents.IsConfirmed[next.fields.ReadID()] = true
 			continue
 		}
 		entry := Entry{Start: e.Offset + int64(next.start), Nonce: next.fields.ReadID(), Base: ReadPosition(next.fields)}
@@ -188,6 +200,9 @@ func (e Extent) Decode() (contents Contents) {
 		default:
 			contents.Orphans = append(contents.Orphans, entry)
 		}
+	}
+	for index, entry := range contents.Accepted {
+		contents.Accepted[index].IsConfirmed = contents.IsConfirmed[entry.Nonce]
 	}
 	return contents
 }

@@ -105,7 +105,7 @@ func iterateHashes(ctx context.Context, objects *store.Store) iter.Seq2[object.H
 // verifyExpectedHeads adds a problem for each saved head that no server has, and warns of any other of expected.
 func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head) error {
 	heads, usable := slices.Clone(expected), t.ListUsable()
-	for _, saved := range []map[string]object.Hash{t.State.SavedHeads, t.State.CommonHeads} {
+	for _, saved := range []map[string]object.Hash{t.State.SavedHeads, t.State.CommonHeads, t.State.MissingHeads} {
 		for name, commit := range saved {
 			heads = append(heads, backend.Head{Name: name, Commit: commit})
 		}
@@ -113,7 +113,7 @@ func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head)
 	slices.SortFunc(heads, backend.Head.Compare)
 	lost, err := t.selectLost(ctx, usable, slices.Compact(heads))
 	for _, head := range lost {
-		if t.State.SavedHeads[head.Name] == head.Commit || t.State.CommonHeads[head.Name] == head.Commit {
+		if t.State.WasCommon(head) {
 			t.addProblem(usable[0], usable[0].GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit,
 				"no server has commit %.12s, which was saved on %s; `bkv sync` in this clone pushes it back", head.Commit, head.Name)
 		} else {

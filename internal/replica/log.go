@@ -156,6 +156,7 @@ func (v *logView) setEntry(entry commitlog.Entry) {
 	if entry.Nonce != v.entry.Nonce {
 		v.arrivalTime, v.isOwnEntry = 0, false
 	}
+	entry.IsConfirmed = entry.IsConfirmed || v.contents.IsConfirmed[entry.Nonce]
 	v.entry, v.arrivalTime = entry, max(v.arrivalTime, v.contents.ArrivalTimes[entry.Nonce])
 }
 

@@ -166,6 +166,8 @@ type lossFile struct {
 	Findings []finding
 	// LostURLs were out of service when they were last contacted.
 	LostURLs []string
+	// SupersededEpochs are those of seen moves whose member has since shown another.
+	SupersededEpochs []codec.ID
 }
 
 func (s *Session) saveFindings() {
@@ -173,11 +175,17 @@ func (s *Session) saveFindings() {
 		return
 	}
 	stored := readLossFile(s.Config)
-	next := lossFile{Findings: slices.Clone(stored.Findings), LostURLs: slices.Clone(stored.LostURLs)}
+	next := lossFile{Findings: slices.Clone(stored.Findings), LostURLs: slices.Clone(stored.LostURLs), SupersededEpochs: stored.SupersededEpochs}
 	s.mutex.Lock()
 	for _, m := range s.Members {
 		if !m.isRefreshed && m.finding == nil {
 			continue
+		}
+		epoch := m.getMembership().Epoch
+		for _, seen := range m.seen {
+			if seen.Epoch != epoch && !epoch.IsZero() && !slices.Contains(next.SupersededEpochs, seen.Epoch) {
+				next.SupersededEpochs = append(next.SupersededEpochs, seen.Epoch)
+			}
 		}
 		// Another session may have stored a finding of the current epoch meanwhile.
 		next.Findings = slices.DeleteFunc(next.Findings, func(f finding) bool {
@@ -193,7 +201,7 @@ func (s *Session) saveFindings() {
 		}
 	}
 	s.mutex.Unlock()
-	if slices.Equal(next.Findings, stored.Findings) && slices.Equal(next.LostURLs, stored.LostURLs) {
+	if slices.Equal(next.Findings, stored.Findings) && slices.Equal(next.LostURLs, stored.LostURLs) && len(next.SupersededEpochs) == len(stored.SupersededEpochs) {
 		return
 	}
 	encoded, _ := json.Marshal(next) // no field can fail

@@ -25,6 +25,8 @@ type Entry struct {
 	Start, End int64
 	// ArrivalTime is that of its receipt in Unix seconds, or 0. A receipt follows the acknowledgement of its entry.
 	ArrivalTime int64
+	// IsConfirmed is set if the author has stated that its push was saved. The entry is then durable on every member, with its note.
+	IsConfirmed bool
 }
 
 // GetMove returns the last move of e, or zero if e is no entry.
@@ -65,7 +67,7 @@ func decodeEntry(ref commitlog.RefID, entry commitlog.Entry, arrivalTime int64) 
 	if err != nil || !hasPrefix || commitlog.GetRefID(update.Name) != ref || refname.Validate(shortName) != nil {
 		return Entry{}, failure.Errorf(failure.ErrCorrupt, "the entry at offset %d of record %s is malformed, or belongs to another ref", entry.Start, ref.Digest)
 	}
-	return Entry{update, entry.Start, entry.End, arrivalTime}, nil
+	return Entry{update, entry.Start, entry.End, arrivalTime, entry.IsConfirmed}, nil
 }
 
 func newRecord(ref commitlog.RefID, view logView) (Record, error) {

@@ -26,6 +26,9 @@ type State struct {
 	SavedHeads map[string]object.Hash
 	// CommonHeads has the newest commit of each ref that every server has shown, if that is newer than the saved one.
 	CommonHeads map[string]object.Hash
+	// MissingHeads has a saved head of each ref that a server was since found to lack. One that no server has moves to LostHeads
+	// once the clone has a ref for it.
+	MissingHeads, LostHeads map[string]object.Hash
 	// DeferredAncestors, SavedAt and SentCommits are those of backend.SavedState and backend.SeenState.
 	DeferredAncestors map[object.Hash]object.Hash
 	SavedAt           time.Time
@@ -33,7 +36,15 @@ type State struct {
 }
 
 func newState() State {
-	return State{SavedHeads: map[string]object.Hash{}, CommonHeads: map[string]object.Hash{}, DeferredAncestors: map[object.Hash]object.Hash{}}
+	return State{
+		SavedHeads: map[string]object.Hash{}, CommonHeads: map[string]object.Hash{}, MissingHeads: map[string]object.Hash{}, LostHeads: map[string]object.Hash{},
+		DeferredAncestors: map[object.Hash]object.Hash{},
+	}
+}
+
+// WasCommon reports whether head is the one of its ref that every server was last known to have.
+func (s State) WasCommon(head backend.Head) bool {
+	return slices.Contains([]object.Hash{s.SavedHeads[head.Name], s.CommonHeads[head.Name], s.MissingHeads[head.Name], s.LostHeads[head.Name]}, head.Commit)
 }
 
 // SeenMove is the last move of a ref that a member has shown, and whose closure the clone has.
@@ -273,6 +284,16 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 		return backend.SavedState{}, err
 	}
 	saved := backend.SavedState{Heads: map[string]object.Hash{}, DeferredAncestors: s.State.DeferredAncestors, SavedAt: s.State.SavedAt}
+	// A server may have lost a head before its latest epoch began.
+	losses := readLossFile(config)
+	for _, m := range s.Members {
+		for name, seen := range m.seen {
+			if slices.Contains(losses.SupersededEpochs, seen.Epoch) {
+				delete(s.State.SavedHeads, name)
+				delete(s.State.CommonHeads, name)
+			}
+		}
+	}
 	heads := maps.Clone(s.State.SavedHeads)
 	for name, head := range heads {
 		if branch, isBranch := strings.CutPrefix(name, backend.BranchPrefix); isBranch {
@@ -288,7 +309,7 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
 		saved.SeenHeads = append(saved.SeenHeads, heads[name])
 	}
-	saved.LostServers = slices.DeleteFunc(readLossFile(config).LostURLs, func(url string) bool { return !slices.Contains(config.URLs, url) })
+	saved.LostServers = slices.DeleteFunc(losses.LostURLs, func(url string) bool { return !slices.Contains(config.URLs, url) })
 	for _, corruption := range ListCorruptions(config) {
 		if !slices.Contains(saved.LostServers, corruption.URL) {
 			saved.LostServers = append(saved.LostServers, corruption.URL)

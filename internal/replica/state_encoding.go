@@ -49,7 +49,7 @@ func readRef(decoder *codec.Decoder) commitlog.RefID {
 func appendTail(buffer []byte, t tail) []byte {
 	buffer = commitlog.AppendPosition(appendID(codec.AppendInt(codec.AppendInt(buffer, t.entry.Start), t.entry.End), t.entry.Nonce), t.entry.Base)
 	buffer = codec.AppendBool(codec.AppendInt(codec.AppendBytes(buffer, t.entry.Payload), t.arrivalTime), t.isOwnEntry)
-	return commitlog.AppendPosition(buffer, t.own)
+	return codec.AppendBool(commitlog.AppendPosition(buffer, t.own), t.entry.IsConfirmed)
 }
 
 func readTail(decoder *codec.Decoder) (t tail) {
@@ -58,12 +58,13 @@ func readTail(decoder *codec.Decoder) (t tail) {
 		t.entry.Payload = payload
 	}
 	t.arrivalTime, t.isOwnEntry, t.own = decoder.ReadInt(), decoder.ReadBool(), commitlog.ReadPosition(decoder)
+	t.entry.IsConfirmed = decoder.ReadBool()
 	return t
 }
 
 func (s storedState) encode() []byte {
 	buffer := codec.AppendBytes([]byte{storedStateVersion}, s.snapshot.Encode())
-	for _, heads := range []map[string]object.Hash{s.SavedHeads, s.CommonHeads} {
+	for _, heads := range []map[string]object.Hash{s.SavedHeads, s.CommonHeads, s.MissingHeads, s.LostHeads} {
 		buffer = appendList(buffer, slices.Sorted(maps.Keys(heads)), func(buffer []byte, name string) []byte {
 			return appendHash(codec.AppendBytes(buffer, name), heads[name])
 		})
@@ -84,7 +85,7 @@ func decodeStoredState(data []byte) (storedState, error) {
 	if snapshot, err := commitlog.DecodeSnapshot(decoder.ReadBytes()); err == nil {
 		s.snapshot = snapshot
 	}
-	for _, heads := range []map[string]object.Hash{s.SavedHeads, s.CommonHeads} {
+	for _, heads := range []map[string]object.Hash{s.SavedHeads, s.CommonHeads, s.MissingHeads, s.LostHeads} {
 		for range decoder.ReadCount(object.HashSize) {
 			name := string(decoder.ReadBytes())
 			heads[name] = readHash(decoder)

@@ -249,7 +249,7 @@ func (s *Session) CheckLosses(ctx context.Context) error {
 }
 
 // SendWitness follows CheckLosses in a saved push. records are the results of Commit for one ref, on every member in commit order. It
-// does not wait for a reply.
+// also confirms each entry, by which readers know that the head is saved. It does not wait for a reply.
 func (s *Session) SendWitness(records ...Record) {
 	witness := commitlog.Witness{Ref: records[0].Ref}
 	for index, member := range s.GetSnapshot().Members {
@@ -257,6 +257,7 @@ func (s *Session) SendWitness(records ...Record) {
 	}
 	for _, m := range s.ListUsable() {
 		m.AppendUnsynced(m.GetWitnessPath(), witness.Encode())
+		m.AppendUnsynced(m.GetRecordPath(witness.Ref), commitlog.EncodeConfirmation(m.GenerateID(), records[m.GetIndex()].view.entry.Nonce))
 	}
 }
 

@@ -3,14 +3,13 @@ package fetch
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"sync"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // comparison is what the usable servers show together.
@@ -19,8 +18,8 @@ type comparison struct {
 	refs    []backend.Ref
 	common  []object.Hash
 	missing []backend.MissingHead
-	// isContained has the earlier heads that a usable server contains, and that are not current.
-	isContained map[backend.Head]bool
+	// serverCounts has, for each earlier head, the number of usable servers that contain it.
+	serverCounts map[backend.Head]int
 }
 
 // compareHeads checks the servers for losses, and then compares their heads with each other, with expected and with the seen ones.
@@ -60,7 +59,7 @@ func (r *reading) combineRefs(ctx context.Context, usable []*replica.Member, res
 			continue
 		case ref.Head == other:
 			common = other
-			ref.IsSavedTag = backend.IsTag(name) && r.isSaved(name)
+			ref.IsSavedTag = backend.IsTag(name) && r.isFinal(name)
 		case ref.Head.IsZero():
 			ref.Head = other
 		case !other.IsZero():
@@ -85,52 +84,51 @@ func (r *reading) combineRefs(ctx context.Context, usable []*replica.Member, res
 	})
 }
 
-// isSaved reports whether a head that every usable server has for the ref name is saved. The second server of a pair gets an entry
+// isFinal reports whether a tag that every usable server has can never name another commit. The second server of a pair gets an entry
 // once that is durable on the first. On a single server, a receipt or an acknowledgement shows that.
-func (r *reading) isSaved(name string) bool {
+func (r *reading) isFinal(name string) bool {
 	record := r.refs[r.ListUsable()[0]][name]
 	return r.IsEveryServerUsable() && (len(r.GetSnapshot().Members) == 2 || record.ArrivalTime != 0 || record.IsOwn)
 }
 
 // findMissingHeads checks expected, and the selected heads that every server has shown, against the current ones.
 func (r *reading) findMissingHeads(ctx context.Context, usable []*replica.Member, expected []backend.Head, result *comparison) error {
-	candidates, isSelected := map[backend.Head]backend.MissingHead{}, r.patterns.NewMatcher()
-	addCandidate := func(next backend.MissingHead) {
-		isCurrent := func(m *replica.Member) bool { return r.refs[m][next.Name].GetMove().Head == next.Commit }
-		if !slices.ContainsFunc(usable, isCurrent) && isSelected(next.Name) {
-			candidates[next.Head] = next
+	heads, isSelected := slices.Clone(expected), r.patterns.NewMatcher()
+	for _, known := range []map[string]object.Hash{r.State.SavedHeads, r.State.CommonHeads, r.State.MissingHeads} {
+		for name, commit := range known {
+			heads = append(heads, backend.Head{Name: name, Commit: commit})
 		}
 	}
-	for _, head := range expected {
-		addCandidate(backend.MissingHead{Head: head})
-	}
-	for name, commit := range r.State.CommonHeads {
-		addCandidate(backend.MissingHead{Head: backend.Head{Name: name, Commit: commit}, WasSaved: true, WasDurable: len(r.GetSnapshot().Members) == 2})
-	}
-	for name, commit := range r.State.SavedHeads {
-		addCandidate(backend.MissingHead{Head: backend.Head{Name: name, Commit: commit}, WasSaved: true, WasDurable: true})
-	}
-	var mutex sync.Mutex
-	heads := slices.SortedFunc(maps.Keys(candidates), backend.Head.Compare)
-	result.isContained = map[backend.Head]bool{}
-	err := replica.RunParallel(ctx, heads, func(ctx context.Context, head backend.Head) error {
-		for index, m := range usable {
-			if index > 0 && r.refs[m][head.Name].GetMove().Head == r.refs[usable[0]][head.Name].GetMove().Head {
-				break
+	heads = slices.DeleteFunc(heads, func(head backend.Head) bool { return !isSelected(head.Name) })
+	slices.SortFunc(heads, backend.Head.Compare)
+	heads = slices.Compact(heads)
+	counts := make([]int, len(heads))
+	err := replica.RunParallel(ctx, sliceutil.ListIndexes(heads), func(ctx context.Context, index int) (err error) {
+		isContained := false
+		for position, m := range usable {
+			if position == 0 || !r.hasOneHead(usable, heads[index].Name) {
+				if isContained, err = r.containsHead(ctx, m, heads[index], 0); err != nil {
+					return err
+				}
 			}
-			if isContained, err := r.containsHead(ctx, m, head, 0); err != nil || isContained {
-				mutex.Lock()
-				defer mutex.Unlock()
-				result.isContained[head] = isContained
-				return err
+			if isContained {
+				counts[index]++
 			}
 		}
 		return nil
 	})
-	for _, head := range heads {
-		if !result.isContained[head] {
-			result.missing = append(result.missing, candidates[head])
+	result.serverCounts = map[backend.Head]int{}
+	for index, head := range heads {
+		if result.serverCounts[head] = counts[index]; counts[index] == 0 {
+			// A single server's head is only common while its push is not known to be saved.
+			wasSaved, isProvisional := r.State.WasCommon(head), len(r.GetSnapshot().Members) == 1 && r.State.CommonHeads[head.Name] == head.Commit
+			result.missing = append(result.missing, backend.MissingHead{Head: head, WasSaved: wasSaved, WasDurable: wasSaved && !isProvisional})
 		}
 	}
 	return err
+}
+
+// hasOneHead reports whether members have the same head of the ref name, or all lack it.
+func (r *reading) hasOneHead(members []*replica.Member, name string) bool {
+	return r.refs[members[0]][name].GetMove().Head == r.refs[members[len(members)-1]][name].GetMove().Head
 }

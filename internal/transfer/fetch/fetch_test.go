@@ -188,8 +188,24 @@ func TestSavedHeadsThatBothServersHaveLostAreReported(t *testing.T) {
 				return nil
 			})
 		}))
-		if result := mustReturn(c.fetch(allRefs, lost[0])); !slices.Equal(result.Missing, []backend.MissingHead{{Head: lost[0]}}) {
+		if result := mustReturn(c.fetch(allRefs, lost[0])); !slices.Equal(result.Missing, expected[:1]) {
 			t.Errorf("%v are missing after ForgetMissingHeads, expected only the tracked head", result.Missing)
+		}
+	}
+}
+
+func TestOnlyAConfirmedHeadCountsAsSaved(t *testing.T) {
+	t.Parallel()
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		f := newFleet(t, serverCount)
+		confirmed, c := f.pushValues(mainName, 1, 100), f.newClone(true)
+		for range 2 {
+			c.mustFetch(mainName)
+			if saved := mustReturn(replica.ReadSavedState(t.Context(), c.Config)).Heads["main"]; saved != confirmed {
+				t.Errorf("the saved head on %d servers is %s, expected %s", serverCount, saved, confirmed)
+			}
+			f.omitsConfirmation = true
+			f.pushValues(mainName, 1, 100)
 		}
 	}
 }

@@ -57,6 +57,8 @@ type fleet struct {
 	partSize int
 	// servers are the indexes of those that get the next push.
 	servers []int
+	// omitsConfirmation ends a push as if its writer were killed after the last entry.
+	omitsConfirmation bool
 }
 
 func newFleet(t testing.TB, serverCount int) *fleet {
@@ -185,10 +187,18 @@ func (f *fleet) moveRef(name string, head object.Hash, address slice.Address) (m
 	move = f.session.NewMove(backend.Head{Name: name, Commit: head}, generation, records...)
 	move.Slice, move.IsMirrored = address, len(f.servers) == 2
 	for position, index := range f.servers {
-		_, _, err := f.session.Members[index].MoveRef(f.t.Context(), records[position], func(replica.Record) (*commitlog.Update, error) {
+		var err error
+		records[position], _, err = f.session.Members[index].MoveRef(f.t.Context(), records[position], func(replica.Record) (*commitlog.Update, error) {
 			return &commitlog.Update{Name: name, IsOnPeer: position > 0, Moves: []commitlog.Move{move}}, nil
 		})
 		MustSucceed(f.t, err)
+	}
+	for _, index := range f.servers {
+		if m, record := f.session.Members[index], records[0]; len(records) == len(f.Servers) && !f.omitsConfirmation {
+			extent := mustReturn(m.ReadExtent(f.t.Context(), m.GetRecordPath(record.Ref), max(records[index].Start-commitlog.LookbehindSize, 0), 1<<20))
+			accepted := extent.Decode().Accepted
+			MustSucceed(f.t, m.Client.Append(f.t.Context(), m.GetRecordPath(record.Ref), commitlog.EncodeConfirmation(m.GenerateID(), accepted[len(accepted)-1].Nonce)))
+		}
 	}
 	f.heads[name] = head
 	return move

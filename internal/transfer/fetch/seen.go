@@ -16,13 +16,11 @@ import (
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
-// recordSeen follows the storing of the heads. A saved head that is missing stays in the state until ForgetMissingHeads.
+// recordSeen follows the storing of the heads.
 func (r *reading) recordSeen(compared comparison) error {
-	local, isSelected := r.Config.Local, r.patterns.NewMatcher()
-	isMissing := map[backend.Head]bool{}
+	local, isSelected, usable := r.Config.Local, r.patterns.NewMatcher(), r.ListUsable()
 	var unreferenced []download.Target
 	for _, head := range compared.missing {
-		isMissing[head.Head] = true
 		for _, m := range r.Members {
 			if seen := m.GetSeenMove(head.Name); seen.Head == head.Commit && local.IsLazy {
 				unreferenced = append(unreferenced, download.NewTarget(commitlog.GetRefID(head.Name), seen.Move))
@@ -35,7 +33,7 @@ func (r *reading) recordSeen(compared comparison) error {
 		}
 	}
 	maps.DeleteFunc(r.State.DeferredAncestors, func(head, _ object.Hash) bool { return local.Graph.Contains(head) })
-	for _, m := range r.ListUsable() {
+	for _, m := range usable {
 		for name := range m.ListSeenMoves() {
 			if _, found := r.refs[m][name]; !found && isSelected(name) {
 				m.SetSeenMove(name, commitlog.Move{})
@@ -43,30 +41,53 @@ func (r *reading) recordSeen(compared comparison) error {
 		}
 		for name, record := range r.refs[m] {
 			move, previous := record.GetMove(), backend.Head{Name: name, Commit: m.GetSeenMove(name).Head}
-			if compared.isContained[previous] && !local.Graph.Contains(move.Head) && r.hasOneHead(name) {
+			if compared.serverCounts[previous] == len(usable) && previous.Commit != move.Head && !local.Graph.Contains(move.Head) {
 				r.State.DeferredAncestors[move.Head] = previous.Commit
 			}
 			m.SetSeenMove(name, move)
 		}
 	}
-	for index, ref := range compared.refs {
-		common, saved := compared.common[index], backend.Head{Name: ref.Name, Commit: r.State.SavedHeads[ref.Name]}
-		switch {
-		case common.IsZero() || common == saved.Commit || !r.IsEveryServerUsable():
-		case isMissing[saved] || isMissing[backend.Head{Name: ref.Name, Commit: r.State.CommonHeads[ref.Name]}]:
-		case common != ref.Head && (saved.Commit == ref.Head || r.State.CommonHeads[ref.Name] == ref.Head): // A server has lost the newer head.
-		case r.isSaved(ref.Name) && !slices.Contains(r.State.SentCommits, common): // Only a push confirms an own one.
-			r.State.SavedHeads[ref.Name] = common
-			delete(r.State.CommonHeads, ref.Name)
-		default:
-			r.State.CommonHeads[ref.Name] = common
-		}
-	}
+	r.recordSavedHeads(compared, usable)
 	return nil
 }
 
-func (r *reading) hasOneHead(name string) bool {
-	return len(getHashes(r.listHeads(r.ListUsable(), []string{name}))) == 1
+func (r *reading) recordSavedHeads(compared comparison, usable []*replica.Member) {
+	state, isComplete := r.State, r.IsEveryServerUsable()
+	// Of two missing heads of a ref, the common one is the newer.
+	for _, known := range []map[string]object.Hash{state.SavedHeads, state.CommonHeads} {
+		for name, commit := range known {
+			head := backend.Head{Name: name, Commit: commit}
+			isDurable := len(r.GetSnapshot().Members) == 2 || state.SavedHeads[name] == commit
+			if count, isChecked := compared.serverCounts[head]; isChecked && count < len(usable) && isDurable {
+				state.MissingHeads[name] = commit
+				delete(known, name)
+			}
+		}
+	}
+	if !isComplete {
+		return
+	}
+	for _, known := range []map[string]object.Hash{state.MissingHeads, state.LostHeads} {
+		maps.DeleteFunc(known, func(name string, commit object.Hash) bool {
+			return compared.serverCounts[backend.Head{Name: name, Commit: commit}] == len(usable)
+		})
+	}
+	for index, ref := range compared.refs {
+		common := compared.common[index]
+		// Seeing a head on every server shows neither that its entries are durable, nor that they have notes.
+		isConfirmed := slices.ContainsFunc(usable, func(m *replica.Member) bool {
+			record := r.refs[m][ref.Name]
+			return record.GetMove().Head == common && (record.IsConfirmed || record.GetMove().Kind == commitlog.MoveUpgrade)
+		})
+		switch {
+		case common.IsZero() || common == state.SavedHeads[ref.Name]:
+		case isConfirmed && !slices.Contains(state.SentCommits, common): // Only a push checks an own upload.
+			state.SavedHeads[ref.Name] = common
+			delete(state.CommonHeads, ref.Name)
+		default:
+			state.CommonHeads[ref.Name] = common
+		}
+	}
 }
 
 // ForgetMissingHeads implements backend.Fetcher.
@@ -74,11 +95,13 @@ func (c Client) ForgetMissingHeads(missing []backend.Head) {
 	if !c.session.IsEveryServerCompared() {
 		return // The other server may have them.
 	}
+	state := c.session.State
 	for _, head := range missing {
-		for _, heads := range []map[string]object.Hash{c.session.State.SavedHeads, c.session.State.CommonHeads} {
-			if heads[head.Name] == head.Commit {
-				delete(heads, head.Name)
-			}
+		if state.CommonHeads[head.Name] == head.Commit {
+			delete(state.CommonHeads, head.Name)
+		} else if state.MissingHeads[head.Name] == head.Commit {
+			state.LostHeads[head.Name] = head.Commit
+			delete(state.MissingHeads, head.Name)
 		}
 	}
 	if err := c.session.SaveState(false); err != nil {
@@ -135,7 +158,10 @@ func (c Client) hasUnconfirmedHead(expected []backend.Head) bool {
 // among expected and those that the clone has seen on every server. It fails unless every server is usable, as another may have them.
 func (c Client) ListLostHeads(ctx context.Context, expected []backend.Head) (lost []backend.MissingHead, err error) {
 	s := c.session
-	names := slices.Concat(slices.Collect(maps.Keys(s.State.SavedHeads)), slices.Collect(maps.Keys(s.State.CommonHeads)))
+	var names []string
+	for _, known := range []map[string]object.Hash{s.State.SavedHeads, s.State.CommonHeads, s.State.MissingHeads} {
+		names = slices.AppendSeq(names, maps.Keys(known))
+	}
 	for _, head := range expected {
 		names = append(names, head.Name)
 	}
