@@ -91,10 +91,11 @@ func TestDeterministicPackagesImportNoSourceOfInput(t *testing.T) {
 }
 
 // The packages of formats 1 and 2 are replaced as a whole, so the rest of the program reaches them only through package backend.
+// Package upgrade keeps their decoders.
 func TestOnlyTheLegacyBackendImportsItsProtocol(t *testing.T) {
 	const legacyPackages = `backend/legacy|closure|fetch|lease|lengthlog|mergequeue|mirror|push|remote|repair|timeline|verify`
 	isLegacy := regexp.MustCompile(`^` + modulePath + `/internal/(` + legacyPackages + `)(/|$)`)
-	isExempt := regexp.MustCompile(`^` + modulePath + `/internal/(bench|remotetest|` + legacyPackages + `)(/|$)`)
+	isExempt := regexp.MustCompile(`^` + modulePath + `/internal/(bench|remotetest|upgrade|` + legacyPackages + `)(/|$)`)
 	for importerPath, importedPaths := range listImports() {
 		for _, importedPath := range importedPaths {
 			isSelection := (importerPath == modulePath || importerPath == modulePath+"/internal/backend/selector") && importedPath == modulePath+"/internal/backend/legacy"

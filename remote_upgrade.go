@@ -3,11 +3,14 @@ package bkv
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport/dial"
+	"github.com/cuvela/bkv/internal/upgrade"
 )
 
 // LatestFormat is the format version of a new remote, and of one after UpgradeRemote.
@@ -28,4 +31,25 @@ func (r *Repository) UpgradeRemote(ctx context.Context, remoteName string) error
 		_, stateErr := r.runTransfer(ctx, remoteName, func(ctx context.Context, t *transfer) error { return t.AdoptRepair(ctx, session) })
 		return cmp.Or(upgradeErr, stateErr)
 	})
+}
+
+// ConvertRemote converts a remote of format 1 or 2 to the unreleased format 3. It copies all data on each server, while other clients
+// continue, and then fences out every earlier release. After an interruption, another call in any clone finishes the work.
+//
+// survivorURL is empty, or the URL of the only server of a pair that is left. The other one must never be started again.
+func (r *Repository) ConvertRemote(ctx context.Context, remoteName, survivorURL string) error {
+	target, err := r.GetRemote(remoteName)
+	if err != nil {
+		return err
+	}
+	// The agent's connections cannot report free space.
+	options := upgrade.Options{URLs: target.URLs, Environment: r.options.Remote.getEnvironment(r.getAuthor(), dial.Open), IsSurvivor: survivorURL != ""}
+	if options.IsSurvivor {
+		if options.URLs, err = normalizeURLs([]string{survivorURL}, r.options.Remote); err != nil {
+			return err
+		} else if !slices.Contains(target.URLs, options.URLs[0]) {
+			return failure.Errorf(ErrInvalid, "the survivor %s is none of the URLs of remote %q", options.URLs[0], target.Name)
+		}
+	}
+	return upgrade.Run(ctx, options)
 }

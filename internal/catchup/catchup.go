@@ -328,7 +328,7 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 			if b.isOvertaken = head.Head != b.head; b.isOvertaken || len(moves) == 0 {
 				moves, next = nil, nil
 			} else {
-				next = newUpdate(b.name, head.Sequence, moves)
+				next = NewUpdate(b.name, head.Sequence, moves)
 			}
 			return next, nil
 		})
@@ -341,8 +341,8 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 	return err
 }
 
-// newUpdate returns an entry with the first of moves, which follow the given sequence.
-func newUpdate(name string, sequence int64, moves []commitlog.Move) *commitlog.Update {
+// NewUpdate returns an entry with the first of moves, which follow the given sequence.
+func NewUpdate(name string, sequence int64, moves []commitlog.Move) *commitlog.Update {
 	update, size := &commitlog.Update{Name: name}, len(name)
 	for _, move := range moves {
 		move.Sequence = max(move.Sequence, sequence+1)

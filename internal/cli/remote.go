@@ -13,7 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend/format3"
 	"github.com/cuvela/bkv/internal/backend/selector"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport/dial"
 )
 
@@ -172,16 +174,25 @@ func newRemoteInitCommand(a *app) *cobra.Command {
 }
 
 func newRemoteUpgradeCommand(a *app) *cobra.Command {
-	upgrade := func(ctx context.Context, repository *bkv.Repository, args []string) error {
-		err := repository.UpgradeRemote(ctx, getArgument(args, 0, ""))
+	var version int
+	var survivorURL string
+	upgrade := func(ctx context.Context, repository *bkv.Repository, args []string) (err error) {
+		switch name := getArgument(args, 0, ""); {
+		case version == format3.Version:
+			err = repository.ConvertRemote(ctx, name, survivorURL)
+		case version == bkv.LatestFormat && survivorURL == "":
+			err = repository.UpgradeRemote(ctx, name)
+		default:
+			err = failure.Errorf(bkv.ErrInvalid, "--format is %d; expected %d, or %d without --survivor", version, format3.Version, bkv.LatestFormat)
+		}
 		if err != nil {
 			return err
 		}
-		return a.printResult(map[string]int{"format": bkv.LatestFormat}, nil, func() {
-			a.printSummary("The remote has format %d", bkv.LatestFormat)
+		return a.printResult(map[string]int{"format": version}, nil, func() {
+			a.printSummary("The remote has format %d", version)
 		})
 	}
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "upgrade [REMOTE]",
 		Short: "Convert a remote to the newest format",
 		Long: `Convert a remote to the newest format, in which numeric data takes fewer bytes. Earlier releases of bkv
@@ -192,8 +203,14 @@ rewritten. After an interruption, run the command again.`,
 		Example:           "  bkv remote upgrade origin",
 		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
-		RunE:              a.withSignals(a.withRepository(upgrade)),
+		RunE:              a.withTransfer("Converting", a.withRepository(upgrade)),
 	}
+	// Format 3 is unreleased.
+	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = version == format3.Version }
+	command.Flags().IntVar(&version, "format", bkv.LatestFormat, "convert to format version `N`")
+	command.Flags().StringVar(&survivorURL, "survivor", "", "convert only the server at `URL`, since the other one is gone for good")
+	command.Flags().Lookup("format").Hidden, command.Flags().Lookup("survivor").Hidden = true, true
+	return command
 }
 
 func (a *app) newRemoteURLCommand(name, summary string, change func(*bkv.Repository, context.Context, string, ...string) error) *cobra.Command {

@@ -71,11 +71,13 @@ type formatFile struct {
 	Version    int      `json:"bkv_format"`
 	Repository codec.ID `json:"repository"`
 	Checksum   codec.ID `json:"checksum"`
+	// IsUpgrading is set in the file that an upgrade writes before its fence.
+	IsUpgrading bool `json:"is_upgrading,omitzero"`
 }
 
 // EncodeFormat returns the format file of a repository.
 func EncodeFormat(repository codec.ID) []byte {
-	encoded, _ := json.Marshal(formatFile{FormatVersion, repository, codec.ComputeDigest(fmt.Appendf(nil, "%d %s", FormatVersion, repository))})
+	encoded, _ := json.Marshal(formatFile{FormatVersion, repository, codec.ComputeDigest(fmt.Appendf(nil, "%d %s", FormatVersion, repository)), false})
 	return append(encoded, '\n')
 }
 

@@ -141,6 +141,8 @@ func (m *Member) checkFormat(ctx context.Context) error {
 		return err
 	case format.Version < FormatVersion:
 		return &backend.FormatError{Version: format.Version, Advice: "run `bkv remote upgrade`"}
+	case format.IsUpgrading:
+		return failure.Errorf(failure.ErrUnreachable, "it is being upgraded, so try again later; an interrupted `bkv remote upgrade` must be run again")
 	case format.Version > FormatVersion:
 		return &backend.FormatError{Version: format.Version, Advice: "upgrade bkv"}
 	case !known.IsZero() && format.Repository != known && slices.Equal(data, EncodeFormat(format.Repository)):

@@ -310,7 +310,7 @@ func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record)
 // the slice, and sets LatestTime for the second server from GetTimeBounds. It is safe for concurrent use.
 func (s *Session) NewMove(head backend.Head, generation int64, records ...Record) commitlog.Move {
 	move := commitlog.Move{Kind: commitlog.MovePush, Sequence: 1, Head: head.Commit, Generation: generation, Author: s.Config.Environment.Author}
-	move.Author = strings.ToValidUTF8(move.Author[:min(len(move.Author), maxAuthorSize)], "")
+	move.Author = strings.ToValidUTF8(move.Author[:min(len(move.Author), MaxAuthorSize)], "")
 	var previous commitlog.Move
 	for _, record := range records {
 		last := record.GetMove()
@@ -328,7 +328,8 @@ func (s *Session) NewMove(head backend.Head, generation int64, records ...Record
 	return move
 }
 
-const maxAuthorSize = 256
+// MaxAuthorSize bounds the author of a move.
+const MaxAuthorSize = 256
 
 // describeRef names the record of ref in a message.
 func (m *Member) describeRef(ref commitlog.RefID) string {

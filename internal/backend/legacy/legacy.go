@@ -5,7 +5,6 @@ package legacy
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/fetch"
@@ -76,20 +75,17 @@ func (s *Session) Close() { s.Servers.Close() }
 
 // NewDownloader implements backend.ObjectSource.
 func (s *Session) NewDownloader(cache backend.Cache) backend.Downloader {
-	if slices.ContainsFunc(s.Servers.Members, func(m *mirror.Member) bool { return !m.State.Format.IsZero() }) {
-		return fetch.NewDownloader(s.Servers, cache)
-	}
-	return firstDownloader{fetch.NewDownloader(s.Servers, cache), s.Servers}
+	return formatCheckingDownloader{fetch.NewDownloader(s.Servers, cache), s.Servers}
 }
 
-// firstDownloader downloads from a remote that the clone has never contacted. A download reads no format file, so the absence of an
-// object could also mean that the remote has another format.
-type firstDownloader struct {
+// formatCheckingDownloader reads the format file once an object is absent. A download reads none, so the remote could also have another format,
+// or have been upgraded.
+type formatCheckingDownloader struct {
 	*fetch.Downloader
 	servers *mirror.Session
 }
 
-func (d firstDownloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
+func (d formatCheckingDownloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
 	err := d.Downloader.Prefetch(ctx, hashes)
 	for index := 0; errors.Is(err, object.ErrMissing) && index < len(d.servers.Members); index++ {
 		_, formatErr := d.servers.Members[index].ReadFormat(ctx)

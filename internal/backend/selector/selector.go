@@ -16,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend/format3"
 	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/upgrade"
 )
 
 // DefaultVersion is the format of a new remote. Only tests change it.
@@ -23,7 +24,7 @@ var DefaultVersion = legacy.LatestVersion
 
 // protocols has the protocol of each format version. Format 3 is unreleased, so no help text or message names it. It becomes
 // the default once every fault test passes on it (journal/format-3-tests.md).
-var protocols = map[int]backend.Protocol{1: legacy.Protocol{}, 2: legacy.Protocol{}, format3.Version: format3.Protocol{}}
+var protocols = map[int]backend.Protocol{1: legacy.Protocol{}, 2: legacy.Protocol{}, format3.Version: upgrade.Protocol{}}
 
 // initialVersion selects the protocol that is tried first. Releases up to 0.4 have stored no version.
 const initialVersion = legacy.LatestVersion
@@ -107,7 +108,9 @@ func Run(ctx context.Context, config backend.Config, operation func(context.Cont
 			return err
 		}
 		defer session.Close()
-		err = operation(ctx, session)
+		if err = upgrade.ConvertClone(ctx, session); err == nil {
+			err = operation(ctx, session)
+		}
 		counters.Add(session.GetCounters())
 		return err
 	}

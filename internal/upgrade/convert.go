@@ -1,0 +1,234 @@
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/reuse"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// maxBatchCount bounds the slices that are read ahead.
+const maxBatchCount = 4096
+
+// readBatch collects the slices of one read.
+type readBatch struct {
+	slices []oldSlice
+	size   int64
+}
+
+func (b *readBatch) add(next oldSlice) {
+	b.slices, b.size = append(b.slices, next), b.size+next.GetSize()
+}
+
+func (b *readBatch) isFull(maxSize int64) bool {
+	return b.size >= maxSize || len(b.slices) >= maxBatchCount
+}
+
+// converter copies old slices into format 3, dependencies first. It finds a dependency by its commit, so the slices of the second
+// server are read only for the commits that the first one lacks, or has no intact copy of.
+type converter struct {
+	*writer
+	reader
+	// holders has the slices that the length records name for each commit. It is built at the first corrupt slice of a pass.
+	holders map[codec.ID][]oldSlice
+	// failures has the cause for each slice that is corrupt or depends on one.
+	failures map[oldSlice]error
+}
+
+func newConverter(u *upgrade) *converter { return &converter{writer: newWriter(u)} }
+
+// convertHistories makes the closure of every move durable on every server.
+func (c *converter) convertHistories(ctx context.Context) error {
+	c.reader, c.holders = reader{source: c.upgrade}, nil
+	first, last := c.servers[0].history, c.servers[len(c.servers)-1].history
+	pending := slices.Clone(first.moves)
+	if last != first {
+		pending = append(pending, last.moves...)
+	} else {
+		last = &history{}
+	}
+	for _, name := range slices.Concat(slices.Collect(maps.Keys(first.refs)), slices.Collect(maps.Keys(last.refs))) {
+		assignSequences(name, first.refs[name], last.refs[name])
+	}
+	plannedBytes := max(first.packBytes-c.writtenBytes, 0)
+	c.Environment.OnProgress(0, plannedBytes)
+	defer func(startBytes int64) { c.Environment.OnProgress(0, c.writtenBytes-startBytes-plannedBytes) }(c.writtenBytes)
+	var err error
+	// A later move may bring the commits of a corrupt slice from the other server.
+	for count := len(pending) + 1; len(pending) > 0 && len(pending) < count && (err == nil || isCorruption(err)); {
+		count, c.failures = len(pending), map[oldSlice]error{}
+		pending, err = c.convertMoves(ctx, pending)
+	}
+	if isCorruption(err) {
+		err = failure.Errorf(failure.ErrCorrupt, "cannot convert commit %.12s of %s: %v; run `bkv repair`", pending[0].Head, pending[0].name, err)
+	}
+	return cmp.Or(c.flush(ctx), c.wait(), err)
+}
+
+// convertMoves returns the moves for which it has found no intact slices, and the first such error.
+func (c *converter) convertMoves(ctx context.Context, moves []*move) (failed []*move, corruption error) {
+	readCount := 0
+	for index, next := range moves {
+		id := slice.Abbreviate(next.Head)
+		if _, found := c.commits[id]; !found && index >= readCount {
+			var batch readBatch
+			for readCount = index; readCount < len(moves) && !batch.isFull(c.batchSize); readCount++ {
+				if _, found := c.commits[slice.Abbreviate(moves[readCount].Head)]; !found {
+					batch.add(moves[readCount].slice)
+				}
+			}
+			if err := c.readAhead(ctx, batch.slices, &c.uploads); err != nil {
+				return nil, err
+			}
+		}
+		link, err := c.convertCommit(ctx, id, next.slice)
+		if isCorruption(err) {
+			failed, corruption = append(failed, next), cmp.Or(corruption, err)
+		} else if err != nil {
+			return nil, err
+		} else if ref := commitlog.GetRefID(next.name); link.Ref.IsZero() {
+			link.Ref, link.IsTag, link.Sequence = ref.Digest, ref.IsTag, next.sequence
+		}
+	}
+	return failed, corruption
+}
+
+// convertCommit returns the link to a new slice that reaches the closure of the commit id. It tries suggested first.
+func (c *converter) convertCommit(ctx context.Context, id codec.ID, suggested oldSlice) (*slice.Link, error) {
+	var corruption error
+	for candidates := []oldSlice{suggested}; c.commits[id].link == nil; candidates = candidates[1:] {
+		if len(candidates) == 0 {
+			return nil, corruption
+		}
+		err := c.convertUpload(ctx, candidates[0])
+		if err != nil && !isCorruption(err) {
+			return nil, err
+		} else if c.commits[id].link == nil && corruption == nil {
+			corruption = cmp.Or(err, newCorruption(suggested, "it does not reach commit %s", id))
+			candidates = append(candidates, c.listHolders(id)...)
+		}
+	}
+	return c.commits[id].link, nil
+}
+
+func (c *converter) listHolders(id codec.ID) []oldSlice {
+	if c.holders == nil {
+		c.holders = map[codec.ID][]oldSlice{}
+		addHolder := func(next holder) {
+			c.holders[slice.Abbreviate(next.Head)] = append(c.holders[slice.Abbreviate(next.Head)], next.slice)
+		}
+		for _, s := range c.servers {
+			for _, next := range s.history.moves {
+				addHolder(next.holder)
+			}
+			for _, next := range s.history.otherHolders {
+				addHolder(next)
+			}
+		}
+	}
+	return c.holders[id]
+}
+
+// convertUpload converts the last slice of an upload, after its dependencies and parts.
+func (c *converter) convertUpload(ctx context.Context, source oldSlice) (err error) {
+	if err := c.failures[source]; err != nil {
+		return err
+	}
+	c.failures[source] = errCorruptSlice // the holders of a corrupt dependency can lead back to source
+	defer func() {
+		if c.failures[source] = err; err == nil {
+			delete(c.failures, source)
+		}
+	}()
+	old, err := c.readHeader(ctx, source)
+	if err != nil {
+		return err
+	}
+	header := slice.Header{ReusePaths: map[codec.ID]reuse.Path{}}
+	for commit, path := range old.ReusePaths {
+		header.ReusePaths[codec.ID(commit)] = path
+	}
+	for _, dependency := range old.ListCommitLinks() {
+		link, err := c.convertCommit(ctx, codec.ID(dependency.Commit), oldSlice{dependency.Slice, source.server})
+		if err != nil {
+			return err
+		}
+		header.Links = append(header.Links, *link)
+		header.Links[len(header.Links)-1].Commit = codec.ID(dependency.Commit)
+	}
+	parts, err := c.convertParts(ctx, source.server, old.ListParts())
+	if err != nil {
+		return err
+	}
+	upload := converted{isUpload: true}
+	for _, part := range parts {
+		header.Links, upload.commits = append(header.Links, slice.Link{Address: part.address}), append(upload.commits, part.commits...)
+	}
+	return c.convertSlice(ctx, source, header, upload)
+}
+
+// convertParts returns the new slice for each of parts, which are on s.
+func (c *converter) convertParts(ctx context.Context, s *server, parts []lengthlog.Slice) (results []converted, _ error) {
+	for remaining := parts; len(remaining) > 0; {
+		var batch readBatch
+		for ; len(remaining) > 0 && !batch.isFull(c.batchSize); remaining = remaining[1:] {
+			if next := (oldSlice{remaining[0], s}); c.parts[next.getID()].address.IsZero() {
+				batch.add(next)
+			}
+		}
+		if err := c.readAhead(ctx, batch.slices, &c.partContents); err != nil {
+			return nil, err
+		}
+		for _, part := range batch.slices {
+			if err := c.convertSlice(ctx, part, slice.Header{}, converted{}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, part := range parts {
+		results = append(results, c.parts[oldSlice{part, s}.getID()])
+	}
+	return results, nil
+}
+
+// convertSlice writes the records of source with header. result has the commits of its parts.
+func (c *converter) convertSlice(ctx context.Context, source oldSlice, header slice.Header, result converted) error {
+	records, err := c.takeRecords(ctx, source)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		if record.Kind != object.KindCommit {
+			continue
+		}
+		_, body, err := pack.DecodeRecord(record.Data)
+		commit, commitErr := object.DecodeCommit(body)
+		if err := cmp.Or(err, commitErr); err != nil {
+			return newCorruption(source, "%v", err)
+		}
+		result.commits = append(result.commits, commitInfo{slice.Abbreviate(record.Hash), commit.Generation})
+	}
+	result.source = source.getID()
+	return c.addSlice(ctx, header, records, result)
+}
+
+// errCorruptSlice marks the failures for which another slice may stand in.
+var errCorruptSlice = failure.Errorf(failure.ErrCorrupt, "a slice is corrupt")
+
+func newCorruption(source oldSlice, format string, args ...any) error {
+	return failure.Errorf(errCorruptSlice, "%s: the slice at offset %d of %s is unusable: "+format,
+		append([]any{source.server.URL, source.DataOffset, remote.GetDataPath(source.Pack)}, args...)...)
+}
+
+func isCorruption(err error) bool { return errors.Is(err, errCorruptSlice) }

@@ -1,0 +1,184 @@
+package upgrade
+
+import (
+	"context"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+var errUnusableHistory = failure.Errorf(failure.ErrServerLost, "%q shows a loss of data, or is corrupt; run `bkv repair`", remote.LengthsPath)
+
+// oldSlice is a slice of format 1 or 2 on one server.
+type oldSlice struct {
+	lengthlog.Slice
+	server *server
+}
+
+// holder is a slice from which the closure of a commit is reachable. Only the first 8 bytes of Head may be known.
+type holder struct {
+	Head  object.Hash
+	slice oldSlice
+}
+
+// move is an accepted change of a ref's head in a length record.
+type move struct {
+	holder
+	*arrival
+	name     string
+	sequence int64
+	// followsGap is set if the ref may have had other heads before this one, which the record lacks.
+	followsGap bool
+}
+
+// history is what one server's length record shows before the fence.
+type history struct {
+	// moves are in record order, and refs has the same moves by full name.
+	moves []*move
+	refs  map[string][]*move
+	// otherHolders are those of the updates that have moved no ref.
+	otherHolders []holder
+	// repairSlices may be replacements of corrupt slices.
+	repairSlices []oldSlice
+	losses       []commitlog.Loss
+	// packBytes is the size of the committed slices.
+	packBytes int64
+	summary   lengthlog.Summary
+	isFenced  bool
+	// err is set if the server is out of service, or if the record has lost an entry.
+	err error
+}
+
+// historyScan builds a history from records.
+type historyScan struct {
+	*history
+	server *server
+	tables lengthlog.Tables
+	clock  logClock
+	// comparedCount is the number of moves up to the last entry that has compared the servers.
+	comparedCount int
+	// datedLossCount is the number of losses that have their time.
+	datedLossCount int
+}
+
+// readHistory reads the whole length record. It starts from the beginning each time, since a power loss can have removed entries.
+func (s *server) readHistory(ctx context.Context) error {
+	scan := historyScan{history: &history{refs: map[string][]*move{}}, server: s, tables: lengthlog.NewTables()}
+	var replay lengthlog.Replay
+	for visitedCount, hasMore := 0, true; hasMore && !scan.isFenced; {
+		data, err := s.old.ReadLengths(ctx, replay.GetLength(), remote.ReadWindow)
+		if err != nil {
+			return err
+		}
+		replay.Feed(data)
+		for hasMore = len(data) == remote.ReadWindow; visitedCount < len(replay.Records) && !scan.isFenced; visitedCount++ {
+			scan.addRecord(&replay.Records[visitedCount])
+		}
+		// Later entries quote positions in the last window, and so reveal the loss of any earlier entry.
+		discardedCount := replay.CountRecordsBefore(replay.GetLength() - remote.ReadWindow)
+		replay.Discard(discardedCount)
+		visitedCount -= discardedCount
+	}
+	if scan.summary.IsStale() || scan.summary.DamageOffset != 0 || scan.summary.Position.Epoch == 0 {
+		scan.err = errUnusableHistory
+	}
+	scan.dateLosses(s.environment.Now().Unix())
+	restoreTime, isRestored, err := s.old.FindUnrecordedRestore(ctx)
+	if isRestored {
+		scan.losses = append(scan.losses, commitlog.Loss{UnixTime: restoreTime})
+	}
+	s.history = scan.history
+	return err
+}
+
+func (h *historyScan) addRecord(record *lengthlog.Record) {
+	if h.isFenced = record.Kind == lengthlog.KindEpoch && record.Nonce == fenceNonce && !record.Void; h.isFenced {
+		return
+	}
+	h.addLoss(remote.GetLossMarker(h.summary, record))
+	h.summary = record.After
+	outcome := h.tables.Apply(record)
+	arrived := h.clock.addRecord(record, outcome == lengthlog.Accepted)
+	if outcome == lengthlog.Voided {
+		return
+	}
+	_, latest := boundClocks(record)
+	h.dateLosses(latest)
+	for _, next := range record.Slices {
+		if h.packBytes += next.GetSize(); strings.HasPrefix(record.Author, lengthlog.CopyAuthor) {
+			h.repairSlices = append(h.repairSlices, oldSlice{next, h.server})
+		}
+	}
+	origin := remote.GetOrigin(record)
+	for _, update := range record.Updates {
+		next, earlier := holder{update.Head, oldSlice{update.Slice, h.server}}, h.refs[update.Name]
+		if outcome != lengthlog.Accepted || len(earlier) > 0 && earlier[len(earlier)-1].Head == update.Head {
+			h.otherHolders = append(h.otherHolders, next)
+			continue
+		}
+		added := &move{holder: next, arrival: arrived, name: update.Name, followsGap: origin.FollowsGap()}
+		h.moves, h.refs[update.Name] = append(h.moves, added), append(earlier, added)
+	}
+	if origin.HasComparedServers() {
+		h.comparedCount = len(h.moves)
+	}
+}
+
+// addLoss adds what marker, a result of remote.GetLossMarker, says about pushes that the record may lack.
+func (h *historyScan) addLoss(marker string) {
+	if marker == "" {
+		return
+	}
+	restoreTime, _ := remote.ParseRestoreTime(marker)
+	h.losses = append(h.losses, commitlog.Loss{UnixTime: restoreTime, HadIntactPeer: marker == remote.RestoreMarker})
+	// A push that has not reached the other server could not notice the loss, and so may have followed it.
+	for ; marker == remote.RestoreMarker && h.server.format.Count == 2 && h.comparedCount < len(h.moves); h.comparedCount++ {
+		h.moves[h.comparedCount].followsGap = true
+	}
+}
+
+// dateLosses gives unixTime to the losses whose entries have no time.
+func (h *historyScan) dateLosses(unixTime int64) {
+	for ; h.datedLossCount < len(h.losses); h.datedLossCount++ {
+		if loss := &h.losses[h.datedLossCount]; loss.UnixTime == 0 {
+			loss.UnixTime = unixTime
+		}
+	}
+}
+
+// assignSequences numbers the moves of the ref name. A head that both servers have had gets one number, as after a push of format 3.
+// A server that has missed moves thus skips their numbers, which shows the gap.
+func assignSequences(name string, first, second []*move) {
+	indexes := make(map[object.Hash]int, len(second))
+	for index := len(second) - 1; index >= 0; index-- {
+		indexes[second[index].Head] = index
+	}
+	var firstSequence, secondSequence int64
+	startsWithGap := func(moves []*move) bool { return len(moves) == 0 || moves[0].followsGap }
+	if startsWithGap(first) && startsWithGap(second) && !strings.HasPrefix(name, backend.BranchPrefix+"recovered/") {
+		firstSequence, secondSequence = 1, 1
+	}
+	numberedCount := 0
+	numberSecond := func(count int) {
+		for ; numberedCount < count; numberedCount++ {
+			secondSequence++
+			second[numberedCount].sequence = secondSequence
+		}
+	}
+	for _, next := range first {
+		firstSequence++
+		if index, found := indexes[next.Head]; found && index >= numberedCount {
+			numberSecond(index)
+			secondSequence = max(firstSequence-1, secondSequence)
+			numberSecond(index + 1)
+			firstSequence = secondSequence
+		}
+		next.sequence = firstSequence
+	}
+	numberSecond(len(second))
+}

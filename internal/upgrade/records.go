@@ -1,0 +1,74 @@
+package upgrade
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// writeRecords gives each ref on s the moves of that server's own history. Heads that a partial push has left different thus
+// stay different, and format 3 heals them as it does its own.
+func (s *server) writeRecords(ctx context.Context, c *converter) error {
+	return replica.RunParallel(ctx, slices.Sorted(maps.Keys(s.history.refs)), func(ctx context.Context, name string) error {
+		return s.writeRecord(ctx, name, c.translateMoves(s.history.refs[name]))
+	})
+}
+
+// translateMoves follows the conversion of moves, which are those of one ref.
+func (c *converter) translateMoves(moves []*move) []commitlog.Move {
+	converted := make([]commitlog.Move, len(moves))
+	for index, next := range moves {
+		head := c.commits[slice.Abbreviate(next.Head)]
+		converted[index] = commitlog.Move{
+			Kind: commitlog.MoveUpgrade, Sequence: next.sequence, Head: next.Head, Generation: head.generation,
+			Slice: head.link.Address, IsMirrored: len(c.servers) == 2, Author: next.author[:min(len(next.author), replica.MaxAuthorSize)],
+		}
+		if index > 0 && !next.followsGap {
+			converted[index].Previous = slice.Abbreviate(moves[index-1].Head)
+		}
+	}
+	setTimes(converted, moves)
+	return converted
+}
+
+// writeRecord continues the record after its last accepted move, and ends with an acknowledged entry of its own. Each entry is a
+// compare-and-swap, so a paused upgrade cannot move a ref that is in use.
+func (s *server) writeRecord(ctx context.Context, name string, moves []commitlog.Move) (err error) {
+	record, last := replica.Record{Ref: commitlog.GetRefID(name)}, moves[len(moves)-1]
+	for isDone := false; !isDone; {
+		record, _, err = s.MoveRef(ctx, record, func(current replica.Record) (*commitlog.Update, error) {
+			head := current.GetMove()
+			index, found := slices.BinarySearchFunc(moves, head.Sequence, func(next commitlog.Move, sequence int64) int { return int(next.Sequence - sequence) })
+			isDone = false
+			switch found = found && moves[index].Head == head.Head; {
+			case head.Head.IsZero():
+				return catchup.NewUpdate(name, 0, moves), nil
+			case head.Kind != commitlog.MoveUpgrade:
+				return nil, replica.ErrChanged
+			case found && index < len(moves)-1:
+				return catchup.NewUpdate(name, head.Sequence, moves[index+1:]), nil
+			case head.Head != last.Head:
+				// An earlier run had the history of another server, which no client has seen.
+				last.Previous, isDone = codec.ID{}, true
+				return catchup.NewUpdate(name, head.Sequence, []commitlog.Move{last}), nil
+			}
+			if isDone = true; current.IsOwn {
+				return nil, nil
+			}
+			return &commitlog.Update{Name: name, IsRepeat: true, Moves: []commitlog.Move{head}}, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if s.format.Count == 1 { // a head of a single server counts as saved once it has a receipt
+		_, err = s.AppendReceipt(ctx, record)
+	}
+	return err
+}

@@ -1,0 +1,213 @@
+package upgrade
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"strings"
+
+	"github.com/docker/go-units"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+const (
+	// reservePath holds the space that the steps after the fence need, or the old format after a failure.
+	reservePath = replica.BucketDirectory + "/upgrade-reserve"
+	// maxChunkSize bounds one request for the reserve or the journal.
+	maxChunkSize = 16 << 20
+	// fenceEpochStep makes the fence outrank any epoch that a paused repair has chosen.
+	fenceEpochStep = 1 << 18
+	// unknownKind is no kind of entry in any release.
+	unknownKind lengthlog.Kind = 0x33
+)
+
+// fenceNonce is a mark that every earlier release takes for the stale flag.
+var fenceNonce = lengthlog.ComputeDigest([]byte("format 3 fence"))
+
+// server is one server in both formats.
+type server struct {
+	*replica.Member
+	// old only reads the old files, and is never loaded.
+	old         *remote.Server
+	environment backend.Environment
+	format      formatFile
+	history     *history
+}
+
+// formatFile has the fields that the upgrade needs of each version's file. A file with IsUpgrading keeps those of the old version.
+type formatFile struct {
+	Version     int      `json:"bkv_format"`
+	Repository  codec.ID `json:"repository"`
+	Index       int      `json:"index"`
+	Count       int      `json:"count"`
+	IsUpgrading bool     `json:"is_upgrading"`
+}
+
+func (f formatFile) isFinal() bool { return f.Version >= replica.FormatVersion && !f.IsUpgrading }
+
+func newServer(m *replica.Member, environment backend.Environment) (*server, error) {
+	old, err := remote.NewServer(m.URL, &remote.ServerState{}, environment)
+	return &server{Member: m, old: old, environment: environment}, err
+}
+
+func (s *server) wrapError(err error) error {
+	if err == nil || strings.HasPrefix(err.Error(), s.URL) {
+		return err
+	}
+	return fmt.Errorf("%s: %w", s.URL, err)
+}
+
+// inspect reads the format file, which stays zero if it is absent or invalid, and finds the store directory.
+func (s *server) inspect(ctx context.Context) error {
+	data, err := s.Client.ReadReplaceable(ctx, replica.FormatPath, 0, 4<<10)
+	if err != nil {
+		return remote.IgnoreAbsence(err)
+	}
+	err = json.Unmarshal(data, &s.format)
+	if f := s.format; err != nil || !f.isFinal() && (f.Index < 0 || f.Index >= f.Count || f.Count > 2) {
+		s.format = formatFile{}
+	}
+	names, err := s.listStoreDirectories(ctx)
+	if len(names) == 1 {
+		s.SetNewDirectory(names[0])
+	}
+	return err
+}
+
+func (s *server) listStoreDirectories(ctx context.Context) (names []string, _ error) {
+	entries, err := s.Client.List(ctx, ".")
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name, replica.StorePrefix) {
+			names = append(names, entry.Name)
+		}
+	}
+	return names, err
+}
+
+// createStore creates the store directory unless an earlier run has. Its name is random, since the upgrade of a restored backup
+// gives other addresses.
+func (s *server) createStore(ctx context.Context) error {
+	if err := s.ProbeStorage(ctx); err != nil {
+		return err
+	}
+	names, err := s.listStoreDirectories(ctx)
+	if err == nil && len(names) == 0 {
+		name := replica.StorePrefix + s.GenerateID().String()
+		if err = s.makeDirectory(ctx, name); err == nil {
+			names, err = s.listStoreDirectories(ctx)
+		}
+		if len(names) > 1 {
+			_ = s.Client.Delete(ctx, name) // the error below names what is left
+		}
+	}
+	if err != nil {
+		return err
+	} else if len(names) != 1 {
+		return failure.Errorf(failure.ErrExists, "it has the store directories %q, expected one; another upgrade may be running", names)
+	}
+	s.SetNewDirectory(names[0])
+	return s.RestoreLayout(ctx)
+}
+
+func (s *server) makeDirectory(ctx context.Context, name string) error {
+	if err := s.Client.Mkdir(ctx, name); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// appendFile repeats an append until one is acknowledged.
+func (s *server) appendFile(ctx context.Context, name string, data []byte) error {
+	for retry := s.StartRetry(); ; {
+		err := s.Client.Append(ctx, name, data)
+		if err == nil {
+			return nil
+		} else if err = retry.WaitAfterFailure(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// reserveSpace writes the reserve. It first fails if the transport shows that the disk has no room for that and for packBytes.
+func (s *server) reserveSpace(ctx context.Context, packBytes int64) error {
+	// The records are shorter than the length record, but each takes a block and may create a directory.
+	size := s.history.summary.Position.Offset + int64(len(s.history.refs))<<13 + min(s.history.packBytes/16, 1<<30) + 256<<10
+	info, err := s.Client.Stat(ctx, s.GetPath(reservePath))
+	if remote.IgnoreAbsence(err) != nil {
+		return err
+	}
+	size -= info.Size
+	space, err := s.Client.ReadSpace(ctx)
+	if err != nil {
+		return err
+	} else if neededBytes := max(packBytes, 0) + max(size, 0); space.TotalBytes > 0 && space.FreeBytes < neededBytes {
+		return fmt.Errorf("%w: the upgrade needs %s, and %s are free", transport.ErrNoSpace, units.HumanSize(float64(neededBytes)), units.HumanSize(float64(space.FreeBytes)))
+	}
+	for ; size > 0; size -= maxChunkSize {
+		// A compressing file system would reserve no room for a repeated byte.
+		chunk := make([]byte, min(size, maxChunkSize))
+		if _, err := io.ReadFull(s.environment.Random, chunk); err != nil {
+			return err
+		}
+		if err := s.appendFile(ctx, s.GetPath(reservePath), chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) deleteReserve(ctx context.Context) error {
+	if s.GetDirectory() == "" {
+		return nil
+	}
+	return remote.IgnoreAbsence(s.Client.Delete(ctx, s.GetPath(reservePath)))
+}
+
+// markFormat makes earlier releases refuse every new operation, and the current one wait for the snapshot.
+func (s *server) markFormat(ctx context.Context) error {
+	s.format.Version, s.format.IsUpgrading = replica.FormatVersion, true
+	data, _ := json.Marshal(s.format) // no field can fail
+	return s.Client.Replace(ctx, replica.FormatPath, append(data, '\n'))
+}
+
+// fence stops the operations in progress, and reads the final history. The epoch voids every entry in transit, and its mark fails
+// the writer's read-back. The entry of an unknown kind makes the writer read the format file, and so report the true cause.
+func (s *server) fence(ctx context.Context) error {
+	for retry := s.StartRetry(); ; {
+		epoch := s.history.summary.Position.Epoch + fenceEpochStep
+		first, _ := (&lengthlog.Entry{Kind: lengthlog.KindEpoch, Nonce: fenceNonce, Epoch: epoch}).Encode() // only a commit can fail
+		second, _ := (&lengthlog.Entry{Kind: unknownKind, Nonce: fenceNonce, Epoch: epoch}).Encode()
+		// The fence of a killed run may not be durable, so each run appends one. The first one ends the history.
+		if err := s.appendFile(ctx, remote.LengthsPath, append(first, second...)); err != nil {
+			return err
+		}
+		if err := s.readHistory(ctx); err != nil {
+			return err
+		} else if s.history.isFenced {
+			break
+		} else if err := retry.WaitAfterRace(ctx); err != nil {
+			return err
+		}
+	}
+	// A paused repair can still write the old format file. Release 0.4 returns no server to service while this marker exists, and
+	// cannot delete a directory with an entry.
+	marker := string(remote.SyncFailureMarker)
+	if err := s.makeDirectory(ctx, marker); err != nil {
+		return err
+	}
+	if info, err := s.Client.Stat(ctx, marker); err != nil || !info.IsDir {
+		return err
+	}
+	return s.makeDirectory(ctx, path.Join(marker, "format-3"))
+}

@@ -1,0 +1,276 @@
+// Package upgrade converts a remote of format 1 or 2 to format 3, in place.
+//
+// Every old slice that an accepted move reaches is copied into a new store directory, with the same records and translated
+// links. Earlier releases keep working meanwhile, since they ignore that directory. The upgrade then fences them out, converts
+// what they have added, writes the refs' records, and writes the snapshot last. It deletes no old file, and no other part of
+// format 3 reads one. docs/format/remote-3.md gives the steps, and journal/format-3-upgrade.md the reasons.
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/indexer"
+)
+
+// maxPassCount bounds the passes before the fence, in case the clients push faster than the upgrade converts.
+const maxPassCount = 8
+
+// Options are the parameters of Run.
+type Options struct {
+	// URLs are all servers of the remote, unless IsSurvivor is set.
+	URLs        []string
+	Environment backend.Environment
+	// IsSurvivor states that the only URL has the best remaining copy. The other member of a pair is then vacant.
+	IsSurvivor bool
+}
+
+// upgrade is one call of Run.
+type upgrade struct {
+	Options
+	session *replica.Session
+	// servers are in commit order.
+	servers []*server
+}
+
+// Run upgrades the remote, or continues an interrupted upgrade from any machine. It succeeds on a remote of format 3.
+func Run(ctx context.Context, options Options) (err error) {
+	options.Environment = options.Environment.WithDefaults()
+	u := &upgrade{Options: options}
+	if u.session, err = u.openSession(); err != nil {
+		return err
+	}
+	defer u.session.Close()
+	for _, m := range u.session.Members {
+		s, err := newServer(m, u.Environment)
+		if err != nil {
+			return err
+		}
+		defer s.old.Close()
+		u.servers = append(u.servers, s)
+	}
+	if err := u.runOnServers(ctx, (*server).inspect); err != nil {
+		return err
+	}
+	published, err := u.openSession()
+	if err != nil {
+		return err
+	}
+	defer published.Close()
+	// Without a snapshot this read fails, as expected.
+	err = published.RunOperation(ctx, func(ctx context.Context) error { return published.Refresh(ctx, nil) })
+	isMarked := func(s *server) bool { return s.format.IsUpgrading }
+	switch snapshot := published.GetSnapshot(); {
+	case snapshot.Generation == 0 && slices.ContainsFunc(u.servers, func(s *server) bool { return s.format.isFinal() }):
+		return err
+	case snapshot.Generation == 0:
+		err = u.convertRemote(ctx)
+	case snapshot.Version == 1 && slices.ContainsFunc(u.servers, isMarked) &&
+		!slices.ContainsFunc(u.servers, func(s *server) bool { return snapshot.FindMember(s.GetDirectory()) < 0 }):
+		err = u.session.WriteFirstSnapshot(ctx, snapshot)
+	}
+	if err != nil {
+		return err
+	}
+	return u.buildIndexes(ctx, published)
+}
+
+func (u *upgrade) openSession() (*replica.Session, error) {
+	return replica.Open(backend.Config{URLs: u.URLs, Environment: u.Environment})
+}
+
+// runOnServers runs step on all servers at once, and returns the first error after its URL.
+func (u *upgrade) runOnServers(ctx context.Context, step func(*server, context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, s := range u.servers {
+		group.Go(func() error { return s.wrapError(step(s, ctx)) })
+	}
+	return group.Wait()
+}
+
+// convertRemote runs all steps up to the first snapshot.
+func (u *upgrade) convertRemote(ctx context.Context) error {
+	if err := u.sortServers(); err != nil {
+		return err
+	}
+	if err := u.runOnServers(ctx, (*server).readHistory); err != nil {
+		return err
+	}
+	c := newConverter(u)
+	if !slices.ContainsFunc(u.servers, func(s *server) bool { return s.format.IsUpgrading || s.history.isFenced }) {
+		err := u.convertBeforeFence(ctx, c)
+		if err != nil {
+			_ = u.runOnServers(ctx, (*server).deleteReserve) // the first error is the cause
+			return fmt.Errorf("%w (the remote keeps its old format, and another `bkv remote upgrade` continues the work)", err)
+		}
+	}
+	if err := u.convertAfterFence(ctx, c); err != nil {
+		return fmt.Errorf("%w (clients may be unable to push until `bkv remote upgrade` has been run again)", err)
+	}
+	return nil
+}
+
+// sortServers checks that the format files describe one remote.
+func (u *upgrade) sortServers() error {
+	slices.SortFunc(u.servers, func(a, b *server) int { return a.format.Index - b.format.Index })
+	first, last := u.servers[0], u.servers[len(u.servers)-1]
+	for _, s := range u.servers {
+		if s.format.Version == 0 {
+			return s.wrapError(failure.Errorf(failure.ErrServerLost, "it has no valid format file; check the URL and the mount, or run `bkv repair`"))
+		}
+	}
+	switch {
+	case first != last && (first.format.Repository != last.format.Repository || first.format.Index == last.format.Index):
+		return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair", first.URL, last.URL)
+	case first.format.Count != len(u.servers) && !u.IsSurvivor:
+		return failure.Errorf(failure.ErrInvalid, "%s is one server of a pair; name both, or use --survivor if the other one is gone for good", first.URL)
+	}
+	return nil
+}
+
+// convertBeforeFence repeats passes until one finds little to convert. It changes nothing that an earlier release reads.
+func (u *upgrade) convertBeforeFence(ctx context.Context, c *converter) error {
+	for passCount := 1; ; passCount++ {
+		if err := u.readCheckedHistories(ctx); err != nil {
+			return err
+		}
+		if err := c.open(ctx); err != nil {
+			return err
+		}
+		startBytes := c.writtenBytes
+		if err := u.runOnServers(ctx, func(s *server, ctx context.Context) error {
+			return s.reserveSpace(ctx, u.servers[0].history.packBytes-startBytes)
+		}); err != nil {
+			return err
+		}
+		if err := c.convertHistories(ctx); err != nil {
+			return err
+		}
+		if c.writtenBytes-startBytes <= c.batchSize || passCount == maxPassCount {
+			return c.checkPacks(ctx)
+		}
+	}
+}
+
+// readCheckedHistories fails unless each server is in service, and its history has the heads that its clients see.
+func (u *upgrade) readCheckedHistories(ctx context.Context) error {
+	session, err := mirror.Open(mirror.Config{URLs: u.URLs, Environment: u.Environment})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	selection := lengthlog.Selection{AllRefs: true}
+	loaded, err := session.LoadServers(ctx, selection)
+	if err != nil {
+		return err
+	}
+	return u.runOnServers(ctx, func(s *server, ctx context.Context) error {
+		own := loaded[slices.IndexFunc(loaded, func(next mirror.LoadedServer) bool { return next.Server.URL == s.URL })]
+		if own.Err != nil {
+			return own.Err
+		}
+		state, err := own.Server.Resolve(ctx, selection)
+		if err == nil {
+			err = s.readHistory(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		// Clients start at a checkpoint, and so do not notice a corrupt entry before it.
+		for name, ref := range state.Refs {
+			if !slices.ContainsFunc(s.history.refs[name], func(next *move) bool { return next.Head == ref.Head }) {
+				return errUnusableHistory
+			}
+		}
+		// Format 3 cannot describe a lost commit or tree node.
+		if hasMarker, err := s.old.HasLossMarker(ctx, remote.AcceptedLossMarker); hasMarker || err != nil {
+			return cmp.Or(err, failure.Errorf(failure.ErrInvalid, "it has accepted losses, which format 3 cannot carry over"))
+		}
+		return s.history.err
+	})
+}
+
+// convertAfterFence stops the earlier releases, and publishes what they had committed by then.
+func (u *upgrade) convertAfterFence(ctx context.Context, c *converter) error {
+	if err := c.open(ctx); err != nil {
+		return err
+	}
+	for _, step := range []func(*server, context.Context) error{(*server).deleteReserve, (*server).markFormat, (*server).fence} {
+		if err := u.runOnServers(ctx, step); err != nil {
+			return err
+		}
+	}
+	// A loss since the last check cannot be repaired in the old format any more.
+	for index, s := range u.servers {
+		if peer := u.servers[len(u.servers)-1-index]; s.history.err != nil {
+			if peer.history.err != nil && !u.IsSurvivor {
+				return s.wrapError(failure.Errorf(failure.ErrServerLost, "it has lost data during the upgrade; name the best server with --survivor"))
+			}
+			s.Warnf("it has lost data during the upgrade, and gets the refs of %s", peer.URL)
+			s.history = peer.history
+		}
+	}
+	if err := c.convertHistories(ctx); err != nil {
+		return err
+	}
+	if err := u.runOnServers(ctx, func(s *server, ctx context.Context) error { return s.writeRecords(ctx, c) }); err != nil {
+		return err
+	}
+	return u.session.WriteFirstSnapshot(ctx, u.newSnapshot())
+}
+
+func (u *upgrade) newSnapshot() commitlog.Snapshot {
+	format := u.servers[0].format
+	snapshot := commitlog.Snapshot{Generation: 1, Version: 1, ID: u.session.GenerateID(), Repository: format.Repository}
+	for range format.Count {
+		snapshot.Members = append(snapshot.Members, commitlog.Membership{
+			Directory: replica.StorePrefix + u.session.GenerateID().String(), StaleReasons: commitlog.StaleAdmission,
+		})
+	}
+	if len(u.servers) < format.Count {
+		snapshot.Generation++ // the other server may have the snapshot of an interrupted upgrade of both
+	}
+	for _, s := range u.servers {
+		snapshot.Losses = append(snapshot.Losses, s.history.losses...)
+	}
+	slices.SortStableFunc(snapshot.Losses, func(a, b commitlog.Loss) int { return cmp.Compare(a.UnixTime, b.UnixTime) })
+	snapshot.Losses = slices.Compact(snapshot.Losses)
+	for _, s := range u.servers {
+		snapshot.Members[s.format.Index] = commitlog.Membership{
+			Directory: s.GetDirectory(), Epoch: u.session.GenerateID(), EpochCount: 1 + int64(min(len(snapshot.Losses), 1)),
+		}
+	}
+	return snapshot
+}
+
+// buildIndexes runs while the remote is in use. Until it ends, lazy clones search for objects.
+func (u *upgrade) buildIndexes(ctx context.Context, session *replica.Session) error {
+	err := session.RunOperation(ctx, func(ctx context.Context) error {
+		if err := session.Refresh(ctx, nil); err != nil {
+			return err
+		}
+		return session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
+			// A delayed request of an earlier release can have replaced the format file.
+			if err := m.RestoreFormat(ctx); err != nil {
+				return err
+			}
+			_, err := indexer.Update(ctx, session, m, indexer.Options{ListsRecords: true})
+			return err
+		})
+	})
+	if usable := session.ListUsable(); err == nil && len(usable) < len(u.URLs) {
+		return session.NewPartialError(usable[0], "only %s is in service in format 3", usable[0].URL)
+	}
+	return err
+}
