@@ -20,7 +20,7 @@ import (
 func TestMain(m *testing.M) { leaktest.RunTests(m) }
 
 // The tests of this package are the conformance suite. Each checks contracts of the interface on every one of testedVersions.
-var testedVersions = []int{GetDefaultFormat()}
+var testedVersions = []int{2, 3}
 
 const mainRef, tagRef = "heads/main", "tags/v1"
 

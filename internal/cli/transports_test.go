@@ -75,7 +75,7 @@ func TestEveryRemoteCommandOnEachTransport(t *testing.T) {
 		},
 	}
 	for name, start := range startServers {
-		for _, version := range []int{remotetest.GetDefaultFormat()} {
+		for _, version := range []int{2, 3} {
 			t.Run(fmt.Sprintf("%s, format %d", name, version), func(t *testing.T) {
 				t.Parallel()
 				shell := newTestShell(t)
