@@ -48,7 +48,7 @@ func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
 			}
 		})
 		time.Sleep(3 * time.Second)
-		if len(r.GlobFiles(0, "buckets/catch-up-*")) != 1 {
+		if len(r.GlobFiles(0, "buckets/catch-up-*"))+len(r.GlobFiles(1, "buckets/lease-copy")) != 1 {
 			t.Error("the slow lab does not hold the catch-up lease")
 		}
 		CommitKey(t, fast, "fast", "1")
@@ -64,7 +64,7 @@ func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
 	})
 }
 
-// countBacklogCopies returns how often the second server stores the 7 MB of an outage, after 6 labs have synced through
+// countBacklogCopies returns how often the second server has received the 7 MB of an outage, after 6 labs have synced through
 // one link of bytesPerSecond to it. Their syncs start startInterval apart.
 func countBacklogCopies(t *testing.T, r *Remote, bytesPerSecond int, startInterval time.Duration) int64 {
 	const backlogSize, labCount = 7_000_000, 6
@@ -90,6 +90,10 @@ func countBacklogCopies(t *testing.T, r *Remote, bytesPerSecond int, startInterv
 		})
 	}
 	syncs.Wait()
+	t.Logf("the link has uploaded %d bytes", sharedLink.ByteCount.Load()-sharedLink.ReadByteCount.Load())
+	if GetDefaultFormat() > 2 { // repeated copies replace one file there
+		return (sharedLink.ByteCount.Load() - sharedLink.ReadByteCount.Load()) / backlogSize
+	}
 	var storedSize int64
 	for _, path := range MustReturn(filepath.Glob(filepath.Join(r.Roots[1], "packs", "*.data"))) {
 		storedSize += MustReturn(os.Stat(path)).Size()

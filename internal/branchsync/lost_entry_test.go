@@ -3,7 +3,9 @@ package branchsync_test
 import (
 	"errors"
 	"io"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,17 +25,22 @@ func TestConflictedSyncReportsAnEntryThatAReaderHasSeen(t *testing.T) {
 		CommitKey(t, rival, "gain", "2.00")
 
 		var isSyncing, hasLostEntry atomic.Bool
-		restarted, lengthsPath := make(chan struct{}), filepath.Join(r.Roots[0], "lengths")
+		restarted := make(chan struct{})
 		lab := r.WithLinks(NewFastLink()).WithAppendHook(0, func(path string, data []byte) error {
-			if path != "lengths" || !isSyncing.Load() || len(data) < 200 { // a barrier is shorter
+			if !IsEntryAppend(path, data) || !isSyncing.Load() || len(data) < 200 { // a barrier is shorter
 				return nil
 			} else if hasLostEntry.Swap(true) {
 				<-restarted
 				return nil
 			}
 			defer close(restarted)
+			lengthsPath := filepath.Join(r.Roots[0], path)
 			EditFile(lengthsPath, func(content []byte) []byte { return append(content, data...) })
-			MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
+			var options bkv.FetchOptions
+			if GetDefaultFormat() > 2 { // a pattern finds only the entries that have a note
+				options.Branches = []string{"main"}
+			}
+			MustReturn(reader.Fetch(t.Context(), options))
 			EditFile(lengthsPath, func(content []byte) []byte { return content[:len(content)-len(data)] }) // the power loss
 			ExpectPush(t, rival, bkv.PushSaved, nil)
 			return io.ErrUnexpectedEOF
@@ -46,11 +53,7 @@ func TestConflictedSyncReportsAnEntryThatAReaderHasSeen(t *testing.T) {
 		}
 
 		MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
-		tables, _ := r.ReplayRecord(1)
-		isPublished := false
-		for _, ref := range tables.Refs {
-			isPublished = isPublished || ref.Head == commit
-		}
+		isPublished := slices.Contains(slices.Collect(maps.Values(r.ReadHeads(1))), commit)
 		if !isPublished || result.Status != bkv.PushUnknown || !strings.Contains(err.Error(), " may ") {
 			t.Errorf("the sync = %q, %v, with isPublished = %t; expected an unknown status of a published commit", result.Status, err, isPublished)
 		}
