@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/remotetest"
 )
 
 // legacyServer is the state of a server that only formats 1 and 2 need.
@@ -222,6 +223,10 @@ func (s legacyLayout) wasFlaggedAfterLoss() bool {
 // runDirectedOnEachFormat is runDirected for a script whose course depends on what a header says about its table.
 func runDirectedOnEachFormat(t *testing.T, serverCount int, script func(w *world, first *client)) {
 	t.Helper()
+	if remotetest.GetDefaultFormat() == format3 {
+		runDirected(t, serverCount, script)
+		return
+	}
 	for version := 1; version <= bkv.LatestFormat; version++ {
 		runDirectedWithFormat(t, serverCount, version, script)
 	}
