@@ -36,7 +36,7 @@ var Promises = []struct {
 	{PromiseLateWrites, "after all paused writers and stalled requests have resumed, each server verifies"},
 	{PromiseMerge, "equal parents give an equal merge commit; a conflict is real and changes nothing"},
 	{PromiseRefusal, "a push is refused only if it would drop a commit, and a refused commit is not published"},
-	{PromiseAtomic, "a push of several branches is all or nothing on each server"},
+	{PromiseAtomic, "a push of several branches is all or nothing on each server, unless each has its own result"},
 	{PromisePair, "a push or read with one server of a pair is partial, and a partial push is on at least one server"},
 	{PromiseLocal, "a local branch never loses a commit, whatever kills the process or the machine"},
 	{PromiseExitCode, "exit codes and statuses are the documented ones, and corruption is not reported falsely"},
@@ -104,7 +104,7 @@ type headEvent struct {
 // Check tests operations against every promise. Its memory is quadratic in the number of commits:
 // about 160 MB for 50,000.
 func Check(operations []*Operation, options Options) Verdict {
-	operations = isolateTags(operations)
+	operations = isolateTags(splitPushes(operations))
 	c := &checker{
 		Options: options, Verdict: Verdict{CheckCounts: map[Promise]int{}},
 		operations: slices.SortedStableFunc(slices.Values(operations), compareStarts), graph: newCommitGraph(operations),

@@ -134,6 +134,16 @@ func (r *record) listOnlyMainOfPush() {
 	r.get("final ls-remote 0").Received, r.get("final clone 0").Received = onMain("d"), onMain("d")
 }
 
+// refuseMainOfPush makes the push of twin and main lose a race for main, after both were checked.
+func (r *record) refuseMainOfPush() {
+	push := r.get("push d")
+	push.MovesRefsSeparately, push.ExitCode, push.Status = true, exitRefused, "refused"
+	push.RefStatuses = []RefStatus{{"heads/twin", "partial"}, {"heads/main", "refused"}}
+	r.pushDivergedHead()
+	r.get("push x").Start = push.Start
+	r.addAudit(onMain("c"), []Head{{"twin", "d"}, {"main", "c"}})
+}
+
 func onMain(commit string) []Head { return []Head{{"main", commit}} }
 
 // newValidRecord returns a correct history of this graph, in which x and c conflict with each other:
@@ -317,6 +327,7 @@ func TestCheckDetectsViolations(t *testing.T) {
 			fetch.Start = r.get("loss").Start
 		}},
 		{"stale read of the second release exits 0", PromiseSaved, func(r *record) { r.makeStaleFetch().OldRelease = SecondRelease }},
+		{"refused ref of a push has moved", PromiseRefusal, (*record).refuseMainOfPush},
 		{"half of a push", PromiseAtomic, func(r *record) { r.get("final ls-remote 0").Received = []Head{{"twin", "d"}, {"main", "c"}} }},
 		{"half of a saved push on a restored server", PromiseAtomic, (*record).listHalfOfSavedPush},
 		{"other half of a partial push", PromiseAtomic, (*record).listOnlyMainOfPush},
@@ -389,6 +400,14 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 			r.listOnlyMainOfPush()
 			push := r.add("push main", Operation{Kind: KindPush, Servers: server0, Sent: onMain("d"), ExitCode: exitPartial, Status: "partial"})
 			push.Start, push.End = r.get("push d").End.Add(time.Second), r.get("push d").End.Add(2*time.Second)
+		}},
+		{"refs of a push have different results", Options{}, func(r *record) {
+			r.refuseMainOfPush()
+			for _, read := range r.operations {
+				if index := slices.Index(read.Received, Head{"main", "d"}); index >= 0 {
+					read.Received = slices.Replace(slices.Clone(read.Received), index, index+1, Head{"main", "c"})
+				}
+			}
 		}},
 		{"stale read exits 5", Options{}, func(r *record) { r.makeStaleFetch().ExitCode = exitPartial }},
 		{"legacy read of a restored server", Options{}, func(r *record) { r.makeStaleFetch().OldRelease = FirstRelease }},

@@ -120,6 +120,28 @@ func (c *checker) wasSent(head Head, read *Operation, merges *big.Int) bool {
 	return hasSender && unexplained.BitLen() == 0
 }
 
+// splitPushes replaces each push whose branches have different outcomes by one push for each branch. The worst keeps the exit code.
+func splitPushes(operations []*Operation) (split []*Operation) {
+	exitCodes := map[string]int{"saved": exitOK, "up-to-date": exitOK, "refused": exitRefused, "partial": exitPartial, "unknown": exitUnreachable}
+	for _, operation := range operations {
+		if !operation.MovesRefsSeparately || len(operation.RefStatuses) == 0 {
+			split = append(split, operation)
+			continue
+		}
+		for _, head := range operation.Sent {
+			part := *operation
+			part.Sent = []Head{head}
+			for _, ref := range operation.RefStatuses {
+				if ref.Name == "heads/"+head.Branch && ref.Status != operation.Status {
+					part.Status, part.ExitCode = ref.Status, exitCodes[ref.Status]
+				}
+			}
+			split = append(split, &part)
+		}
+	}
+	return split
+}
+
 func (c *checker) checkPushes() {
 	for _, push := range c.operations {
 		if push.Kind != KindPush {
@@ -135,7 +157,7 @@ func (c *checker) checkPushes() {
 		if push.hasExited(exitPartial) {
 			c.checkPartialPush(push)
 		}
-		if len(push.Sent) > 1 {
+		if len(push.Sent) > 1 && !push.MovesRefsSeparately {
 			c.checkAtomicPush(push)
 		}
 	}

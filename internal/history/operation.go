@@ -58,6 +58,12 @@ type Head struct {
 	Commit string `json:"commit"`
 }
 
+// RefStatus is the outcome of a push for the ref with the full name Name.
+type RefStatus struct {
+	Name   string `json:"name"`
+	Status string `json:"status"`
+}
+
 // Commit is one line of "bkv log".
 type Commit struct {
 	Hash    string   `json:"commit"`
@@ -95,6 +101,9 @@ type Operation struct {
 
 	// Sent holds the heads given to a push or sync.
 	Sent []Head `json:"sent,omitempty"`
+	// MovesRefsSeparately marks a push of several refs to a remote of format 3. RefStatuses is set if their outcomes differ.
+	MovesRefsSeparately bool        `json:"moves_refs_separately,omitempty"`
+	RefStatuses         []RefStatus `json:"ref_statuses,omitempty"`
 	// Branches limits a fetch or clone. Received holds the heads that it, or ls-remote, reported.
 	Branches []string `json:"branches,omitempty"`
 	Received []Head   `json:"received,omitempty"`

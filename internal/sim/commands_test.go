@@ -215,11 +215,16 @@ func (w *world) recordSave(p *process, head savedHead) {
 
 func syncBranch(p *process, r *bkv.Repository) error {
 	var result bkv.SyncResult
+	syncCount := p.client.syncCount.Add(1)
 	syncErr := mergeAndResolve(p, r, func(options bkv.MergeOptions) (_ bkv.MergeResult, err error) {
 		result, err = r.Sync(p.ctx, bkv.SyncOptions{Merge: options})
 		return result.Merge, err
 	})
 	current, err := r.GetCurrentBranch()
+	if errors.Is(syncErr, bkv.ErrConflict) {
+		head := withdrawnHead{savedHead{backend.BranchPrefix + current.Name, current.Commit}, p, syncCount}
+		p.addCheck(func() { p.world.history.withdrawn = append(p.world.history.withdrawn, head) })
+	}
 	// After a failed pull, the status is that of a push of an earlier commit.
 	if err == nil && !current.Commit.IsZero() && (syncErr == nil || errors.Is(syncErr, bkv.ErrPartial)) {
 		reportPushed(p, "sync", result.Status, getHeads(backend.BranchPrefix, []bkv.Ref{current}))

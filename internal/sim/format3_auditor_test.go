@@ -20,7 +20,8 @@ type storeHistory struct {
 	// moves has each move of each entry that any server has accepted, in the order of their arrival.
 	moves []acceptedMove
 	// refusals are the heads that each process has reported as refused.
-	refusals map[*process][]savedHead
+	refusals  map[*process][]savedHead
+	withdrawn []withdrawnHead
 }
 
 type acceptedMove struct {
@@ -54,6 +55,8 @@ type storeAuditor struct {
 	isFlagged bool
 	// lastProcessInService is the number of the last process that started before the server became stale, or 0 while it is in service.
 	lastProcessInService int
+	// splitNotes are the whole appends to feeds that have landed in pieces. A reader lists the records if other bytes separate those.
+	splitNotes []*request
 	// endangered are the reached slices of the pack that a request is about to overwrite.
 	endangered []slice.Address
 }
@@ -86,11 +89,16 @@ func (a *storeAuditor) require(isTrue bool, format string, args ...any) {
 func (a *storeAuditor) recordRequest(r *request) {
 	if r.isWrite() && strings.HasPrefix(trimStore(r.path), "packs/") {
 		a.world.recordSentSlice(r)
+	} else if r.operation == operationAppend && strings.HasPrefix(trimStore(r.path), "offers/") {
+		a.world.countEvent("protocol: offer file appended")
 	}
 }
 
 // checkAppend checks each entry at the moment at which a reader can first see it.
-func (a *storeAuditor) checkAppend(r *request, _ int) {
+func (a *storeAuditor) checkAppend(r *request, byteCount int) {
+	if byteCount < len(r.data) && r.writtenCount == len(r.data) && strings.HasPrefix(trimStore(r.path), "feeds/") {
+		a.splitNotes = append(a.splitNotes, r)
+	}
 	isState := trimStore(r.path) == "state"
 	if a.disk[r.path] != r.file || (!isState && !isRecordPath(r.path)) {
 		return
@@ -129,6 +137,7 @@ func (a *storeAuditor) checkEntry(r *request, previousEntry, entry acceptedEntry
 		a.checkClosure(update.Name, move)
 		a.checkDescent(accepted, previous)
 		a.checkOrigin(accepted)
+		w.checkWithdrawals(accepted)
 		a.require(move.Sequence > previous.Sequence || move.Head == previous.Head, "format: the sequence of %s does not increase", update.Name)
 		w.history.moves, previous = append(w.history.moves, accepted), move
 		if a.hasEverLostData && isTag(update.Name) {

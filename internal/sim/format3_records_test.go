@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -179,10 +178,10 @@ func getStaleReasons(snapshot commitlog.Snapshot, store string) commitlog.StaleR
 	return commitlog.StaleAdmission
 }
 
-// hasNote reports whether the feed of the ref name has a note of an entry whose base is at minBase or later.
-func (v storeView) hasNote(name string, minBase int) bool {
+// hasNote reports whether notes include one for an entry of the ref name whose base is at minBase or later.
+func hasNote(notes []byte, name string, minBase int) bool {
 	digest := codec.ComputeDigest([]byte(name))
-	for _, note := range commitlog.IterateNotes(v.readFile(fmt.Sprintf("feeds/%x-%d", digest[0]>>4, v.getSnapshot().FeedGeneration))) {
+	for _, note := range commitlog.IterateNotes(notes) {
 		if note.Ref.Digest == digest && note.BaseOffset >= int64(minBase) {
 			return true
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -81,7 +82,14 @@ func (a *storeAuditor) checkNote(p *process, head savedHead) {
 	first := slices.IndexFunc(entries, func(entry acceptedEntry) bool {
 		return a.world.history.includesHead(entry.update.GetLastMove().Head, head)
 	})
-	a.require(p.status == bkv.PushPartial || a.hasEverLostData || a.getDurable().hasNote(head.name, entries[first].base),
+	feed := fmt.Sprintf("feeds/%.1s-%d", codec.ComputeDigest([]byte(head.name)), a.getVisible().getSnapshot().FeedGeneration)
+	notes := slices.Clip(a.getDurable().readFile(feed))
+	for _, r := range a.splitNotes {
+		if trimStore(r.path) == feed && r.endOffset <= r.file.durableLength {
+			notes = append(notes, r.data...)
+		}
+	}
+	a.require(p.status == bkv.PushPartial || a.hasEverLostData || hasNote(notes, head.name, entries[first].base),
 		"promise 1: %s has saved %s at %.8s without a durable note", p.name, head.name, head.commit)
 }
 
@@ -143,6 +151,9 @@ func (a *storeAuditor) checkRecoveredRemote(reader *client) {
 		w.runForDays(2)
 		w.runCommand(reader, "maintain", runCompleteUpkeep)
 	}
+	if w.drawBool(0.2) {
+		w.checkCollection(reader)
+	}
 	for _, s := range w.servers {
 		a := s.layout.(*storeAuditor)
 		a.restartAudit()
@@ -182,6 +193,49 @@ func (w *world) renameRetiredStores() {
 		if own.FindMember(a.store) >= 0 && other.FindMember(a.store) < 0 && other.Compare(own) >= 0 && other.FindMember(a.getPeer().store) >= 0 {
 			w.countEvent("recovery: retired directory renamed")
 			s.replaceDisk(renameStore(s.disk.copyFiles(), storePrefix+w.drawName()), 0)
+		}
+	}
+}
+
+// checkCollection requires that `remote gc` leaves only packs with a slice that an accepted move reaches on some server.
+func (w *world) checkCollection(operator *client) {
+	w.runCommand(operator, "remote gc", collectGarbage)
+	isKept := map[string]bool{}
+	for _, s := range w.servers {
+		view := w.newStoreView(s.disk, false)
+		if view.readFile("absent") != nil {
+			return // the remains of a lost move stay too
+		}
+		for _, address := range view.listReachedSlices() {
+			isKept[getPackStem(address.Pack)] = true
+		}
+	}
+	for _, s := range w.servers {
+		view := w.newStoreView(s.disk, false)
+		for _, name := range view.listFiles("packs/") {
+			stem, _, _ := strings.Cut(name, ".")
+			w.require(isKept[stem] || len(view.readFile(name)) == 0, "liveness: gc has left %s on server%d", name, s.index)
+		}
+	}
+}
+
+// withdrawnHead is a head whose sync has ended with a conflict, after the syncCount-th sync of its clone.
+type withdrawnHead struct {
+	savedHead
+	process   *process
+	syncCount int64
+}
+
+// checkWithdrawals checks that no leader publishes the offer of a sync that has reported a conflict (promise 5). It precedes the
+// recording of move.
+func (w *world) checkWithdrawals(move acceptedMove) {
+	for _, head := range w.history.withdrawn {
+		author := head.process.client
+		hasHead := func(other acceptedMove) bool { return w.history.containsCommit(other.Head, head.commit) }
+		isCopy := func(c *client) bool { return c != author && c.branch == author.branch }
+		if head.name == move.name && move.sender.client != author && author.syncCount.Load() == head.syncCount && hasHead(move) {
+			w.require(slices.ContainsFunc(w.history.moves, hasHead) || slices.ContainsFunc(w.clients, isCopy),
+				"promise 5: %s has merged %.8s into %s, although the sync of %s has ended with a conflict", move.sender.name, head.commit, head.name, head.process.name)
 		}
 	}
 }

@@ -2,8 +2,9 @@ package sim
 
 import (
 	"flag"
-	"fmt"
 	"strings"
+
+	"github.com/cuvela/bkv"
 )
 
 // The first seeds of the schedules of format 3.
@@ -53,18 +54,21 @@ func (f format3Faults) adjustWorkload(load *workload) {
 	if w.hasOnlyFullClones || (f.losesData && len(w.servers) == 2) {
 		load.planLosses(w.hasOnlyFullClones)
 	}
+	collectionRate := drawElement(w, 0, 0, 0.15)
 	load.startExtraCommand = func(c *client) *process {
 		if w.drawBool(0.05) {
 			return w.startCommand(c, "reflog, date", checkReflog, w.drawDateQuery())
+		} else if w.drawBool(collectionRate) {
+			return w.startCommand(c, "remote gc", collectGarbage)
 		}
 		return nil
 	}
 }
 
-// acceptUnfinishedFeature counts a command that format 3 still refuses as gated, and as a success.
-func (p *process) acceptUnfinishedFeature() {
-	if _, feature, isGated := strings.Cut(fmt.Sprint(p.err), "format 3 is under construction, and lacks "); isGated {
-		p.world.countEvent("GATED: " + feature)
-		p.err = nil
+func collectGarbage(p *process, r *bkv.Repository) error {
+	freedBytes, err := r.CollectRemoteGarbage(p.ctx, bkv.RemoteGCOptions{})
+	if freedBytes > 0 {
+		p.addCheck(func() { p.world.countEvent("protocol: unsaved upload collected") })
 	}
+	return err
 }

@@ -54,6 +54,8 @@ type client struct {
 	unsavedPushes []*process
 	// lastProcessBeforePowerLoss is the number of the last process that started before the last power loss.
 	lastProcessBeforePowerLoss int
+	// syncCount counts the syncs that have begun.
+	syncCount atomic.Int64
 	// hasFailed is set if the last command of the workload did.
 	hasFailed bool
 	// partitions holds, by server index, the fault of the link to that server.
@@ -305,7 +307,6 @@ func (w *world) finishProcess(p *process) {
 		check()
 	}
 	p.recordUnsavedPush()
-	p.acceptUnfinishedFeature()
 	if !w.hasExpectedResult(p) {
 		w.failf("unexpected error: %s: %v", p.name, p.err)
 	}

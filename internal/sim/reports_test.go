@@ -17,6 +17,9 @@ func runReportSchedule(w *world) {
 		c.isFirstRelease = false
 	}
 	w.hasOnlyFullClones = !slices.ContainsFunc(w.clients, func(c *client) bool { return c.isLazy }) && w.drawBool(0.7)
+	if w.hasOnlyFullClones && len(w.listClones()) == 0 && w.initialFormat >= format3 {
+		w.runCommand(w.clients[0], "clone for the repair")
+	}
 	if w.drawBool(0.3) {
 		w.checkStatusOfUnsyncedEntry(drawElement(w, w.clients...), w.clients[0])
 	}

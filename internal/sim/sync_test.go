@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/remotetest"
 )
 
 // commitValue commits one key. The simulation's checks of values do not cover it.
@@ -30,6 +31,7 @@ func expectSyncError(options bkv.MergeOptions, expected error) step {
 func runSyncWorld(t *testing.T, seed uint64, script func(w *world, first *client)) {
 	t.Helper()
 	result := runWorld(t, seed, nil, func(w *world) {
+		w.initialFormat = max(w.initialFormat, remotetest.GetDefaultFormat())
 		w.createRemote(2)
 		first := w.addClient()
 		w.runCommand(first, "first push", w.commitKeys(2), pushBranch)

@@ -31,6 +31,11 @@ func (r *recorder) runAudit(ctx context.Context) error {
 	if _, err := auditor.runOnBranch(ctx, &history.Operation{Kind: history.KindPush, Servers: r.allServers}, "push", "origin"); err != nil {
 		return err
 	}
+	if r.Format >= format3 { // Only maintenance rolls back.
+		if err := r.runMaintenance(ctx); err != nil {
+			return err
+		}
+	}
 	return bench.RunParallel(ctx, len(r.urls), len(r.urls), func(ctx context.Context, server int) error {
 		c := r.newClient(r.environment.Root, r.generateName())
 		defer os.RemoveAll(c.Directory)
@@ -51,6 +56,9 @@ func (c *client) listLocks(ctx context.Context, server int) error {
 	operation := &history.Operation{Kind: history.KindLocks, Servers: []int{server}}
 	c.begin(operation)
 	err = bench.WaitUntil(ctx, lockRemovalTimeout, func() error {
+		if c.Format >= format3 {
+			return findTornPack(ctx, connection)
+		}
 		locks, err := connection.List(ctx, "locks")
 		if err == nil && len(locks) > 0 {
 			return fmt.Errorf("%d locks remain, such as %s", len(locks), locks[0].Name)

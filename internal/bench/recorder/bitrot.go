@@ -16,13 +16,16 @@ import (
 // returns their paths. The format file is seldom among them, as its damage takes the server out of service.
 func (c *client) flipBits(root string) (flipped []string, err error) {
 	kinds := []string{".data", ".index", "buckets/", "lengths"}
+	if c.Format >= format3 {
+		kinds = []string{".data", ".index", "buckets/", "heads/", "feeds/", "state"}
+	}
 	if c.random.IntN(5) == 0 {
 		kinds = append(kinds, "format")
 	}
 	for _, kind := range kinds {
 		var paths []string
 		err := fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && (strings.HasPrefix(path, kind) || strings.HasSuffix(path, kind)) {
+			if err == nil && !entry.IsDir() && (strings.HasPrefix(storePattern.ReplaceAllString(path, ""), kind) || strings.HasSuffix(path, kind)) {
 				paths = append(paths, path)
 			}
 			return err

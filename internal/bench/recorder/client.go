@@ -135,6 +135,7 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 		command.Env = append(command.Env, "BKV_RETRY_TIMEOUT="+c.RetryTimeout.String())
 	}
 	command.Env = append(command.Env, fmt.Sprint("BKV_ALLOW_PARTIAL=", operation.AllowsPartial))
+	operation.MovesRefsSeparately = c.Format >= format3 && len(operation.Sent) > 1
 	operation.OldRelease = c.getOldRelease(command.Args[0])
 	c.begin(operation)
 	process := bench.StartProcess(command)
@@ -148,9 +149,11 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 	var report struct {
 		Status, Error string
 		Conflicts     []struct{ Key string }
+		Refs          []history.RefStatus
 	}
 	_ = json.Unmarshal(result.Stdout, &report) // Listings and killed commands have no single report.
 	operation.End, operation.ExitCode, operation.Status = result.End, result.ExitCode, report.Status
+	operation.RefStatuses = report.Refs
 	for _, conflict := range report.Conflicts {
 		operation.ConflictKeys = append(operation.ConflictKeys, conflict.Key)
 	}

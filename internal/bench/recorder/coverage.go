@@ -10,6 +10,9 @@ import (
 
 // countDeltasAndPaths returns the numbers of deltas and of reuse paths in the intact slices of one of the run's own servers.
 func (r *recorder) countDeltasAndPaths(server int) (deltaCount, pathCount int) {
+	if r.Format >= format3 {
+		return countInDataFiles(r.getServerRoot(server))
+	}
 	files := map[string][]byte{}
 	readFile := func(path string) []byte {
 		if files[path] == nil {

@@ -99,6 +99,12 @@ func (c *client) injectDiskLoss(ctx context.Context, index int) (err error) {
 		return err
 	}
 	c.diskLossCount++
+	if c.Format >= format3 && fault.Kind == history.KindOldDisk && c.random.IntN(2) == 0 {
+		fault.Diagnostics = announcedRestore
+		if err := c.renameStore(backup); err != nil {
+			return err
+		}
+	}
 	c.begin(fault)
 	server.Stop()
 	err = errors.Join(replaceDirectory(ctx, root, backup), server.Restart(ctx), c.sleepRandomly(ctx, c.LockTimeout/2))

@@ -14,11 +14,11 @@ import (
 const healingClientCount = 2
 
 // recoverFromLoss does what an operator does after a server has lost data. With SelfHeal that is
-// nothing, except to admit an empty directory, and the fault lasts until the end of the heal phase.
+// nothing, except to admit an empty or renamed directory, and the fault lasts until the end of the heal phase.
 func (c *client) recoverFromLoss(ctx context.Context, fault *history.Operation) error {
 	if c.SelfHeal {
 		c.unhealedLosses = append(c.unhealedLosses, fault)
-		if fault.Kind == history.KindEmptyDisk {
+		if fault.Kind == history.KindEmptyDisk || fault.Diagnostics == announcedRestore {
 			return c.runFromNewRepository(ctx, history.KindAdmit, "repair", "origin", "--start")
 		}
 		return nil
@@ -26,6 +26,9 @@ func (c *client) recoverFromLoss(ctx context.Context, fault *history.Operation) 
 	defer c.endFault(fault)
 	if fault.Kind == history.KindBitRot {
 		return c.repairFromClones(ctx)
+	}
+	if c.Format >= format3 {
+		return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin", "--admit")
 	}
 	return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin")
 }

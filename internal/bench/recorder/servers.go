@@ -40,6 +40,8 @@ func (r *recorder) startRemote(ctx context.Context) error {
 	args := append([]string{"remote", "init"}, r.urls...)
 	if r.Upgrade {
 		args = append(args, "--format", "1")
+	} else if r.Format != 0 {
+		args = append(args, "--format", fmt.Sprint(r.Format))
 	}
 	_, err := creator.Run(ctx, args...)
 	return err
