@@ -80,6 +80,11 @@ func TestHistoryHealsWithoutRepair(t *testing.T) {
 		"violations=0", "\nempty-disk ", "\nmaintain ")
 }
 
+func TestHistoryOfFormat3WithDiskLossAndBitRot(t *testing.T) {
+	t.Parallel()
+	mustRunBench(t, shortHistory+"--duration 8s --format 3 --disk-loss --bit-rot", "violations=0", "\nbit-rot ")
+}
+
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	mustRunBench(t, "demo", "byte for byte")

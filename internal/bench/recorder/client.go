@@ -167,7 +167,7 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 func (c *client) classifyServers(operation *history.Operation, stderr string) {
 	for _, server := range operation.Servers {
 		warning := c.urls[server] + ": not used: "
-		isStale := strings.Contains(stderr, warning+"the server has lost data")
+		isStale := strings.Contains(stderr, warning+"the server has lost data") || strings.Contains(stderr, warning+"it has been admitted")
 		if isStale {
 			operation.StaleServers = append(operation.StaleServers, server)
 		}
