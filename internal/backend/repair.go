@@ -87,6 +87,8 @@ type RepairRequest struct {
 	AcceptsLoss bool
 	// Admits puts a server in service even if another directory has replaced it, which retires that one.
 	Admits bool
+	// TemporaryDirectory is that of VerifyRequest, for the closure check that follows a loss on every server.
+	TemporaryDirectory string
 }
 
 // RepairResult is the result of Repairer.Repair, which is also meaningful with an error.

@@ -18,36 +18,50 @@ import (
 const (
 	absentPath    = "absent"
 	maxAbsentSize = 256 << 20
-	slicePrefix   = "slice "
 )
+
+// Listing says why a slice is in the list. It is the first word of the line.
+type Listing string
+
+const (
+	// Broken is the slice of an accepted move whose closure is incomplete on this server.
+	Broken Listing = "slice"
+	// Replaced is a slice that every server has lost. Its objects are in a substitute, or are listed too, so a walk ignores it.
+	Replaced Listing = "replaced"
+)
+
+type listedSlice struct {
+	Listing
+	slice.Address
+}
 
 // Absent is a server's list of what has no copy left. The file only grows, and each line has its own checksum. It is safe for concurrent use.
 type Absent struct {
 	mutex sync.Mutex
-	// entries are lost values and their commits. addresses are those of accepted moves whose closure is incomplete.
-	entries   []loss.Entry
-	addresses []slice.Address
-	isListed  map[any]bool
+	// entries are the accepted losses of objects.
+	entries  []loss.Entry
+	slices   []listedSlice
+	isListed map[any]bool
 }
 
 // ReadAbsent returns the list of m.
 func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
 	extent, err := m.ReadExtent(ctx, m.GetPath(absentPath), 0, maxAbsentSize)
-	var addresses []slice.Address
+	a := &Absent{isListed: map[any]bool{}}
+	a.add(loss.DecodeEntries(extent.Data), "", nil)
 	for line := range bytes.SplitSeq(extent.Data, []byte("\n")) {
-		marker, _ := hex.DecodeString(string(bytes.TrimPrefix(line, []byte(slicePrefix))))
+		listing, encoded, _ := bytes.Cut(line, []byte(" "))
+		marker, _ := hex.DecodeString(string(encoded))
 		if address, isValid := slice.DecodeMarker(marker); isValid {
-			addresses = append(addresses, address)
+			a.add(nil, Listing(listing), []slice.Address{address})
 		}
 	}
-	a := &Absent{isListed: map[any]bool{}}
-	a.add(loss.DecodeEntries(extent.Data), addresses)
 	return a, err
 }
 
-// Append durably adds entries and addresses to a, which is the list of m.
-func (a *Absent) Append(ctx context.Context, m *replica.Member, entries []loss.Entry, addresses []slice.Address) error {
-	data := a.add(entries, addresses)
+// Append durably adds entries, and addresses as listing, to a, which is the list of m.
+func (a *Absent) Append(ctx context.Context, m *replica.Member, entries []loss.Entry, listing Listing, addresses []slice.Address) error {
+	data := a.add(entries, listing, addresses)
 	for retry := m.StartRetry(); len(data) > 0; {
 		request := transport.Request{Operation: transport.OperationAppend, Path: m.GetPath(absentPath), Data: data}
 		if _, err := m.Client.RunBatch(ctx, 0, request); err == nil {
@@ -60,7 +74,7 @@ func (a *Absent) Append(ctx context.Context, m *replica.Member, entries []loss.E
 }
 
 // add returns the lines of the items that are new.
-func (a *Absent) add(entries []loss.Entry, addresses []slice.Address) (data []byte) {
+func (a *Absent) add(entries []loss.Entry, listing Listing, addresses []slice.Address) (data []byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, entry := range entries {
@@ -69,8 +83,8 @@ func (a *Absent) add(entries []loss.Entry, addresses []slice.Address) (data []by
 		}
 	}
 	for _, address := range addresses {
-		if !a.isListed[address] {
-			a.isListed[address], a.addresses, data = true, append(a.addresses, address), fmt.Appendf(data, "\n%s%x", slicePrefix, slice.EncodeMarker(address))
+		if key := (listedSlice{listing, address}); !a.isListed[key] {
+			a.isListed[key], a.slices, data = true, append(a.slices, key), fmt.Appendf(data, "\n%s %x", listing, slice.EncodeMarker(address))
 		}
 	}
 	return data
@@ -83,15 +97,25 @@ func (a *Absent) ListEntries() []loss.Entry {
 	return slices.Clone(a.entries)
 }
 
-// ListAddresses returns the slices of the moves that are no evidence.
-func (a *Absent) ListAddresses() []slice.Address {
+// ListAddresses returns the slices that are listed as listing.
+func (a *Absent) ListAddresses(listing Listing) (addresses []slice.Address) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return slices.Clone(a.addresses)
+	for _, listed := range a.slices {
+		if listed.Listing == listing {
+			addresses = append(addresses, listed.Address)
+		}
+	}
+	return addresses
 }
 
-// HasSlice reports whether a move that names address is no evidence.
-func (a *Absent) HasSlice(address slice.Address) bool { return a.has(address) }
+// HasSlice reports whether address is listed, so that a move which names it is no evidence.
+func (a *Absent) HasSlice(address slice.Address) bool {
+	return a.has(listedSlice{Broken, address}) || a.has(listedSlice{Replaced, address})
+}
+
+// IsReplaced reports whether link names a slice that is listed as Replaced.
+func (a *Absent) IsReplaced(link slice.Link) bool { return a.has(listedSlice{Replaced, link.Address}) }
 
 // HasValue reports whether the loss of the object hash has been accepted.
 func (a *Absent) HasValue(hash object.Hash) bool { return a.has([2]object.Hash{hash}) }

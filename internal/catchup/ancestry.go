@@ -23,6 +23,33 @@ func IsAncestor(ctx context.Context, session *replica.Session, m *replica.Member
 	if history := session.Config.Local.Graph; history != nil && history.Contains(descendant.Head) && history.Contains(ancestor) {
 		return history.IsAncestor(ctx, ancestor, descendant.Head)
 	}
+	parents, closure, err := readParents(ctx, session, m, generation, descendant)
+	if err != nil {
+		return false, err
+	}
+	for queue := []object.Hash{descendant.Head}; len(queue) > 0; queue = queue[1:] {
+		if queue[0] == ancestor {
+			return true, nil
+		}
+		queue = append(queue, parents[queue[0]]...)
+		delete(parents, queue[0])
+	}
+	if !closure.IsComplete(descendant.Slice) {
+		return false, newNoCopyError(closure[descendant.Slice])
+	}
+	return false, nil
+}
+
+// HasHead reports whether the slices of move, a move on m, hold its commit.
+func HasHead(ctx context.Context, session *replica.Session, m *replica.Member, move commitlog.Move) (bool, error) {
+	parents, _, err := readParents(ctx, session, m, move.Generation-1, move)
+	_, found := parents[move.Head]
+	return found, err
+}
+
+// readParents returns the parents of the commits above generation in the slices that descendant reaches.
+func readParents(ctx context.Context, session *replica.Session, m *replica.Member, generation int64, descendant commitlog.Move,
+) (map[object.Hash][]object.Hash, Closure, error) {
 	parents, reader := map[object.Hash][]object.Hash{}, download.NewReader(session, m)
 	visit := func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 		headers, commits := make([]*slice.Header, len(addresses)), make([]map[object.Hash]*object.Commit, len(addresses))
@@ -53,20 +80,7 @@ func IsAncestor(ctx context.Context, session *replica.Session, m *replica.Member
 		}), nil
 	}
 	closure, err := Walk{selectLinks, visit}.Run(ctx, []slice.Link{NewLink(commitlog.RefID{}, descendant)})
-	if err != nil {
-		return false, err
-	}
-	for queue := []object.Hash{descendant.Head}; len(queue) > 0; queue = queue[1:] {
-		if queue[0] == ancestor {
-			return true, nil
-		}
-		queue = append(queue, parents[queue[0]]...)
-		delete(parents, queue[0])
-	}
-	if !closure.IsComplete(descendant.Slice) {
-		return false, newNoCopyError(closure[descendant.Slice])
-	}
-	return false, nil
+	return parents, closure, err
 }
 
 // decodeCommits decodes data, which is the slice at address up to the end of its commits.

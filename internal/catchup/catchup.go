@@ -92,8 +92,9 @@ type backlog struct {
 	ref  commitlog.RefID
 	name string
 	// head is that of the target, and last is the source's last move.
-	head object.Hash
-	last commitlog.Move
+	head       object.Hash
+	generation int64
+	last       commitlog.Move
 	// moves have been read from the source, up to readSequence. The next read extends them to about readCount.
 	moves        []commitlog.Move
 	readSequence int64
@@ -188,9 +189,11 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 	if err != nil || last.Head.IsZero() {
 		return err
 	}
-	b := &backlog{ref: ref, name: record.Name, head: head.Head, last: last, readSequence: head.Sequence}
+	b := &backlog{ref: ref, name: record.Name, head: head.Head, generation: head.Generation, last: last, readSequence: head.Sequence}
 	var isBehind, isAhead bool
 	switch {
+	case last.Head == head.Head && last.Kind == commitlog.MoveHealing && last.Slice != head.Slice && last.Sequence > head.Sequence:
+		isBehind, b.moves, b.readSequence = true, []commitlog.Move{last}, last.Sequence // It reaches what a repair has restored.
 	case last.Head == head.Head:
 		// A stale member must not return with the entry of a killed healer, which may be unsynced.
 		if c.target.GetError() != nil && !own.IsOwn && own.Epoch == c.target.GetMembership().Epoch {
@@ -295,7 +298,21 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 			break
 		}
 	}
-	return nil
+	// A repair can move a head backwards. A member in service must never do that, so it gets only the last move.
+	isHealing := func(move commitlog.Move) bool { return move.Kind == commitlog.MoveHealing }
+	if c.target.GetError() != nil || !slices.ContainsFunc(b.moves, isHealing) {
+		return nil
+	}
+	if b.moves, b.readSequence = []commitlog.Move{b.last}, b.last.Sequence; b.head.IsZero() {
+		return nil
+	}
+	isBehind, err := IsAncestor(ctx, c.session, c.source, b.head, b.generation, b.last)
+	if err == nil && !isBehind || errors.Is(err, ErrNoCopy) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		b.moves, c.Diverged, err = nil, append(c.Diverged, b.ref), nil
+	}
+	return err
 }
 
 // appendWindow appends those of the taken moves of b whose closure is complete.
@@ -323,7 +340,7 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 				return &commitlog.Update{Name: b.name, IsRepeat: true, Moves: []commitlog.Move{head}}, nil
 			}
 			if index := slices.IndexFunc(moves, func(move commitlog.Move) bool { return move.Head == head.Head }); index >= 0 && head.Head != b.head {
-				b.head, moves = head.Head, moves[index+1:]
+				b.head, b.generation, moves = head.Head, head.Generation, moves[index+1:]
 			}
 			if b.isOvertaken = head.Head != b.head; b.isOvertaken || len(moves) == 0 {
 				moves, next = nil, nil
@@ -333,7 +350,7 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 			return next, nil
 		})
 		if err == nil && next != nil {
-			if b.head, moves = next.GetLastMove().Head, moves[len(next.Moves):]; len(moves) == 0 && b.head == b.last.Head {
+			if b.head, b.generation, moves = next.GetLastMove().Head, next.GetLastMove().Generation, moves[len(next.Moves):]; len(moves) == 0 && b.head == b.last.Head {
 				c.MovedRefCount.Add(1)
 			}
 		}
@@ -361,8 +378,8 @@ func (c *Copier) SetHead(ctx context.Context, name string, previous object.Hash,
 		return err
 	}
 	b := &backlog{ref: commitlog.GetRefID(name), name: name, head: previous, last: move}
-	if b.ref != origin {
-		move.Kind, move.Sequence, move.Previous, move.RunStart = commitlog.MoveHealing, 1, codec.ID{}, 0
+	if move.Kind, move.Previous = commitlog.MoveHealing, slice.Abbreviate(previous); b.ref != origin {
+		move.Sequence, move.RunStart = 1, 0
 	}
 	return c.appendMoves(ctx, b, []commitlog.Move{move})
 }

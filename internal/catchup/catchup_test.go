@@ -126,7 +126,7 @@ func TestListedMoveIsNoEvidence(t *testing.T) {
 	lab := f.push(f.prepare(labRef), 0, 1)
 	MustSucceed(t, os.Remove(f.getDataPath(1, lab.Slice.Pack)))
 	absent, err := ReadAbsent(t.Context(), f.session.Members[1])
-	MustSucceed(t, errors.Join(err, absent.Append(t.Context(), f.session.Members[1], nil, []slice.Address{lab.Slice})))
+	MustSucceed(t, errors.Join(err, absent.Append(t.Context(), f.session.Members[1], nil, Broken, []slice.Address{lab.Slice})))
 	ExpectError(t, New(f.session, nil, f.session.Members[1]).CopyClosure(t.Context(), []slice.Link{lab.getLink()}), ErrNoCopy)
 	MustSucceed(t, f.newCopier().CopyClosure(t.Context(), []slice.Link{lab.getLink()}))
 	f.expectMoves(labRef, lab)
@@ -265,4 +265,16 @@ func TestFirstMoveIsCopiedAtEveryLengthOfTheRecord(t *testing.T) {
 		MustSucceed(t, f.catchUp(f.newCopier(), name))
 		f.expectMoves(name, pushes...)
 	}
+}
+
+func TestBackwardMoveOfARepairIsNotCopiedToAMemberInService(t *testing.T) {
+	f := newFixture(t)
+	base := f.push(f.prepare(mainRef), 0, 1)
+	head := f.push(f.prepare(mainRef, base), 0, 1)
+	back, restored := base, head
+	back.Kind, back.Sequence, restored.Sequence = commitlog.MoveHealing, 3, 4
+	f.push(back, 0)
+	later := f.pushChain(mainRef, 1, f.push(restored, 0))
+	MustSucceed(t, f.catchUp(f.newCopier(), mainRef))
+	f.expectMoves(mainRef, base, head, later[0])
 }

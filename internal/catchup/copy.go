@@ -50,7 +50,7 @@ func (c *Copier) selectUnproven(ctx context.Context, links []slice.Link) ([]slic
 	return SelectUnproven(ctx, c.target, c.Absent, slices.DeleteFunc(links, func(link slice.Link) bool { return c.isComplete[link.Address] }))
 }
 
-// SelectUnproven removes from links those whose address an accepted move on m names. Only such a move proves a closure: a slice is
+// SelectUnproven removes from links those whose address an accepted move on m names, and the replaced ones. Only such a move proves a closure: a slice is
 // uploaded before its links are checked, and one commit can be in two slices.
 func SelectUnproven(ctx context.Context, m *replica.Member, absent *Absent, links []slice.Link) ([]slice.Link, error) {
 	var isProven sync.Map
@@ -66,7 +66,7 @@ func SelectUnproven(ctx context.Context, m *replica.Member, absent *Absent, link
 	})
 	return slices.DeleteFunc(links, func(link slice.Link) bool {
 		_, found := isProven.Load(link.Address)
-		return found
+		return found || absent.IsReplaced(link)
 	}), err
 }
 

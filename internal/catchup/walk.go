@@ -22,7 +22,7 @@ type Closure map[slice.Address]slice.Address
 // IsComplete reports whether address reaches no lost slice.
 func (c Closure) IsComplete(address slice.Address) bool { return c[address].IsZero() }
 
-// Run visits roots and the slices that they reach. It does not enter the legacy set.
+// Run visits roots and the slices that they reach.
 func (w Walk) Run(ctx context.Context, roots []slice.Link) (Closure, error) {
 	closure, dependents := Closure{}, map[slice.Address][]slice.Address{}
 	var lost []slice.Address

@@ -134,12 +134,13 @@ func BenchmarkFillOfOneGigabyte(b *testing.B) {
 // The second server lacks 13,800 small pushes, as after a day's outage.
 func BenchmarkStepsAfterAnOutage(b *testing.B) {
 	p := newBenchmarkPair(b, 46, 3, 2000)
-	for _, pattern := range []string{"heads/*", "packs/*", "locks/*", "feeds/witness-*"} {
+	for _, pattern := range []string{"heads/*", "packs/*", "locks/*", "feeds/witness-*", "buckets/*"} {
 		for _, path := range MustReturn(filepath.Glob(filepath.Join(p.roots[1], "store-*", pattern))) {
 			MustSucceed(os.RemoveAll(path))
 		}
 	}
 	MustSucceed(os.Remove(MustReturn(filepath.Glob(filepath.Join(p.roots[0], "store-*/feeds/witness-*")))[0]))
+	MustSucceed(os.RemoveAll(MustReturn(filepath.Glob(filepath.Join(p.roots[0], "store-*/buckets")))[0] + "/replication"))
 	client := p.newClient(b, &farLink)
 	MustReturn(client.ConfigureRemote(b.Context(), "", "scrub-bytes-per-day", "0"))
 	b.ResetTimer()

@@ -63,15 +63,13 @@ func (t *task) rewriteSlices(ctx context.Context, m *replica.Member, c *catchup.
 	})
 }
 
-// newRebuilder returns the catchup.Copier.Rebuild of c. Its result lacks only values whose loss has been accepted.
-func (t *task) newRebuilder(c *catchup.Copier) func(context.Context, slice.Address) ([]byte, error) {
-	return func(ctx context.Context, address slice.Address) ([]byte, error) {
-		data, lost, err := t.reassemble(ctx, t.listMembers(), address, true)
-		if err != nil || slices.ContainsFunc(lost, func(entry pack.Entry) bool { return !c.Absent.HasValue(entry.Hash) }) {
-			return nil, err
-		}
-		return data, nil
+// rebuildSlice is catchup.Copier.Rebuild.
+func (t *task) rebuildSlice(ctx context.Context, address slice.Address) ([]byte, error) {
+	data, lost, err := t.reassemble(ctx, t.listMembers(), address, true)
+	if err != nil || len(lost) > 0 {
+		return nil, err
 	}
+	return data, nil
 }
 
 // reassemble returns the slice at address from the intact pieces of all its copies on members, of the packs' index files and, with

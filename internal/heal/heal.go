@@ -169,7 +169,7 @@ func (t *task) getCopier(ctx context.Context, m *replica.Member) (_ *catchup.Cop
 	c := t.copiers[m]
 	if c == nil || c.GetSource() != getSource(m) {
 		c = catchup.New(t.Session, getSource(m), m)
-		c.Rebuild = t.newRebuilder(c)
+		c.Rebuild = t.rebuildSlice
 		t.copiers[m] = c
 	}
 	t.mutex.Unlock()

@@ -49,6 +49,11 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 			if fileCount += len(own.Paths) + len(other.Paths); selectPack != nil && !selectPack(other, own) {
 				continue
 			}
+			if own.IsSealed || own.DataSize != other.DataSize {
+				if own, err = target.GetPacks().ExcludeDisplaced(ctx, packID, own); err != nil {
+					return err
+				}
+			}
 			for _, lacking := range append(other.ListRangesBeyond(own), listRivalRanges(other, own)...) {
 				addresses, err := source.ListSlices(ctx, packID, other, lacking)
 				if err != nil {
@@ -63,10 +68,14 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 		return nil
 	})
 	slices.SortFunc(result.missing, catchup.CompareLocations)
-	result.missing = slices.Compact(result.missing)
 	if err != nil {
 		return result, err
 	}
+	c, err := t.getCopier(ctx, target)
+	if err != nil {
+		return result, err
+	}
+	result.missing = slices.DeleteFunc(slices.Compact(result.missing), c.Absent.HasSlice)
 	headers, err := catchup.FindWholeSlices(ctx, t.Session, target, result.missing, func(slice.Address) bool { return true })
 	candidates := result.missing
 	result.missing = nil

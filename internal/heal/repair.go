@@ -129,7 +129,7 @@ func (t *task) heal(ctx context.Context, members []*replica.Member) (err error) 
 	return err
 }
 
-// forgetLostSlices ends the report of the slices that only the moves in the list of absent ones reach.
+// forgetLostSlices ends the report of the slices that have been replaced, or that only broken moves reach.
 func forgetLostSlices(ctx context.Context, m *replica.Member) error {
 	progress, err := readScrubProgress(ctx, m)
 	if err != nil || progress.LostCount == 0 {
@@ -235,19 +235,10 @@ func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, 
 		pass.hashPass = newHashPass(t.Config.Environment.Now())
 		pass.RepairID = id
 	}
-	finishPass := func() error {
-		pass.retryLost()
-		return t.hashMoves(ctx, m, &pass, func() int64 { return math.MaxInt64 }, func(int64) (bool, error) {
+	if pass.retryLost(); err == nil {
+		err = t.hashMoves(ctx, m, &pass, func() int64 { return math.MaxInt64 }, func(int64) (bool, error) {
 			return !isExpired(), writeDerivedFile(ctx, m, scrubFileName, &pass)
 		})
-	}
-	if err == nil {
-		err = finishPass()
-	}
-	if err == nil && len(pass.Lost) > 0 && t.request.AcceptsLoss {
-		if err = t.acceptLostValues(ctx, m, c, pass.Lost); err == nil {
-			err = finishPass()
-		}
 	}
 	if err != nil {
 		return nil, err

@@ -357,13 +357,27 @@ func TestAcceptedLossOfAValueMovesNoRefAndIsReversible(t *testing.T) {
 	})
 }
 
-func TestAcceptedLossOfAnUploadMovesItsBranchBack(t *testing.T) {
-	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+// deletePack deletes the data file and the index file with value on every server.
+func (f *fixture) deletePack(value []byte) {
+	for index := range f.Servers {
+		path, _ := f.findValue(index, value)
+		MustSucceed(os.Remove(path))
+		MustSucceed(os.Remove(strings.TrimSuffix(path, ".data") + ".index"))
+	}
+}
+
+func forEachServerCount(t *testing.T, test func(*testing.T, *fixture)) {
+	for _, serverCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) { runOnRemote(t, serverCount, test) })
+	}
+}
+
+func TestAcceptedLossOfAHeadMovesItsBranchBack(t *testing.T) {
+	forEachServerCount(t, func(t *testing.T, f *fixture) {
 		f.newLab("main").save(1)
 		kept := f.expected["main"]
 		author := f.newLab("main")
-		path, _ := f.findValue(0, author.getValue(author.save(1)))
-		MustSucceed(os.Remove(path))
+		f.deletePack(author.getValue(author.save(1)))
 		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
 		expectAtMost(t, "MissingCommitCount", int64(f.readProgress(0).MissingCommitCount), 0)
 		lost := f.expected["main"]
@@ -371,6 +385,75 @@ func TestAcceptedLossOfAnUploadMovesItsBranchBack(t *testing.T) {
 		f.expectHealed()
 		MustReturn(author.Sync(t.Context(), bkv.SyncOptions{}))
 		f.expected["main"] = lost
+		f.expectHealed()
+	})
+}
+
+func TestAcceptedLossOfAnOldUploadKeepsTheLaterCommits(t *testing.T) {
+	forEachServerCount(t, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		author := f.newLab("main")
+		lostKey := author.save(2)
+		later := f.newLab("main")
+		laterKey := later.save(2)
+		f.deletePack(author.getValue(lostKey))
+		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		f.ReplaceDisk(len(f.Servers)-1, map[bool]string{true: f.BackUp(0)}[len(f.Servers) == 1])
+		f.repair(bkv.RepairOptions{Admit: true}, nil)
+		for _, url := range f.URLs {
+			clone := f.CloneFrom(url)
+			ExpectValue(t, clone, "origin/main", laterKey, string(later.getValue(laterKey)))
+			ExpectValue(t, clone, "origin/main", "c1/0", string(later.getValue("c1/0")))
+			_, err := clone.Get(t.Context(), "origin/main", lostKey)
+			expectError(t, "Get of the lost value", err, bkv.ErrCorrupt)
+		}
+		later.save(1)
+		expectRepair(t, author.Repository, bkv.RepairOptions{}, nil)
+		f.expectHealed()
+	})
+}
+
+func TestEachCloneRestoresWhatItHas(t *testing.T) {
+	forEachServerCount(t, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		labs := []*lab{f.newLab("lab1"), f.newLab("lab2")}
+		for _, l := range labs {
+			f.deletePack(l.getValue(l.save(2)))
+		}
+		expectRepair(t, labs[0].Repository, bkv.RepairOptions{}, bkv.ErrCorrupt)
+		expectRepair(t, labs[1].Repository, bkv.RepairOptions{}, nil)
+		labs[0].save(1)
+		f.expectHealed()
+	})
+}
+
+func TestDisplacedAppendDoesNotHideALostSlice(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.save(1)
+		value := main.getValue(main.save(1))
+		other := f.newLab("main")
+		other.save(1)
+		// The owner's next append has landed where the lost slice was.
+		path, offset := f.findValue(1, value)
+		editFile(path, func(data []byte) []byte { return append(data[:offset], data...) })
+		f.restore(1, f.BackUp(1))
+		f.repair(bkv.RepairOptions{Quick: true, Admit: true}, nil)
+		f.expectHealed()
+	})
+}
+
+func TestUnsavedBranchWithoutItsSliceDoesNotKeepAMemberOutOfService(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		author := f.newLab("new")
+		path, _ := f.findValue(1, author.getValue(author.pushWithout(0)))
+		MustSucceed(os.Remove(path))
+		f.restore(1, f.BackUp(1))
+		f.repair(bkv.RepairOptions{Start: true}, nil)
+		f.runSteps()
+		MustReturn(author.Sync(t.Context(), bkv.SyncOptions{}))
 		f.expectHealed()
 	})
 }

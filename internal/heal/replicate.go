@@ -47,7 +47,7 @@ func (t *task) catchUp(ctx context.Context, m *replica.Member, refs []commitlog.
 	return sortRefs(c.Blocked), err
 }
 
-// copyAbsent gives m the lost values that the other member lists. The listed moves are each server's own.
+// copyAbsent gives m the losses that the other member lists. The broken moves are each server's own.
 func copyAbsent(ctx context.Context, m *replica.Member, c *catchup.Copier) error {
 	if getSource(m) == nil {
 		return nil
@@ -56,7 +56,7 @@ func copyAbsent(ctx context.Context, m *replica.Member, c *catchup.Copier) error
 	if err != nil {
 		return catchup.WrapSourceError(err)
 	}
-	return c.Absent.Append(ctx, m, absent.ListEntries(), nil)
+	return c.Absent.Append(ctx, m, absent.ListEntries(), catchup.Replaced, absent.ListAddresses(catchup.Replaced))
 }
 
 // settleDivergence gives m a recovered/ branch for each head of ref that would otherwise be on one server only, or on none.

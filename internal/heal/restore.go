@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -11,7 +12,6 @@ import (
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/replica"
@@ -22,9 +22,9 @@ import (
 // brokenRef is a ref with accepted moves that reach a lost slice.
 type brokenRef struct {
 	replica.Record
-	// addresses are those of the broken moves. cause is a lost slice that the head reaches, or zero.
-	addresses []slice.Address
-	cause     slice.Address
+	// addresses are those of the broken moves. cause is a lost slice that the head reaches, or zero. lost are all that the walk has met.
+	addresses, lost []slice.Address
+	cause           slice.Address
 	// fallback is the newest complete move, or zero.
 	fallback commitlog.Move
 }
@@ -32,7 +32,9 @@ type brokenRef struct {
 // findBroken walks the moves of records, which are on m, back to those that an accepted move on trusted names. trusted may be nil.
 func (t *task) findBroken(ctx context.Context, m *replica.Member, records []replica.Record, trusted *replica.Member, visit visitor) (broken []brokenRef, _ error) {
 	c, err := t.getCopier(ctx, m)
-	selectLinks := func(_ context.Context, links []slice.Link) ([]slice.Link, error) { return links, nil }
+	selectLinks := func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
+		return slices.DeleteFunc(links, c.Absent.IsReplaced), nil
+	}
 	if err == nil && trusted != nil {
 		var absent *catchup.Absent
 		absent, err = catchup.ReadAbsent(ctx, trusted)
@@ -57,7 +59,7 @@ func (t *task) findBroken(ctx context.Context, m *replica.Member, records []repl
 			if moves[record.Ref] = append(moves[record.Ref], move); len(unproven) > 0 && !c.Absent.HasSlice(move.Slice) {
 				roots = append(roots, slice.Link{Address: move.Slice})
 			}
-			if mutex.Unlock(); err != nil || len(unproven) == 0 {
+			if mutex.Unlock(); err != nil || (len(unproven) == 0 && !c.Absent.HasSlice(move.Slice)) {
 				return err
 			}
 		}
@@ -66,8 +68,15 @@ func (t *task) findBroken(ctx context.Context, m *replica.Member, records []repl
 		return nil, err
 	}
 	closure, err := catchup.Walk{SelectLinks: selectLinks, Visit: visit}.Run(ctx, roots)
+	var lost []slice.Address
+	for address, cause := range closure {
+		if address == cause && !address.IsZero() {
+			lost = append(lost, address)
+		}
+	}
+	slices.SortFunc(lost, catchup.CompareLocations)
 	for _, record := range records {
-		next := brokenRef{Record: record}
+		next := brokenRef{Record: record, lost: lost}
 		for index, move := range moves[record.Ref] {
 			cause := closure[move.Slice]
 			if c.Absent.HasSlice(move.Slice) {
@@ -88,68 +97,80 @@ func (t *task) findBroken(ctx context.Context, m *replica.Member, records []repl
 	return broken, err
 }
 
-// settleBroken gives each of broken a complete head on m, or reports a problem. An accepted move cannot be removed, so the broken
-// moves are listed as absent, which keeps later pushes from linking to them.
+// settleBroken gives each of broken a complete head on m, or reports a problem. An accepted move cannot be removed, so the list of
+// absent slices keeps later pushes from relying on the broken ones.
 func (t *task) settleBroken(ctx context.Context, m *replica.Member, broken []brokenRef) error {
 	c, err := t.getCopier(ctx, m)
 	if peer := getSource(m); err == nil && peer != nil && len(broken) > 0 {
-		err = catchup.WrapSourceError(peer.CheckDirectory(ctx)) // A restore of that server has lost no slice.
+		// A restore of that server has lost no slice.
+		err = cmp.Or(catchup.WrapSourceError(peer.CheckDirectory(ctx)), copyAbsent(ctx, m, c))
 	}
+	var remaining []brokenRef
 	for _, next := range broken {
 		var replacement commitlog.Move
 		if err == nil && !next.cause.IsZero() {
-			if replacement, err = t.findReplacement(ctx, m, c, next); err == nil && replacement.Head.IsZero() {
-				t.addProblem(m, getDataPath(m, next.cause), next.GetMove().Head, "%s needs %s, which has no intact copy; "+
-					"run `bkv repair` in a clone that has commit %.12s, or give the data up with --accept-loss", next.Name, next.cause, next.GetMove().Head)
+			if replacement, err = t.replaceUnsaved(ctx, m, c, next); replacement.Head.IsZero() {
+				remaining = append(remaining, next)
 				continue
 			}
 		}
-		if err == nil {
-			err, t.hasVoidedEvidence = c.Absent.Append(ctx, m, nil, next.addresses), t.hasVoidedEvidence || !isStale(m)
+		if t.hasVoidedEvidence = t.hasVoidedEvidence || !isStale(m); err == nil {
+			err = c.Absent.Append(ctx, m, nil, catchup.Broken, next.addresses)
 		}
 		if err == nil && !next.cause.IsZero() {
-			if err = c.SetHead(ctx, next.Name, next.GetMove().Head, next.Ref, replacement); replacement.Head != next.GetMove().Head {
-				m.Warnf("%s has moved from commit %.12s, which is incomplete, to %.12s", next.Name, next.GetMove().Head, replacement.Head)
-			}
+			err = t.replaceHead(ctx, m, c, next.Record, replacement)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// What is lost on every server needs the operator's command, and every server's answer.
+	if t.duration == 0 && len(t.listMembers()) == len(t.GetSnapshot().Members) {
+		return t.salvage(ctx, m, c, remaining)
+	}
+	for _, next := range remaining {
+		t.addProblem(m, getDataPath(m, next.cause), next.GetMove().Head, "%s reaches a slice that has no intact copy; run `bkv repair`", next.Name)
+	}
+	return nil
 }
 
-// findReplacement returns a complete move to follow the broken head of ref on m, or zero.
-func (t *task) findReplacement(ctx context.Context, m *replica.Member, c *catchup.Copier, ref brokenRef) (commitlog.Move, error) {
+func (t *task) replaceHead(ctx context.Context, m *replica.Member, c *catchup.Copier, record replica.Record, next commitlog.Move) error {
+	previous := record.GetMove().Head
+	if next.Head != previous {
+		m.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", record.Name, previous, next.Head)
+	}
+	return c.SetHead(ctx, record.Name, previous, record.Ref, next)
+}
+
+// replaceUnsaved returns a complete move to follow the broken head of ref, if m is stale and the other server shows that no saved
+// commit is lost. Otherwise it returns zero.
+func (t *task) replaceUnsaved(ctx context.Context, m *replica.Member, c *catchup.Copier, ref brokenRef) (none commitlog.Move, _ error) {
 	last, peer := ref.GetMove(), getSource(m)
-	var isUnsaved bool
-	if peer != nil {
-		record, err := peer.ReadRecord(ctx, ref.Ref)
-		var common commitlog.Move
-		if err == nil {
-			common, err = peer.FindMove(ctx, ref.Ref, last.Sequence)
-		}
-		if err != nil {
-			return commitlog.Move{}, catchup.WrapSourceError(err)
-		}
-		// A member in service has every saved move.
-		other := record.GetMove()
-		isUnsaved = isStale(m) && !isStale(peer) && common.Head != last.Head
-		if (isUnsaved || other.Head == last.Head) && !other.Head.IsZero() && !t.broken[peer][other.Slice] && !t.broken[m][other.Slice] {
-			if err := c.CopyClosure(ctx, []slice.Link{catchup.NewLink(ref.Ref, other)}); !errors.Is(err, catchup.ErrNoCopy) {
-				return other, err
-			}
-		}
+	if peer == nil || !isStale(m) || isStale(peer) {
+		return none, nil
 	}
-	var err error
-	if last.Slice, err = t.uploadHead(ctx, m, c, backend.Head{Name: ref.Name, Commit: last.Head}); err != nil || !last.Slice.IsZero() {
-		last.IsMirrored = false
-		return last, err
+	record, err := peer.ReadRecord(ctx, ref.Ref)
+	var common commitlog.Move
+	if err == nil {
+		common, err = peer.FindMove(ctx, ref.Ref, last.Sequence)
 	}
-	switch {
-	case !ref.fallback.Head.IsZero() && (isUnsaved || t.request.AcceptsLoss):
+	if err != nil || common.Slice == last.Slice {
+		return none, catchup.WrapSourceError(err)
+	}
+	// A member in service has every saved move.
+	switch other := record.GetMove(); {
+	case !other.Head.IsZero():
+		if t.broken[peer][other.Slice] || t.broken[m][other.Slice] {
+			return none, nil
+		} else if err := c.CopyClosure(ctx, []slice.Link{catchup.NewLink(ref.Ref, other)}); !errors.Is(err, catchup.ErrNoCopy) {
+			return other, err
+		}
+	case !ref.fallback.Head.IsZero():
 		return t.newHealingMove(ref.Record, ref.fallback.Head, ref.fallback.Generation, ref.fallback.Slice), nil
-	case t.request.AcceptsLoss:
+	case !ref.Ref.IsTag: // A tag would keep that commit for ever.
 		return t.writeLostHistory(ctx, m, ref.Record)
 	}
-	return commitlog.Move{}, nil
+	return none, nil
 }
 
 func (t *task) newHealingMove(previous replica.Record, head object.Hash, generation int64, address slice.Address) commitlog.Move {
@@ -162,12 +183,18 @@ func (t *task) newHealingMove(previous replica.Record, head object.Hash, generat
 func (t *task) writeLostHistory(ctx context.Context, m *replica.Member, previous replica.Record) (commitlog.Move, error) {
 	body := backend.NewLostHistoryCommit().Encode()
 	hash := object.ComputeHash(object.KindCommit, body)
-	encoded, err := slice.Encode(slice.Header{Nonce: t.GenerateID()}, []slice.Record{{Hash: hash, Kind: object.KindCommit, Data: pack.AppendRecord(nil, object.KindCommit, body)}})
+	address, err := t.writeSlice(ctx, m, nil, []slice.Record{{Hash: hash, Kind: object.KindCommit, Data: pack.AppendRecord(nil, object.KindCommit, body)}})
+	return t.newHealingMove(previous, hash, 1, address), err
+}
+
+// writeSlice stores a new slice on m, in a pack of its own.
+func (t *task) writeSlice(ctx context.Context, m *replica.Member, links []slice.Link, records []slice.Record) (slice.Address, error) {
+	encoded, err := slice.Encode(slice.Header{Nonce: m.GenerateID(), Links: links}, records)
 	if err != nil {
-		return commitlog.Move{}, err
+		return slice.Address{}, err
 	}
-	encoded.SetLocation(t.GenerateID(), 0)
-	return t.newHealingMove(previous, hash, 1, encoded.Address), m.GetPacks().WriteSideFile(ctx, encoded.Address, encoded.Data)
+	encoded.SetLocation(m.GenerateID(), 0)
+	return encoded.Address, m.GetPacks().WriteSideFile(ctx, encoded.Address, encoded.Data)
 }
 
 // uploadHead sends to m, from the clone, what head adds to the complete moves there. It returns zero if the clone lacks any of that.
@@ -340,43 +367,4 @@ func (t *task) containsHead(ctx context.Context, m *replica.Member, head backend
 		return false, nil
 	}
 	return found, err
-}
-
-// acceptLostValues lists as absent on m the values in lost that have no copy, with the commits that have added them. It skips a slice
-// that has lost more than values.
-func (t *task) acceptLostValues(ctx context.Context, m *replica.Member, c *catchup.Copier, lost []slice.Address) error {
-	var entries []loss.Entry
-	isLost := map[object.Hash]bool{}
-	for _, address := range lost {
-		data, records, err := t.reassemble(ctx, t.listMembers(), address, true)
-		if err != nil {
-			return err
-		}
-		header, err := slice.DecodeHeader(address, data)
-		if err != nil || slices.ContainsFunc(records, func(entry pack.Entry) bool { return entry.Offset < header.CommitLength+header.NodeLength }) {
-			continue
-		}
-		for _, record := range records {
-			entries, isLost[record.Hash] = append(entries, loss.Entry{Object: record.Hash}), true
-		}
-	}
-	if len(entries) == 0 {
-		return nil
-	}
-	// The closure check finds the commits, and the deltas whose base is lost.
-	check, err := t.checkServer(ctx, m, true, "")
-	if err != nil {
-		return err
-	}
-	defer check.objects.Remove()
-	for _, delta := range check.deltas {
-		isLost[delta.Hash] = true
-	}
-	for _, next := range check.gaps {
-		if isLost[next.hash] {
-			m.Warnf("the value %.12s of commit %.12s is lost", next.hash, next.commit)
-			entries = append(entries, loss.Entry{Object: next.hash}, loss.Entry{Commit: next.commit}, loss.Entry{Commit: next.commit, Object: next.hash})
-		}
-	}
-	return c.Absent.Append(ctx, m, entries, nil)
 }

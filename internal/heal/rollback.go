@@ -43,7 +43,8 @@ func (t *task) newMarks(ctx context.Context, m *replica.Member) (*marks, error) 
 			reached.ends[address.Pack] = max(reached.ends[address.Pack], address.GetEnd())
 		}
 	}
-	mark(absent.ListAddresses())
+	mark(absent.ListAddresses(catchup.Broken))
+	mark(absent.ListAddresses(catchup.Replaced))
 	reached.storeWalk = storeWalk{member: m, absent: absent, visit: func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 		mark(addresses)
 		return readHeaders(ctx, addresses)

@@ -77,7 +77,8 @@ func TestSavedSliceThatDamageHasShortenedIsNeverTruncated(t *testing.T) {
 				time.Sleep(2 * backend.DefaultLockTimeout)
 				f.runSteps()
 				MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{}))
-				f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+				f.repair(bkv.RepairOptions{}, nil) // It needs those bytes.
+				f.expectHealed()
 				if actual := MustReturn(os.Stat(path)).Size(); actual != size {
 					t.Errorf("the last copy has %d bytes left of %d", actual, size)
 				}

@@ -24,6 +24,7 @@ import (
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/tree"
 )
 
 // Verify implements backend.Inspector.
@@ -56,7 +57,7 @@ func (t *task) verifyObjects(ctx context.Context, request backend.VerifyRequest,
 	usable := t.ListUsable()
 	checks := make([]*serverCheck, len(usable))
 	err := t.runOn(ctx, usable, func(ctx context.Context, m *replica.Member) (err error) {
-		checks[slices.Index(usable, m)], err = t.checkServer(ctx, m, false, request.TemporaryDirectory)
+		checks[slices.Index(usable, m)], err = t.checkServer(ctx, m, request.TemporaryDirectory, nil)
 		return err
 	})
 	var sets []objectindex.Set
@@ -127,8 +128,9 @@ func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head)
 // trusts no link: each object that an ancestor of a head adds to its parents must be among the intact ones.
 type serverCheck struct {
 	*task
-	member *replica.Member
-	absent *catchup.Absent
+	member  *replica.Member
+	absent  *catchup.Absent
+	restore restorer
 	// objects has the commits, tree nodes and chunk lists, and a placeholder for each blob.
 	objects     *store.Temporary
 	objectCount atomic.Int64
@@ -140,6 +142,8 @@ type serverCheck struct {
 	damage []sliceDamage
 	gaps   []gap
 }
+
+type restorer = func(context.Context, object.Hash) ([]byte, error)
 
 type sliceDamage struct {
 	address slice.Address
@@ -153,10 +157,10 @@ type gap struct {
 	commit, hash object.Hash
 }
 
-// checkServer returns the check of m, whose objects the caller removes. With usesOtherCopies, a damaged slice
-// counts as far as the other server and the clone complete it.
-func (t *task) checkServer(ctx context.Context, m *replica.Member, usesOtherCopies bool, temporaryDirectory string) (_ *serverCheck, err error) {
-	check := &serverCheck{task: t, member: m}
+// checkServer returns the check of m, whose objects the caller removes. If restore is not nil, a damaged slice
+// counts as empty, and restore is called concurrently for each missing object. It returns the object's record, or nil.
+func (t *task) checkServer(ctx context.Context, m *replica.Member, temporaryDirectory string, restore restorer) (_ *serverCheck, err error) {
+	check := &serverCheck{task: t, member: m, restore: restore}
 	if check.absent, err = catchup.ReadAbsent(ctx, m); err != nil {
 		return nil, err
 	}
@@ -167,9 +171,7 @@ func (t *task) checkServer(ctx context.Context, m *replica.Member, usesOtherCopi
 	if check.objects, err = store.OpenTemporary(temporaryDirectory); err != nil {
 		return nil, err
 	}
-	walk := storeWalk{member: m, absent: check.absent, visit: func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
-		return check.addSlices(ctx, addresses, usesOtherCopies)
-	}}
+	walk := storeWalk{member: m, absent: check.absent, visit: check.addSlices}
 	if err = walk.run(ctx, records); err == nil {
 		err = check.resolveDeltas()
 	}
@@ -183,19 +185,15 @@ func (t *task) checkServer(ctx context.Context, m *replica.Member, usesOtherCopi
 	return check, nil
 }
 
-func (c *serverCheck) addSlices(ctx context.Context, addresses []slice.Address, usesOtherCopies bool) ([]*slice.Header, error) {
+func (c *serverCheck) addSlices(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 	headers, err := c.hashSlices(ctx, c.member, addresses, func(address slice.Address, data []byte) error { return c.addRecords(address, data, nil) })
-	members := []*replica.Member{c.member}
-	if usesOtherCopies {
-		members = c.listMembers()
-	}
-	if err != nil {
-		return nil, err
+	if err != nil || c.restore != nil {
+		return headers, err
 	}
 	var pacer catchup.Pacer
 	return headers, pacer.ForEachRun(ctx, catchup.SplitRuns(addresses, func(index int) bool { return headers[index] != nil }), func(run catchup.Run) error {
 		for offset, address := range run.Addresses {
-			data, lost, err := c.reassemble(ctx, members, address, usesOtherCopies)
+			data, lost, err := c.reassemble(ctx, []*replica.Member{c.member}, address, false)
 			if err == nil && data != nil {
 				headers[run.Index+offset], _ = slice.DecodeHeader(address, data) // reassemble has verified it
 				err = c.addRecords(address, data, lost)
@@ -271,9 +269,10 @@ func (c *serverCheck) findGaps(ctx context.Context, records []replica.Record) er
 				continue
 			}
 			isVisited[slice.Abbreviate(hash)] = true
-			commit, err := object.ReadCommit(ctx, c.objects, hash)
+			commit, err := object.ReadCommit(ctx, c, hash)
 			if errors.Is(err, object.ErrMissing) {
 				addGap(gap{hash, hash})
+				stack = append(stack, c.listKnownAncestors(hash)...)
 				continue
 			} else if !yield(hash, err) || err != nil {
 				return
@@ -282,34 +281,68 @@ func (c *serverCheck) findGaps(ctx context.Context, records []replica.Record) er
 		}
 	}
 	return pipeline.ForEach(ctx, commits, func(ctx context.Context, commit object.Hash) error {
-		reader := &missRecorder{Reader: c.objects}
-		err := objectwalk.WalkCommit(ctx, reader, commit, func(hash object.Hash, _ object.Kind) error {
-			found, err := c.objects.Has(hash)
+		visit := func(hash object.Hash, _ object.Kind) error {
+			found, err := c.hasObject(ctx, hash)
 			if err == nil && !found {
 				addGap(gap{commit, hash})
 			}
 			return err
-		})
-		if missing := reader.missing.Load(); missing != nil && errors.Is(err, object.ErrMissing) {
-			addGap(gap{commit, *missing})
-			return nil
+		}
+		err := objectwalk.WalkCommit(ctx, c, commit, visit)
+		if !errors.Is(err, object.ErrMissing) {
+			return err
+		}
+		// A parent or a tree node is missing. What a lost parent has added is in this tree too.
+		decoded, err := object.ReadCommit(ctx, c, commit)
+		if err != nil {
+			return err
+		}
+		base := tree.EmptyRoot
+		for _, hash := range slices.Backward(decoded.Parents) {
+			if parent, err := object.ReadCommit(ctx, c, hash); err == nil {
+				base = parent.Tree
+			}
+		}
+		hashes, err := objectwalk.ListReadableObjects(ctx, c, decoded.Tree, base)
+		for _, hash := range append(hashes, decoded.Parents...) {
+			err = cmp.Or(err, visit(hash, 0))
 		}
 		return err
 	})
 }
 
-// missRecorder is a reader that records the first object that was missing.
-type missRecorder struct {
-	object.Reader
-	missing atomic.Pointer[object.Hash]
+// listKnownAncestors returns the ancestors that an accepted loss states for commit.
+func (c *serverCheck) listKnownAncestors(commit object.Hash) []object.Hash {
+	for _, entry := range c.absent.ListEntries() {
+		if entry.Object == commit && entry.IsGap() {
+			return entry.Ancestors
+		}
+	}
+	return nil
 }
 
-func (r *missRecorder) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
-	kind, body, err := r.Reader.Read(ctx, hash)
-	if errors.Is(err, object.ErrMissing) {
-		r.missing.CompareAndSwap(nil, &hash)
+func (c *serverCheck) hasObject(ctx context.Context, hash object.Hash) (bool, error) {
+	if found, err := c.objects.Has(hash); found || err != nil || c.restore == nil {
+		return found, err
 	}
-	return kind, body, err
+	record, err := c.restore(ctx, hash)
+	if err != nil || record == nil {
+		return false, err
+	} else if pack.GetRecordKind(record) == object.KindBlob {
+		record = blobPlaceholder
+	}
+	return true, c.objects.AddRecord(hash, record)
+}
+
+// Prefetch implements object.Reader.
+func (c *serverCheck) Prefetch(context.Context, []object.Hash) error { return nil }
+
+// Read implements object.Reader.
+func (c *serverCheck) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	if _, err := c.hasObject(ctx, hash); err != nil {
+		return 0, nil, err
+	}
+	return c.objects.Read(ctx, hash)
 }
 
 // report adds the problems of c to its task, one for each object.
@@ -327,9 +360,7 @@ func (c *serverCheck) report() {
 	var corruptions []replica.Corruption
 	defer func() { c.UpdateCorruptions(corruptions, nil) }()
 	for _, damage := range c.damage {
-		if damage.isUnreadable || len(damage.lost) == 0 || slices.ContainsFunc(damage.lost, func(entry pack.Entry) bool { return !c.absent.HasValue(entry.Hash) }) {
-			corruptions = append(corruptions, replica.Corruption{URL: c.member.URL, Address: damage.address})
-		}
+		corruptions = append(corruptions, replica.Corruption{URL: c.member.URL, Address: damage.address})
 		path := getDataPath(c.member, damage.address)
 		if damage.isUnreadable || len(damage.lost) == 0 {
 			c.addProblem(c.member, path, object.Hash{}, "%s is corrupt or missing; run `bkv repair`", damage.address)

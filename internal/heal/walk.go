@@ -54,7 +54,7 @@ func (w *storeWalk) run(ctx context.Context, records []replica.Record) error {
 				key := getKey(link.Address)
 				wasQueued := w.isQueued[key]
 				w.isQueued[key] = true
-				return wasQueued && !isFirstLevel
+				return (wasQueued && !isFirstLevel) || w.absent.IsReplaced(link)
 			}), nil
 		}}.Run(ctx, roots)
 		for address, cause := range closure {

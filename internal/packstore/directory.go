@@ -165,6 +165,23 @@ func (p Pack) ListRangesBeyond(other Pack) (ranges []Range) {
 	return ranges
 }
 
+// ExcludeDisplaced returns p, the listing of packID, with a data file that covers only its leading whole slices. An append to a file
+// that damage has shortened lands at the offsets of the lost slices.
+func (s Store) ExcludeDisplaced(ctx context.Context, packID codec.ID, p Pack) (Pack, error) {
+	index := slices.IndexFunc(p.Files, File.IsData)
+	if index < 0 {
+		return p, nil
+	} else if isWhole, err := s.endsWithSlice(ctx, packID, p.DataSize); err != nil || isWhole {
+		return p, err
+	}
+	whole, _, _, err := s.followMarkers(ctx, packID, p.Files[index], p.Files[index].Range)
+	p.Files = slices.Clone(p.Files)
+	if p.Files[index].To = 0; len(whole) > 0 {
+		p.Files[index].To = whole[len(whole)-1].Offset // The displaced bytes may have completed the last one.
+	}
+	return p, err
+}
+
 // ListSlices returns the whole slices of p, the listing of packID, that overlap selected. It verifies only their markers.
 func (s Store) ListSlices(ctx context.Context, packID codec.ID, p Pack, selected Range) (addresses []slice.Address, _ error) {
 	for _, file := range p.joinFragments() {

@@ -59,19 +59,22 @@ func (s Store) findRollbackLength(ctx context.Context, packID codec.ID, start, s
 // FindTornSlice returns the offset to which RollBack would now truncate a data file of size bytes, which is size if it would not.
 // It takes two round trips for a file that ends with a whole slice.
 func (s Store) FindTornSlice(ctx context.Context, packID codec.ID, size int64) (int64, error) {
-	dataPath := s.GetPackPath(packID, DataSuffix)
-	trailer, err := s.Client.ReadImmutable(ctx, dataPath, max(0, size-slice.TrailerSize), slice.TrailerSize)
-	if err == nil && len(trailer) == slice.TrailerSize && slice.GetTrailerLength(trailer) <= size {
-		var marker []byte
-		marker, err = s.Client.ReadImmutable(ctx, dataPath, size-slice.GetTrailerLength(trailer), slice.MarkerSize)
-		if address, isValid := slice.DecodeMarker(marker); isValid && address.Pack == packID && address.GetEnd() == size {
-			return size, nil
-		}
-	}
-	if err != nil {
-		return 0, err
+	if isWhole, err := s.endsWithSlice(ctx, packID, size); err != nil || isWhole {
+		return size, err
 	}
 	return s.findRollbackLength(ctx, packID, 0, size)
+}
+
+// endsWithSlice reports whether a data file of size bytes ends with a whole slice that is at its address.
+func (s Store) endsWithSlice(ctx context.Context, packID codec.ID, size int64) (bool, error) {
+	dataPath := s.GetPackPath(packID, DataSuffix)
+	trailer, err := s.Client.ReadImmutable(ctx, dataPath, max(0, size-slice.TrailerSize), slice.TrailerSize)
+	if err != nil || len(trailer) < slice.TrailerSize || slice.GetTrailerLength(trailer) > size {
+		return false, err
+	}
+	marker, err := s.Client.ReadImmutable(ctx, dataPath, size-slice.GetTrailerLength(trailer), slice.MarkerSize)
+	address, isValid := slice.DecodeMarker(marker)
+	return isValid && address.Pack == packID && address.GetEnd() == size, err
 }
 
 // followMarkers returns the whole slices of file that start in selected, which begins with one, and the offset that follows them.
