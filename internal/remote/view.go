@@ -144,7 +144,8 @@ func (s *Server) readRecords(
 		if overlap > 0 && !start.MatchesAnchor(data) {
 			return failure.Errorf(failure.ErrCorrupt, "%w", ErrAnchorMismatch)
 		}
-		if replay.GetLength() == 0 && isRecordOfPeer(data, s.view.format) {
+		// Any other replay may run beside a load, which replaces the view.
+		if replay == &s.view.replay && replay.GetLength() == 0 && isRecordOfPeer(data, s.view.format) {
 			return errCopyOfPeer
 		}
 		replay.Feed(data[overlap:])
