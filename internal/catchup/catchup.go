@@ -36,7 +36,7 @@ var (
 
 const (
 	defaultWindowSize           = 1 << 15
-	defaultMaxBytesWithoutLease = 4 << 20
+	defaultMaxBytesWithoutLease = 1 << 20
 	// maxEntryMovesSize bounds the encoded moves of one entry. Escaping can double them.
 	maxEntryMovesSize = commitlog.MaxFrameSize/2 - 128
 )
@@ -318,7 +318,9 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 // appendWindow appends those of the taken moves of b whose closure is complete.
 func (c *Copier) appendWindow(ctx context.Context, b *backlog, closure Closure) error {
 	taken := b.moves[:b.takenCount]
-	moves := slices.DeleteFunc(slices.Clone(taken), func(move commitlog.Move) bool { return !closure.IsComplete(move.Slice) })
+	moves := slices.DeleteFunc(slices.Clone(taken), func(move commitlog.Move) bool {
+		return !closure.IsComplete(move.Slice) || (move != b.last && c.Absent.HasSlice(move.Slice))
+	})
 	if err := c.appendMoves(ctx, b, moves); err != nil {
 		return err
 	}
@@ -389,7 +391,11 @@ func (c *Copier) acquireLease(ctx context.Context) error {
 	if c.plannedBytes <= c.MaxBytesWithoutLease || c.release != nil {
 		return nil
 	}
-	if c.release = AcquireLease(ctx, c.session, c.target, CopyLease); c.release == nil && !c.IgnoresLease {
+	renewalDuration := c.session.Config.Environment.LockTimeout // A client on a slow link must not keep the work from the others.
+	if c.IgnoresLease {
+		renewalDuration = math.MaxInt64
+	}
+	if c.release = acquireLease(ctx, c.session, c.target, CopyLease, renewalDuration); c.release == nil && !c.IgnoresLease {
 		return cmp.Or(context.Cause(ctx), ErrBusy)
 	}
 	return nil

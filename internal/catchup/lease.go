@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,10 @@ const (
 // AcquireLease returns nil if another client has renewed the lease name on m within the lock timeout. Otherwise it renews the lease
 // until release is called. A lease only saves work, so a failed request counts as success: a full disk must not prevent healing.
 func AcquireLease(ctx context.Context, session *replica.Session, m *replica.Member, name string) (release func()) {
+	return acquireLease(ctx, session, m, name, math.MaxInt64)
+}
+
+func acquireLease(ctx context.Context, session *replica.Session, m *replica.Member, name string, renewalDuration time.Duration) (release func()) {
 	environment, path, id := session.Config.Environment, m.GetPath(replica.BucketDirectory+"/lease-"+name), m.GenerateID()
 	read := transport.Request{Operation: transport.OperationRead, Path: path, Length: maxLeaseSize, IsOptional: true}
 	newClaim := func() transport.Request {
@@ -56,7 +61,7 @@ func AcquireLease(ctx context.Context, session *replica.Session, m *replica.Memb
 	}
 	// A cancelled renewal could arrive after the deletion, so only the timeout of the release cancels one.
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
-	renewalContext, stopRenewal := context.WithCancel(ctx)
+	renewalContext, stopRenewal := context.WithTimeout(ctx, renewalDuration)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
 		for reliable.Sleep(renewalContext, max(environment.LockTimeout/3, 100*time.Millisecond)) == nil {

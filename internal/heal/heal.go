@@ -54,6 +54,8 @@ type task struct {
 	respectsLease bool
 	// hasVoidedEvidence is set once a move on a member in service has been listed as absent.
 	hasVoidedEvidence bool
+	// isRestoredInPlace makes a repair check the members in service as it does stale ones.
+	isRestoredInPlace bool
 	// request has no heads in maintenance.
 	request backend.RepairRequest
 
@@ -136,6 +138,9 @@ func (t *task) runOn(ctx context.Context, members []*replica.Member, step replic
 	errs := make([]error, len(members))
 	err := t.RunOn(ctx, members, func(ctx context.Context, m *replica.Member) error {
 		err := step(ctx, m)
+		if errors.Is(err, catchup.ErrSourceFailed) && errors.Is(err, fs.ErrNotExist) {
+			err = cmp.Or(catchup.WrapSourceError(m.GetPeer().CheckDirectory(ctx)), err)
+		}
 		errs[slices.Index(members, m)] = err
 		if errors.Is(err, catchup.ErrSourceFailed) && !isFatal(ctx, err) {
 			m.GetPeer().SetError(err)

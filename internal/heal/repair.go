@@ -37,15 +37,15 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 		if err := t.runOn(ctx, t.ListUsable(), checkWitnesses); err != nil && (isFatal(ctx, err) || errors.Is(err, failure.ErrServerLost)) {
 			return err
 		}
-		if err := t.heal(ctx, t.listMembers()); err != nil {
-			return err
-		}
 		// An admission that finds no loss follows a restore of every server in place. New epochs make the clones push back what that
 		// has lost, where they would otherwise take the remote out of service.
-		if request.Admits && len(losses) == 0 && len(t.problems) == 0 && t.IsEveryServerUsable() {
+		if t.isRestoredInPlace = request.Admits && len(losses) == 0 && t.IsEveryServerUsable(); t.isRestoredInPlace {
 			if err := t.FinishRepair(ctx, t.GetSnapshot(), t.Members...); err != nil {
 				return err
 			}
+		}
+		if err := t.heal(ctx, t.listMembers()); err != nil {
+			return err
 		}
 		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return t.tidyUp(ctx, m, true) })
 	})
@@ -173,7 +173,7 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 	if err == nil {
 		err = copyAbsent(ctx, m, c)
 	}
-	if err == nil && isStale(m) && !progress.IsPrepared {
+	if err == nil && (isStale(m) || t.isRestoredInPlace) && !progress.IsPrepared {
 		broken, err = t.prepareStale(ctx, m, c, progress)
 	}
 	if err != nil || (!progress.NeedsHash && t.request.Mode != backend.RepairFull) {
@@ -202,7 +202,7 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 		// An entry with the other member's epoch shows that the directory was seeded by a file copy.
 		progress.NeedsHash = progress.NeedsHash || (peer != nil && record.Epoch == peer.GetMembership().Epoch)
 	}
-	progress.NeedsHash = progress.NeedsHash || reasons&commitlog.StaleSyncFailure != 0 || peer == nil || isStale(peer)
+	progress.NeedsHash = progress.NeedsHash || reasons&commitlog.StaleSyncFailure != 0 || peer == nil || isStale(peer) || t.isRestoredInPlace
 	if err == nil && hasKeptIdentity {
 		// Such an entry may have arrived already, and its slice may be unsynced or await a late truncate.
 		slices.SortFunc(lastSlices, catchup.CompareLocations)

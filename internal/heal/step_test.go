@@ -382,3 +382,17 @@ func TestSettingsAreValidatedAndShared(t *testing.T) {
 		main.push(bkv.ErrInvalid)
 	})
 }
+
+func TestMaintenanceRemovesAnUnsavedHeadWhoseOnlyCopyIsLost(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.save(1)
+		saved := f.expected["main"]
+		f.corruptValue(0, main.getValue(main.pushWithout(1)))
+		f.expected["main"] = saved
+		f.runSteps()
+		f.expectHealed()
+		main.push(nil)
+		f.expectHealed()
+	})
+}
