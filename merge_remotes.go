@@ -24,7 +24,7 @@ func (m mergeRemotes) ListNames() (names []string, defaultName string, err error
 
 var errNotContacted = errors.New("it was not contacted")
 
-func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOnline bool) ([]mergecommand.ServerRecord, error) {
+func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOldest mergecommand.IsOldestFunc) ([]mergecommand.ServerRecord, error) {
 	r := m.repository
 	target, err := r.GetRemote(remoteName)
 	if errors.Is(err, ErrInvalid) || remoteName == "" {
@@ -48,13 +48,15 @@ func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOnli
 	if len(records) < seen.ServerCount {
 		records = append(records, mergecommand.ServerRecord{URL: "of the pair", ReadErr: failure.Errorf(ErrPartial, "this clone lacks its URL")})
 	}
-	if !isOnline {
+	if isOldest == nil {
 		return records, nil
 	}
 	var reflogs []backend.ServerMoves
 	var partialErr error
 	err = r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
-		if reflogs, err = session.ListServerMoves(ctx); err == nil {
+		if reflogs, err = session.ListServerMoves(ctx, func(head backend.Head, generation int64) bool {
+			return isOldest(convertMove(backend.OrderedMove{Head: head}), generation)
+		}); err == nil {
 			partialErr = session.CheckReadComplete()
 		}
 		return err
@@ -70,12 +72,16 @@ func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOnli
 		reflog := reflogs[index]
 		record.LossCount = reflog.LossCount
 		for _, move := range reflog.Moves {
-			branch, isBranch := strings.CutPrefix(move.Name, branchNamespace)
-			if !isBranch {
-				branch = ""
-			}
-			record.Moves = append(record.Moves, mergecommand.Move{Branch: branch, Commit: move.Commit, Order: move.Order, LossCount: move.LossCount})
+			record.Moves = append(record.Moves, convertMove(move))
 		}
 	}
 	return records, ctx.Err()
+}
+
+func convertMove(move backend.OrderedMove) mergecommand.Move {
+	branch, isBranch := strings.CutPrefix(move.Name, branchNamespace)
+	if !isBranch {
+		branch = ""
+	}
+	return mergecommand.Move{Branch: branch, Commit: move.Commit, Order: move.Order, LossCount: move.LossCount}
 }

@@ -14,7 +14,9 @@ type HistoryReader interface {
 	// is 0, the moves after that many may be incomplete, and each ref then has at least one.
 	ListMoves(ctx context.Context, patterns Patterns, maxCount int) ([]Move, error)
 	// ListServerMoves returns what each of Config.URLs has recorded about all refs, for the search of the ref that had a commit first.
-	ListServerMoves(ctx context.Context) ([]ServerMoves, error)
+	// Unless a server has lost data, it may omit the moves of a ref before the last for which isOldest is true. isOldest may be nil,
+	// and is called concurrently with the head of a move and its generation.
+	ListServerMoves(ctx context.Context, isOldest func(head Head, generation int64) bool) ([]ServerMoves, error)
 	// FindHeadAtDate returns the head that the branch name had at date, or zero if it did not exist. If the servers' records leave
 	// that in doubt, it fails with failure.ErrInvalid and names the candidates.
 	FindHeadAtDate(ctx context.Context, name string, date Date) (object.Hash, error)

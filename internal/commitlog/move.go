@@ -33,7 +33,10 @@ type Move struct {
 	EarliestTime, LatestTime int64
 	// RunStart is the sequence of the last move whose time precedes its predecessor's, or 0.
 	RunStart int64
-	Author   string
+	// Order is a hybrid logical clock for all refs: the time in Unix milliseconds, but greater than that of each move that the author
+	// has seen. A commit thus has its lowest Order on the ref that had it first.
+	Order  int64
+	Author string
 }
 
 // Update is the payload of an entry in a ref's record.
@@ -87,7 +90,7 @@ func AppendMove(buffer []byte, move Move) []byte {
 	buffer = append(codec.AppendInt(buffer, move.Generation), move.Previous[:]...)
 	buffer = codec.AppendBool(slice.AppendAddress(buffer, move.Slice), move.IsMirrored)
 	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, move.EarliestTime), move.LatestTime), move.RunStart)
-	return codec.AppendBytes(buffer, move.Author)
+	return codec.AppendBytes(codec.AppendInt(buffer, move.Order), move.Author)
 }
 
 // ReadMove decodes the result of AppendMove.
@@ -97,6 +100,6 @@ func ReadMove(decoder *codec.Decoder) (move Move) {
 	move.Generation, move.Previous = decoder.ReadInt(), decoder.ReadID()
 	move.Slice, move.IsMirrored = slice.ReadAddress(decoder), decoder.ReadBool()
 	move.EarliestTime, move.LatestTime, move.RunStart = decoder.ReadInt(), decoder.ReadInt(), decoder.ReadInt()
-	move.Author = string(decoder.ReadBytes())
+	move.Order, move.Author = decoder.ReadInt(), string(decoder.ReadBytes())
 	return move
 }

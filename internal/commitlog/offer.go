@@ -14,7 +14,7 @@ type ItemKind byte
 // The kinds of item.
 const (
 	// ItemOffer lets any leader merge Head.
-	ItemOffer ItemKind = kindReceipt + 1 + iota
+	ItemOffer ItemKind = kindConfirmation + 1 + iota
 	// ItemHeartbeat says that the leader with ID is working.
 	ItemHeartbeat
 	// ItemClaim precedes the push of a merge of Offers, which only counts if no cancellation of one precedes the claim.

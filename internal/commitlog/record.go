@@ -9,6 +9,7 @@ package commitlog
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
@@ -109,9 +110,9 @@ func EncodeReceipt(nonce, entryNonce codec.ID, unixTime int64) []byte {
 	return appendAnchor(encodeFrame(codec.AppendInt(append([]byte{kindReceipt}, entryNonce[:]...), unixTime), 0), nonce)
 }
 
-// EncodeConfirmation returns an append which states that the push of the entry with entryNonce has been saved.
-func EncodeConfirmation(nonce, entryNonce codec.ID) []byte {
-	return appendAnchor(encodeFrame(append([]byte{kindConfirmation}, entryNonce[:]...), 0), nonce)
+// EncodeConfirmation returns an append which states that the push of the entry with entryNonce has been saved. It is also a receipt.
+func EncodeConfirmation(nonce, entryNonce codec.ID, unixTime int64) []byte {
+	return appendAnchor(encodeFrame(codec.AppendInt(append([]byte{kindConfirmation}, entryNonce[:]...), unixTime), 0), nonce)
 }
 
 // Entry is an intact entry of a record.
@@ -168,13 +169,11 @@ func (e Extent) Decode() (contents Contents) {
 	contents.ArrivalTimes, contents.IsConfirmed = map[codec.ID]int64{}, map[codec.ID]bool{}
 	isDecided := map[codec.ID]bool{}
 	for next := range iterateFrames(e.Data) {
-		if next.kind == kindReceipt {
+		if next.kind == kindReceipt || next.kind == kindConfirmation {
 			if nonce, unixTime := next.fields.ReadID(), next.fields.ReadInt(); !next.fields.HasFailed() {
-				contents.ArrivalTimes[nonce] = unixTime
+				contents.ArrivalTimes[nonce] = cmp.Or(contents.ArrivalTimes[nonce], unixTime)
+				contents.IsConfirmed[nonce] = contents.IsConfirmed[nonce] || next.kind == kindConfirmation
 			}
-			continue
-		} else if next.kind == kindConfirmation {
-			contents.IsConfirmed[next.fields.ReadID()] = true
 			continue
 		}
 		entry := Entry{Start: e.Offset + int64(next.start), Nonce: next.fields.ReadID(), Base: ReadPosition(next.fields)}

@@ -142,18 +142,27 @@ type exclusionChecker struct {
 	Exclusion
 	// acceptedHeads are the commits whose ancestors are not checked.
 	acceptedHeads []Hash
-	// records caches the online results of Remotes.ReadRecords, by the remote's name.
-	records map[string][]ServerRecord
+	// records caches the online results of Remotes.ReadRecords, by the remote's name. They have every move from minGenerations on.
+	records        map[string][]ServerRecord
+	minGenerations map[string]int64
 }
 
 // newExclusionChecker ignores the zero hashes in acceptedHeads.
 func (m *Merger) newExclusionChecker(exclusion Exclusion, acceptedHeads ...Hash) *exclusionChecker {
-	return &exclusionChecker{m, exclusion, slices.DeleteFunc(acceptedHeads, Hash.IsZero), map[string][]ServerRecord{}}
+	return &exclusionChecker{m, exclusion, slices.DeleteFunc(acceptedHeads, Hash.IsZero), map[string][]ServerRecord{}, map[string]int64{}}
 }
 
-func (c *exclusionChecker) readRecords(ctx context.Context, remote string) (_ []ServerRecord, err error) {
-	if _, isRead := c.records[remote]; !isRead {
-		c.records[remote], err = c.Remotes.ReadRecords(ctx, remote, true)
+// readRecords returns at least the moves from minGeneration on, and those of each excluded branch from its fetched head on.
+func (c *exclusionChecker) readRecords(ctx context.Context, remote string, excluded []repo.Ref, minGeneration int64) (_ []ServerRecord, err error) {
+	if _, isRead := c.records[remote]; !isRead || minGeneration < c.minGenerations[remote] {
+		c.minGenerations[remote] = minGeneration
+		c.records[remote], err = c.Remotes.ReadRecords(ctx, remote, func(move Move, generation int64) bool {
+			if name := remote + "/" + move.Branch; generation >= minGeneration || !c.matchesName(name) && !hasBranch(excluded, name) {
+				return generation < minGeneration
+			}
+			fetched, _, _ := c.Store.GetRef(tracking.GetPrefix(remote) + move.Branch) // after a failure, the whole record is read
+			return move.Commit == fetched
+		})
 	}
 	return c.records[remote], err
 }
@@ -178,7 +187,7 @@ func (c *exclusionChecker) findIndirectMerges(ctx context.Context, kept, exclude
 		isAdded[commit] = true
 	}
 	for _, head := range excluded {
-		owned, err := c.listOwnedCommits(ctx, head, isAdded)
+		owned, err := c.listOwnedCommits(ctx, head, excluded, isAdded)
 		if err != nil {
 			return nil, err
 		} else if len(owned) == 0 {
@@ -202,14 +211,14 @@ func (c *exclusionChecker) findIndirectMerges(ctx context.Context, kept, exclude
 
 // listOwnedCommits returns, parents first, the commits in isAdded that the excluded head contains, and that are
 // not known to belong to another branch.
-func (c *exclusionChecker) listOwnedCommits(ctx context.Context, head repo.Ref, isAdded map[Hash]bool) ([]Hash, error) {
+func (c *exclusionChecker) listOwnedCommits(ctx context.Context, head repo.Ref, excluded []repo.Ref, isAdded map[Hash]bool) ([]Hash, error) {
 	commits, _, err := c.Graph.ListNew(ctx, []Hash{head.Commit}, c.acceptedHeads)
 	shared := slices.DeleteFunc(commits, func(commit Hash) bool { return !isAdded[commit] })
 	if err != nil || len(shared) == 0 {
 		return nil, err
 	}
 	branch := parseBranch(head.Name)
-	records, err := c.readRecords(ctx, branch.remote)
+	records, err := c.readRecords(ctx, branch.remote, excluded, c.findMinGeneration(ctx, shared))
 	if err != nil {
 		return nil, err
 	}

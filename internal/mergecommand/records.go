@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -17,9 +18,26 @@ import (
 type Remotes interface {
 	// ListNames returns the names of the remotes, and that of the default one, which may be empty.
 	ListNames() (names []string, defaultName string, err error)
-	// ReadRecords describes each server of remote, and returns nil if there is no remote of that name. Unless isOnline is set, it
+	// ReadRecords describes each server of remote, and returns nil if there is no remote of that name. If isOldest is nil, it
 	// contacts no server, and each ReadErr is set.
-	ReadRecords(ctx context.Context, remote string, isOnline bool) ([]ServerRecord, error)
+	ReadRecords(ctx context.Context, remote string, isOldest IsOldestFunc) ([]ServerRecord, error)
+}
+
+// IsOldestFunc reports whether no earlier move of a ref is needed, unless a server has lost data. generation is that of move.Commit.
+// It is called concurrently.
+type IsOldestFunc func(move Move, generation int64) bool
+
+// findMinGeneration returns a generation below which no head contains one of commits.
+func (m *Merger) findMinGeneration(ctx context.Context, commits []Hash) int64 {
+	minGeneration := int64(math.MaxInt64)
+	for _, hash := range commits {
+		commit, err := object.ReadCommit(ctx, m.Objects, hash)
+		if err != nil {
+			return 0 // findOwners meets any other error than an accepted loss again
+		}
+		minGeneration = min(minGeneration, commit.Generation)
+	}
+	return minGeneration
 }
 
 // ServerRecord is what one server has recorded about the refs.

@@ -40,7 +40,7 @@ func (c *exclusionChecker) findUnseenPushes(ctx context.Context, kept, excluded 
 			continue
 		}
 		// What the clone has stored gives an upper bound, which is usually empty.
-		records, err := c.Remotes.ReadRecords(ctx, remote, false)
+		records, err := c.Remotes.ReadRecords(ctx, remote, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +49,7 @@ func (c *exclusionChecker) findUnseenPushes(ctx context.Context, kept, excluded 
 		}
 		indirectMerges, err := c.checkRemote(ctx, remote, records, kept, excluded, isAdded)
 		if err == nil && len(indirectMerges) > 0 {
-			if records, err = c.readRecords(ctx, remote); err == nil {
+			if records, err = c.readRecords(ctx, remote, excluded, math.MaxInt64); err == nil {
 				indirectMerges, err = c.checkRemote(ctx, remote, records, kept, excluded, isAdded)
 			}
 		}

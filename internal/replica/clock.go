@@ -62,3 +62,22 @@ func (s *Session) GetTimeBounds() (earliest, latest int64) {
 	}
 	return now.Add(span.low).Unix(), now.Add(span.high).Unix()
 }
+
+// getOrder returns the Move.Order of the current attempt at an operation. It exceeds that of every move and loss that the clone has seen.
+func (s *Session) getOrder() int64 {
+	_, latest := s.GetTimeBounds()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.order == 0 {
+		s.order = max(1, latest*1000+int64(s.now().Nanosecond()/1e6))
+		for _, loss := range s.snapshot.Losses {
+			s.order = max(s.order, loss.Order+1)
+		}
+		for _, m := range s.Members {
+			for _, seen := range m.seen {
+				s.order = max(s.order, seen.Order+1)
+			}
+		}
+	}
+	return s.order
+}

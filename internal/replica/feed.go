@@ -49,66 +49,83 @@ type Cursors struct {
 // ReadFeeds returns the refs that have notes after cursors, and the next cursors. Unless isComplete is set, a note may be lost or the
 // notes exceed maxNoteCount, and the caller must then call ListRecords. It stores next only after the heads that it reads.
 func (m *Member) ReadFeeds(ctx context.Context, cursors Cursors, maxNoteCount int) (refs []commitlog.RefID, next Cursors, isComplete bool, _ error) {
-	notes, next, isComplete, err := m.ReadNotes(ctx, cursors, maxNoteCount)
+	changes, err := m.readFeeds(ctx, cursors, maxNoteCount)
 	noted := map[commitlog.RefID]bool{}
-	for _, note := range notes {
+	for _, note := range changes.notes {
 		noted[note.Ref] = true
 	}
 	delete(noted, commitlog.RefID{})
-	return slices.SortedFunc(maps.Keys(noted), commitlog.RefID.Compare), next, isComplete, err
+	return slices.SortedFunc(maps.Keys(noted), commitlog.RefID.Compare), changes.next, changes.isComplete, err
 }
 
 // ReadNotes is ReadFeeds, and returns the notes themselves. Some may have a zero Ref.
 func (m *Member) ReadNotes(ctx context.Context, cursors Cursors, maxNoteCount int) (_ []commitlog.Note, next Cursors, isComplete bool, _ error) {
-	next = Cursors{Epoch: m.GetMembership().Epoch, Generation: m.session.GetSnapshot().FeedGeneration}
-	if cursors.Epoch != next.Epoch || cursors.Generation != next.Generation {
+	changes, err := m.readFeeds(ctx, cursors, maxNoteCount)
+	return changes.notes, changes.next, changes.isComplete, err
+}
+
+type feedChanges struct {
+	notes      []commitlog.Note
+	next       Cursors
+	isComplete bool
+	// hasLostCursor is set if a feed lacks the note of its cursor.
+	hasLostCursor bool
+}
+
+func (m *Member) readFeeds(ctx context.Context, cursors Cursors, maxNoteCount int) (feedChanges, error) {
+	changes := feedChanges{next: Cursors{Epoch: m.GetMembership().Epoch, Generation: m.session.GetSnapshot().FeedGeneration}, isComplete: true}
+	if cursors.Epoch != changes.next.Epoch || cursors.Generation != changes.next.Generation {
 		cursors = Cursors{}
 	}
-	var notes [commitlog.FeedCount][]commitlog.Note
-	var areComplete [commitlog.FeedCount]bool
-	group, groupContext := errgroup.WithContext(ctx)
+	// One busy ref has all of its notes in one feed.
+	maxLength := int64(maxNoteCount/4+2) * commitlog.NoteSize
+	var mutex sync.Mutex
+	var notesByFeed [commitlog.FeedCount][]commitlog.Note
+	group, ctx := errgroup.WithContext(ctx)
 	for index, cursor := range cursors.Feeds {
 		group.Go(func() (err error) {
-			// One busy ref has all of its notes in one feed.
-			notes[index], next.Feeds[index], areComplete[index], err = m.readFeed(groupContext, index, cursor, int64(maxNoteCount/4+2)*commitlog.NoteSize)
+			var extent commitlog.Extent
+			if cursor.End >= commitlog.NoteSize {
+				extent, err = m.ReadExtent(ctx, m.GetFeedPath(index), cursor.End-commitlog.NoteSize, maxLength)
+			}
+			next, isAtEnd := extent.FindCursor(), int64(len(extent.Data)) < maxLength
+			if err == nil && (!isAtEnd || next.End == 0) {
+				next, err = m.findEndOfFeed(ctx, index)
+			}
+			notes, isComplete := cursor.ReadNotes(extent.Data)
+			first := commitlog.Extent{Data: extent.Data[:min(len(extent.Data), commitlog.NoteSize)]}.FindCursor()
+			mutex.Lock()
+			defer mutex.Unlock()
+			changes.next.Feeds[index], changes.isComplete = next, changes.isComplete && isComplete && isAtEnd
+			changes.hasLostCursor = changes.hasLostCursor || first.End == 0 || first.Nonce != cursor.Nonce
+			notesByFeed[index] = notes
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, cursors, false, err
+		return feedChanges{next: cursors}, err
 	}
-	return slices.Concat(notes[:]...), next, !slices.Contains(areComplete[:], false), nil
+	changes.notes = slices.Concat(notesByFeed[:]...)
+	return changes, nil
 }
 
-func (m *Member) readFeed(ctx context.Context, index int, cursor commitlog.Cursor, maxLength int64) (
-	notes []commitlog.Note, next commitlog.Cursor, isComplete bool, _ error,
-) {
+func (m *Member) findEndOfFeed(ctx context.Context, index int) (cursor commitlog.Cursor, _ error) {
 	feedPath := m.GetFeedPath(index)
-	if cursor.End >= commitlog.NoteSize {
-		extent, err := m.ReadExtent(ctx, feedPath, cursor.End-commitlog.NoteSize, maxLength)
-		if err != nil {
-			return nil, next, false, err
-		}
-		if next = extent.FindCursor(); int64(len(extent.Data)) < maxLength && next.End > 0 {
-			notes, isComplete = cursor.ReadNotes(extent.Data)
-			return notes, next, isComplete, nil
-		}
-	}
-	replies, err := m.Client.RunBatch(ctx, 0, newOptionalStat(feedPath))
+	replies, err := m.RunBatch(ctx, 0, newOptionalStat(feedPath))
 	for span := int64(2 * commitlog.NoteSize); err == nil; span *= 16 {
 		var extent commitlog.Extent
 		extent, err = m.readToEnd(ctx, feedPath, max(0, replies[0].Info.Size-span), replies[0].Info.Size)
-		if next = extent.FindCursor(); next.End > 0 || extent.Offset == 0 {
+		if cursor = extent.FindCursor(); cursor.End > 0 || extent.Offset == 0 {
 			break
 		}
 	}
-	return nil, next, false, err
+	return cursor, err
 }
 
 // findLastNote searches a feed backwards for a note of ref whose entry was acknowledged. The result is zero if there is none.
 func (m *Member) findLastNote(ctx context.Context, ref commitlog.RefID) (last commitlog.Note, _ error) {
 	feedPath := m.GetFeedPath(ref.GetFeed())
-	replies, err := m.Client.RunBatch(ctx, 0, newOptionalStat(feedPath))
+	replies, err := m.RunBatch(ctx, 0, newOptionalStat(feedPath))
 	if err != nil {
 		return last, err
 	}

@@ -151,3 +151,29 @@ func TestLongBacklogOfNotesIsNotRead(t *testing.T) {
 		}
 	})
 }
+
+func TestGlobForgetsAProvisionalEntryThatAPowerLossHasRemoved(t *testing.T) {
+	runSimulated(t, 2, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+		server, reader := remote.Servers[0], remote.NewClone()
+		losePower := keepFile(t, getRecordPath(server, mainName))
+		rejectWrites(server, "feeds/")
+		rejectWrites(remote.Servers[1], "")
+		ExpectError(t, push(remote.NewClone(), mainName, 2), transport.ErrRejected)
+		if heads, err := read(reader, "*"); err != nil || heads[0][mainName] != newHead(2) {
+			t.Fatalf("the heads are %.6v, with error %v", heads, err)
+		}
+		losePower()
+		expectHeads(t, reader, "*", map[string]int{mainName: 1})
+	})
+}
+
+func TestListingAfterARollbackTrustsNoSize(t *testing.T) {
+	runSimulated(t, 1, func(t *testing.T, remote *replicatest.Remote, _ *replicatest.Clone) {
+		backup, reader := remote.Servers[0].Backup(), remote.NewClone()
+		for number := 2; number <= 3; number++ {
+			remote.Servers[0].RollBack(backup)
+			MustSucceed(t, push(remote.NewClone(), "tags/v1", number))
+			expectHeads(t, reader, "tags/*", map[string]int{"tags/v1": number})
+		}
+	})
+}

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -64,9 +66,28 @@ func newOptionalStat(path string) transport.Request {
 	return transport.Request{Operation: transport.OperationStat, Path: path, IsOptional: true}
 }
 
+// RunBatch is reliable.Client.RunBatch for the append-only files. A record or an offers file has no zero byte, so a read
+// that returns one is repeated until two replies agree. A corrupt reply would otherwise hide an entry.
+func (m *Member) RunBatch(ctx context.Context, attemptCount int, requests ...transport.Request) ([]transport.Reply, error) {
+	replies, err := m.Client.RunBatch(ctx, attemptCount, requests...)
+	for index, request := range requests[:len(replies)] {
+		const maxReadCount = 4
+		_, inStore, _ := strings.Cut(request.Path, "/")
+		name, _, _ := strings.Cut(inStore, "/")
+		isStable := !slices.Contains([]string{StatePath, BranchDirectory, TagDirectory, OfferDirectory}, name)
+		for readCount := 1; err == nil && !isStable && readCount < maxReadCount && slices.Contains(replies[index].Data, 0); readCount++ {
+			var repeated []transport.Reply
+			if repeated, err = m.Client.RunBatch(ctx, 0, request); err == nil {
+				isStable, replies[index] = bytes.HasPrefix(repeated[0].Data, replies[index].Data), repeated[0]
+			}
+		}
+	}
+	return replies, err
+}
+
 // ReadExtent returns up to length bytes of an append-only file. An absent file is empty, and a bad sector reads as zeros.
 func (m *Member) ReadExtent(ctx context.Context, path string, offset, length int64) (commitlog.Extent, error) {
-	replies, err := m.Client.RunBatch(ctx, 0, newLogRead(path, offset, length))
+	replies, err := m.RunBatch(ctx, 0, newLogRead(path, offset, length))
 	if err != nil {
 		return commitlog.Extent{}, err
 	}
@@ -173,7 +194,7 @@ func newPositionRead(path string, position commitlog.Position) transport.Request
 }
 
 func (m *Member) hasPosition(ctx context.Context, path string, position commitlog.Position) (bool, error) {
-	replies, err := m.Client.RunBatch(ctx, 0, newPositionRead(path, position))
+	replies, err := m.RunBatch(ctx, 0, newPositionRead(path, position))
 	if err != nil || position.Anchor.Matches(replies[0].Data) {
 		return err == nil, err
 	}
@@ -185,7 +206,7 @@ func (m *Member) runWriteBatch(ctx context.Context, attemptCount int, requests .
 	if err := m.ProbeStorage(ctx); err != nil {
 		return nil, err
 	}
-	replies, err := m.Client.RunBatch(ctx, attemptCount, requests...)
+	replies, err := m.RunBatch(ctx, attemptCount, requests...)
 	if errors.Is(err, transport.ErrSyncFailed) {
 		err = m.ReportLoss(commitlog.StaleSyncFailure, "%v", err)
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -177,8 +178,13 @@ func (s *Session) saveFindings() {
 	stored := readLossFile(s.Config)
 	next := lossFile{Findings: slices.Clone(stored.Findings), LostURLs: slices.Clone(stored.LostURLs), SupersededEpochs: stored.SupersededEpochs}
 	s.mutex.Lock()
+	// If no member has kept its epoch, saved heads may be gone. Only an exclusive session goes on to compare them.
+	isUnconfirmed := !s.Config.IsExclusive && s.storedSnapshot.Version > 0 && !slices.ContainsFunc(s.storedSnapshot.Members, func(stored commitlog.Membership) bool {
+		return slices.ContainsFunc(s.snapshot.Members, func(current commitlog.Membership) bool { return current.Epoch == stored.Epoch })
+	})
 	for _, m := range s.Members {
-		if !m.isRefreshed && m.finding == nil {
+		isOtherRemote := errors.Is(m.failure, errOtherRemote)
+		if !m.isRefreshed && m.finding == nil && !isOtherRemote {
 			continue
 		}
 		epoch := m.getMembership().Epoch
@@ -196,7 +202,7 @@ func (s *Session) saveFindings() {
 			next.Findings = append(next.Findings, *m.finding)
 		}
 		hasFinding := slices.ContainsFunc(next.Findings, func(f finding) bool { return f.Directory == m.directory })
-		if hasFinding || (m.staleness != nil && s.snapshot.Generation > 0) {
+		if hasFinding || isOtherRemote || isUnconfirmed || (m.staleness != nil && s.snapshot.Generation > 0) {
 			next.LostURLs = append(next.LostURLs, m.URL)
 		}
 	}

@@ -180,6 +180,20 @@ func TestCorruptReplyIsNoLoss(t *testing.T) {
 	})
 }
 
+func TestOneReplyWithZerosHidesNoEntryAndNoSnapshot(t *testing.T) {
+	runSimulated(t, 2, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+		MustSucceed(t, errors.Join(repair(lab, nil, 0), push(lab, mainName, 2)))
+		for _, part := range []string{"heads/", "state"} {
+			interceptOnce(remote.Servers[0], transport.OperationRead, part, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+				reply, err := apply(request)
+				clear(reply.Data[len(reply.Data)/3:])
+				return reply, err
+			})
+			expectHeads(t, remote.NewClone(), "*", map[string]int{mainName: 2})
+		}
+	})
+}
+
 func TestEntryWithoutItsBaseShowsALoss(t *testing.T) {
 	runSimulated(t, 1, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
 		server := remote.Servers[0]

@@ -27,6 +27,8 @@ var (
 		"another server has replaced it, or it is a copy of the other one; check the URL, or rename its store directory and run `bkv repair --admit`")
 )
 
+var errOtherRemote = failure.Errorf(failure.ErrInvalid, "the directory holds another remote than before; check the URL, or add it under another name")
+
 // discover finds the store directory of each server that is not known as a member, and decides by the cached snapshots who is in service.
 func (s *Session) discover(ctx context.Context) error {
 	unknown := slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool {
@@ -67,7 +69,7 @@ func (m *Member) findDirectory(ctx context.Context) (directory string, state log
 	names := listStoreDirectories(entries)
 	for _, name := range names {
 		read := logRead{path: path.Join(name, StatePath)}
-		replies, err := m.Client.RunBatch(ctx, 0, read.listRequests()...)
+		replies, err := m.RunBatch(ctx, 0, read.listRequests()...)
 		if err != nil {
 			return "", state, err
 		}
@@ -92,7 +94,7 @@ func (m *Member) findDirectory(ctx context.Context) (directory string, state log
 		return "", state, failure.Errorf(failure.ErrServerLost, "it has the store directories %q, and none is a member; keep one, and run `bkv repair --admit`", names)
 	}
 	if known := m.session.GetSnapshot().Repository; !known.IsZero() && found.snapshot.Generation > 0 && found.snapshot.Repository != known {
-		return "", state, failure.Errorf(failure.ErrInvalid, "the directory holds another remote than before; check the URL, or add it under another name")
+		return "", state, errOtherRemote
 	}
 	return found.directory, foundView, nil
 }
@@ -146,7 +148,7 @@ func (m *Member) checkFormat(ctx context.Context) error {
 	case format.Version > FormatVersion:
 		return &backend.FormatError{Version: format.Version, Advice: "upgrade bkv"}
 	case !known.IsZero() && format.Repository != known && slices.Equal(data, EncodeFormat(format.Repository)):
-		return failure.Errorf(failure.ErrInvalid, "the directory holds another remote; check the URL")
+		return errOtherRemote
 	}
 	return nil
 }
@@ -190,7 +192,7 @@ func (m *Member) newStateRead() logRead {
 
 func (m *Member) readSnapshot(ctx context.Context) error {
 	read := m.newStateRead()
-	replies, err := m.Client.RunBatch(ctx, 0, read.listRequests()...)
+	replies, err := m.RunBatch(ctx, 0, read.listRequests()...)
 	if err != nil {
 		return err
 	}
@@ -248,9 +250,10 @@ func (s *Session) evaluate() error {
 			"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, last.URL)
 	}
 	// What the clone has seen counts only while a member is silent, since a power loss can remove a provisional snapshot.
+	// Servers that agree with each other outrank it too. Backups of both may have been admitted under a lower generation.
 	answeredCount := 0
 	for _, m := range s.Members {
-		if m.isRefreshed && m.hasCountingSnapshot() && s.snapshot.FindMember(m.directory) >= 0 {
+		if m.isRefreshed && m.hasCountingSnapshot() && (s.snapshot.FindMember(m.directory) >= 0 || first.snapshot.ID == last.snapshot.ID) {
 			answeredCount++
 		}
 	}

@@ -351,3 +351,18 @@ func TestFullDiskStillTakesASnapshot(t *testing.T) {
 		MustSucceed(t, setSetting(lab, "1"))
 	})
 }
+
+func TestCloneFollowsServersThatWereAdmittedFromOlderBackups(t *testing.T) {
+	runSimulated(t, 2, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+		backups := []string{remote.Servers[0].Backup(), remote.Servers[1].Backup()}
+		for index, server := range remote.Servers {
+			server.Wipe()
+			MustSucceed(t, errors.Join(admit(lab, false), repair(lab, nil, index)))
+		}
+		for index, server := range remote.Servers {
+			server.Restore(backups[index])
+		}
+		operator := remote.NewClone()
+		MustSucceed(t, errors.Join(admit(operator, false), repair(operator, nil, 0, 1), push(lab, mainName, 2)))
+	})
+}

@@ -46,7 +46,7 @@ func (s *Session) ContinueOperation(ctx context.Context, operation func(context.
 		s.attempt.stop()
 		for _, m := range s.Members {
 			unlock := m.lock()
-			m.check = nil
+			m.check, s.order = nil, 0
 			unlock()
 		}
 	}

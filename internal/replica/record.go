@@ -100,6 +100,7 @@ func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read
 	isLatest := (cached.entry.Nonce == read.known.entry.Nonce && cached.own == read.known.own) || view.entry.Start > cached.entry.Start ||
 		(view.entry.Start == cached.entry.Start && view.own.Offset >= cached.own.Offset)
 	if err == nil && isLatest && (isCached || !view.isAbsent) {
+		cached.isOutdated = cached.isOutdated || cached.entry.Nonce != view.entry.Nonce
 		cached.name, cached.tail = cmp.Or(record.Name, cached.name), view.tail
 		m.records[ref] = cached
 	}
@@ -115,7 +116,7 @@ func (m *Member) GetCachedRecord(ref commitlog.RefID) Record {
 // ReadRecord returns the current record of ref. That takes one round trip, or two if the record is absent or has grown by several entries.
 func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, error) {
 	read := m.newRecordRead(ref)
-	replies, err := m.Client.RunBatch(ctx, 0, read.listRequests()...)
+	replies, err := m.RunBatch(ctx, 0, read.listRequests()...)
 	if err != nil {
 		return Record{}, err
 	}
@@ -192,7 +193,7 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 	if len(replies) == 1 && note != nil && errors.Is(err, fs.ErrNotExist) {
 		// The feed is missing, or the store directory is.
 		if err = m.AppendNote(ctx, ref.GetFeed(), *note); err == nil {
-			replies, err = m.Client.RunBatch(ctx, 0, requests[len(writes):]...)
+			replies, err = m.RunBatch(ctx, 0, requests[len(writes):]...)
 			replies = append(make([]transport.Reply, len(writes)), replies...)
 		}
 	}
@@ -312,8 +313,10 @@ func (s *Session) NewMove(head backend.Head, generation int64, records ...Record
 	move := commitlog.Move{Kind: commitlog.MovePush, Sequence: 1, Head: head.Commit, Generation: generation, Author: s.Config.Environment.Author}
 	move.Author = strings.ToValidUTF8(move.Author[:min(len(move.Author), MaxAuthorSize)], "")
 	var previous commitlog.Move
+	move.Order = s.getOrder()
 	for _, record := range records {
 		last := record.GetMove()
+		move.Order = max(move.Order, last.Order+1)
 		if move.Sequence = max(move.Sequence, last.Sequence+1); last.Generation > previous.Generation || previous.Head.IsZero() {
 			previous = last
 		}

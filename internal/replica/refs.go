@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
@@ -15,12 +15,15 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
+// writebackDelay is the time after which a server's kernel has written an entry whose author has sent no fsync.
+const writebackDelay = 2 * time.Minute
+
 // cachedRecord is what a clone knows of a ref's record. The cache is stored together with the feeds' cursors, so the two always agree.
 type cachedRecord struct {
 	// name is empty until an accepted entry has been read.
 	name string
 	tail
-	// isOutdated is set if a note or a listing has followed the last read for a glob.
+	// isOutdated is false if a read for a glob has found a durable entry, and no note or listing has shown a change since.
 	isOutdated bool
 	// isShared is set if another writer had moved the ref between this clone's last two pushes.
 	isShared bool
@@ -60,13 +63,13 @@ func (s *Session) ReadRefs(ctx context.Context, patterns backend.Patterns) (Refs
 func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[string]Record, error) {
 	var mutex sync.Mutex
 	records, matches := map[string]Record{}, patterns.NewMatcher()
-	readRecord := func(ctx context.Context, ref commitlog.RefID) error {
+	readRecord := func(ctx context.Context, ref commitlog.RefID) (Record, error) {
 		record, err := m.ReadRecord(ctx, ref)
 		if mutex.Lock(); record.Name != "" && matches(record.Name) {
 			records[record.Name] = record
 		}
 		mutex.Unlock()
-		return err
+		return record, err
 	}
 	// A ref that a glob also selects needs no read of its own.
 	globs := slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return !refname.IsPattern(pattern) })
@@ -80,7 +83,10 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 	kinds := listSelectedKinds(globs)
 	err := RunParallel(ctx, []bool{false, true}, func(ctx context.Context, isGlob bool) error {
 		if !isGlob {
-			return RunParallel(ctx, named, readRecord)
+			return RunParallel(ctx, named, func(ctx context.Context, ref commitlog.RefID) error {
+				_, err := readRecord(ctx, ref)
+				return err
+			})
 		} else if len(kinds) == 0 {
 			return nil
 		} else if err := m.markOutdated(ctx, kinds); err != nil {
@@ -104,11 +110,12 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 		}
 		slices.SortFunc(outdated, commitlog.RefID.Compare)
 		return RunParallel(ctx, outdated, func(ctx context.Context, ref commitlog.RefID) error {
-			err := readRecord(ctx, ref)
-			// Only a read that follows the notes is current.
+			record, err := readRecord(ctx, ref)
+			// Only a read that follows the notes is current. No note follows the power loss that removes a provisional entry.
+			isSettled := record.Name == "" || record.IsOwn || record.ArrivalTime != 0 || m.session.now().Sub(record.ModTime) > writebackDelay
 			defer m.lock()()
 			cached := m.records[ref]
-			cached.isOutdated = err != nil
+			cached.isOutdated = err != nil || !isSettled
 			m.records[ref] = cached
 			return err
 		})
@@ -132,10 +139,10 @@ func (m *Member) markOutdated(ctx context.Context, kinds []bool) error {
 	cursors, listedKinds, knownCount := m.cursors, m.listedKinds, len(m.records)
 	unlock()
 	// An entry of a listing is as long as four notes, and each of 256 directories costs as much as three entries.
-	noted, next, isComplete, err := m.ReadFeeds(ctx, cursors, 4*knownCount+12*min(knownCount, 256)+1024)
+	changes, err := m.readFeeds(ctx, cursors, 4*knownCount+12*min(knownCount, 256)+1024)
 	if err != nil {
 		return err
-	} else if !isComplete {
+	} else if !changes.isComplete {
 		listedKinds = nil
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(kinds), func(isTag bool) bool { return slices.Contains(listedKinds, isTag) })
@@ -152,38 +159,25 @@ func (m *Member) markOutdated(ctx context.Context, kinds []bool) error {
 		cached.isOutdated = true
 		m.records[ref] = cached
 	}
-	for _, ref := range noted {
-		if slices.Contains(listedKinds, ref.IsTag) {
+	for _, note := range changes.notes {
+		if !note.Ref.Digest.IsZero() && slices.Contains(listedKinds, note.Ref.IsTag) {
+			markRef(note.Ref)
+		}
+	}
+	for ref := range m.records {
+		// After a rollback of the disk, another entry can have the size of a durable one.
+		index := slices.Index(unlisted, ref.IsTag)
+		if changes.hasLostCursor || (index >= 0 && listings[index][ref].Name == "") {
 			markRef(ref)
 		}
 	}
-	for index, isTag := range unlisted {
-		for ref := range m.records {
-			if _, isListed := listings[index][ref]; ref.IsTag == isTag && !isListed {
-				markRef(ref)
-			}
-		}
-		for ref, info := range listings[index] {
-			if !m.hasCachedHead(ref, info.Size) {
+	for _, listing := range listings {
+		for ref, info := range listing {
+			if end := m.records[ref].entry.End; end == 0 || info.Size < end || info.Size >= end+commitlog.WindowSize {
 				markRef(ref)
 			}
 		}
 	}
-	m.cursors, m.listedKinds = next, slices.Concat(listedKinds, unlisted)
+	m.cursors, m.listedKinds = changes.next, slices.Concat(listedKinds, unlisted)
 	return nil
-}
-
-// hasCachedHead reports whether a record of size bytes must have the cached head. After a power loss, a saved entry can have the size
-// of a provisional one. That one is not saved, and so at least one member would show a difference.
-func (m *Member) hasCachedHead(ref commitlog.RefID, size int64) bool {
-	cached := m.records[ref]
-	entry, err := decodeEntry(ref, cached.entry, cached.arrivalTime)
-	if err != nil || entry.Name == "" || entry.IsRepeat || size < entry.End || size >= entry.End+commitlog.WindowSize {
-		return false
-	}
-	if cached.isOwnEntry || cached.arrivalTime != 0 {
-		return true
-	}
-	other, _ := decodeEntry(ref, cmp.Or(m.GetPeer(), &Member{}).records[ref].entry, 0)
-	return other.GetMove().Head == entry.GetMove().Head && other.IsOnPeer != entry.IsOnPeer
 }

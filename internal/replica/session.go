@@ -51,6 +51,7 @@ type Session struct {
 	stored         []byte
 	storedServers  []serverState
 	storedFindings []finding
+	storedSnapshot commitlog.Snapshot
 	storedTagCount int
 	forbidsFlags   bool
 	// attempt has the background requests of the current attempt at an operation, and writes those that outlive it.
@@ -60,6 +61,8 @@ type Session struct {
 	mutex sync.Mutex
 	// snapshot is the newest one that counts.
 	snapshot commitlog.Snapshot
+	// order is the result of getOrder, or 0.
+	order int64
 }
 
 // Member is the server at one URL. It may be out of service, or no member of the snapshot.

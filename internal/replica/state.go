@@ -187,7 +187,7 @@ func loadSession(config backend.Config) (*Session, error) {
 		}
 		s.Members = append(s.Members, m)
 	}
-	s.storedTagCount = s.countSeenTags()
+	s.storedTagCount, s.storedSnapshot = s.countSeenTags(), s.snapshot
 	return s, nil
 }
 

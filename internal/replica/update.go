@@ -220,13 +220,22 @@ func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, ta
 		next.Losses = slices.Delete(next.Losses, index, index+1)
 	}
 	_, now := s.GetTimeBounds()
+	order := s.getOrder()
+	for _, m := range s.Members {
+		unlock := m.lock()
+		for ref, cached := range m.records {
+			entry, _ := decodeEntry(ref, cached.entry, 0) // a malformed entry is none
+			order = max(order, entry.GetMove().Order)
+		}
+		unlock()
+	}
 	hasIntactPeer := slices.ContainsFunc(begun.Members, func(member commitlog.Membership) bool { return member.StaleReasons == 0 })
-	next.Losses = append(next.Losses, commitlog.Loss{UnixTime: max(0, now), HadIntactPeer: hasIntactPeer})
+	next.Losses = append(next.Losses, commitlog.Loss{UnixTime: max(0, now), Order: order, HadIntactPeer: hasIntactPeer})
 	err := s.publishSnapshot(ctx, next, func() error {
 		// The bases follow the copy, so a disk snapshot from before this check lacks them, and makes the entries void.
 		if err := s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *Member) error {
 			positions := m.listPositionsToCheck()
-			replies, err := m.Client.RunBatch(ctx, 0, listPositionReads(positions)...)
+			replies, err := m.RunBatch(ctx, 0, listPositionReads(positions)...)
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -102,7 +103,7 @@ func (m *Member) startVerification() {
 			return nil
 		}
 		positions := m.listPositionsToCheck()
-		replies, err := m.Client.RunBatch(check.ctx, 0, listPositionReads(positions)...)
+		replies, err := m.RunBatch(check.ctx, 0, listPositionReads(positions)...)
 		if err != nil {
 			return err
 		}
@@ -130,7 +131,7 @@ func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witne
 		return nil, nil
 	}
 	subject := len(snapshot.Members) - 1 - index
-	replies, err := m.Client.RunBatch(ctx, 0, newOptionalStat(m.GetWitnessPath()))
+	replies, err := m.RunBatch(ctx, 0, newOptionalStat(m.GetWitnessPath()))
 	if err != nil {
 		return nil, err
 	}
@@ -255,9 +256,12 @@ func (s *Session) SendWitness(records ...Record) {
 	for index, member := range s.GetSnapshot().Members {
 		witness.Epochs[index], witness.Positions[index] = member.Epoch, records[index].view.own
 	}
+	// The first server's entry has no upper bound of its time.
+	_, now := s.GetTimeBounds()
+	arrivalTime := cmp.Or(records[len(records)-1].GetMove().LatestTime, max(now, 1))
 	for _, m := range s.ListUsable() {
 		m.AppendUnsynced(m.GetWitnessPath(), witness.Encode())
-		m.AppendUnsynced(m.GetRecordPath(witness.Ref), commitlog.EncodeConfirmation(m.GenerateID(), records[m.GetIndex()].view.entry.Nonce))
+		m.AppendUnsynced(m.GetRecordPath(witness.Ref), commitlog.EncodeConfirmation(m.GenerateID(), records[m.GetIndex()].view.entry.Nonce, arrivalTime))
 	}
 }
 
@@ -266,7 +270,7 @@ func (m *Member) AppendUnsynced(path string, data []byte) {
 	m.session.writes.Go(func() {
 		ctx, cancel := context.WithTimeout(m.session.writes.ctx, optionalWriteTimeout)
 		defer cancel()
-		_, _ = m.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationAppend, Path: path, Data: data, IsUnsynced: true, SkipsReply: true})
+		_, _ = m.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationAppend, Path: path, Data: data, IsUnsynced: true, SkipsReply: true})
 	})
 }
 

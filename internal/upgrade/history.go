@@ -32,6 +32,8 @@ type move struct {
 	*arrival
 	name     string
 	sequence int64
+	// order is commitlog.Move.Order. The moves of one entry share it.
+	order int64
 	// followsGap is set if the ref may have had other heads before this one, which the record lacks.
 	followsGap bool
 }
@@ -114,14 +116,14 @@ func (h *historyScan) addRecord(record *lengthlog.Record) {
 			h.repairSlices = append(h.repairSlices, oldSlice{next, h.server})
 		}
 	}
-	origin := remote.GetOrigin(record)
+	origin, order := remote.GetOrigin(record), int64(len(h.moves)+1)
 	for _, update := range record.Updates {
 		next, earlier := holder{update.Head, oldSlice{update.Slice, h.server}}, h.refs[update.Name]
 		if outcome != lengthlog.Accepted || len(earlier) > 0 && earlier[len(earlier)-1].Head == update.Head {
 			h.otherHolders = append(h.otherHolders, next)
 			continue
 		}
-		added := &move{holder: next, arrival: arrived, name: update.Name, followsGap: origin.FollowsGap()}
+		added := &move{holder: next, arrival: arrived, name: update.Name, order: order, followsGap: origin.FollowsGap()}
 		h.moves, h.refs[update.Name] = append(h.moves, added), append(earlier, added)
 	}
 	if origin.HasComparedServers() {

@@ -26,7 +26,7 @@ func (c *converter) translateMoves(moves []*move) []commitlog.Move {
 	for index, next := range moves {
 		head := c.commits[slice.Abbreviate(next.Head)]
 		converted[index] = commitlog.Move{
-			Kind: commitlog.MoveUpgrade, Sequence: next.sequence, Head: next.Head, Generation: head.generation,
+			Kind: commitlog.MoveUpgrade, Sequence: next.sequence, Order: next.order, Head: next.Head, Generation: head.generation,
 			Slice: head.link.Address, IsMirrored: len(c.servers) == 2, Author: next.author[:min(len(next.author), replica.MaxAuthorSize)],
 		}
 		if index > 0 && !next.followsGap {

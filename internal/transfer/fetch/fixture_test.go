@@ -197,7 +197,7 @@ func (f *fleet) moveRef(name string, head object.Hash, address slice.Address) (m
 		if m, record := f.session.Members[index], records[0]; len(records) == len(f.Servers) && !f.omitsConfirmation {
 			extent := mustReturn(m.ReadExtent(f.t.Context(), m.GetRecordPath(record.Ref), max(records[index].Start-commitlog.LookbehindSize, 0), 1<<20))
 			accepted := extent.Decode().Accepted
-			MustSucceed(f.t, m.Client.Append(f.t.Context(), m.GetRecordPath(record.Ref), commitlog.EncodeConfirmation(m.GenerateID(), accepted[len(accepted)-1].Nonce)))
+			MustSucceed(f.t, m.Client.Append(f.t.Context(), m.GetRecordPath(record.Ref), commitlog.EncodeConfirmation(m.GenerateID(), accepted[len(accepted)-1].Nonce, 1)))
 		}
 	}
 	f.heads[name] = head

@@ -294,7 +294,7 @@ func (l *leader) pushMerge(ctx context.Context, merged object.Hash) (push.Result
 				if err == nil {
 					isClaimed.Store(!slices.ContainsFunc(ids, func(id codec.ID) bool {
 						o := l.queue.byID[id]
-						return o == nil || o.isCancelled || !slices.Contains(o.claims, l.id)
+						return o == nil || o.isDoubtful || o.isCancelled || !slices.Contains(o.claims, l.id)
 					}))
 					return nil
 				} else if err = retry.WaitAfterFailure(ctx, err); err != nil {

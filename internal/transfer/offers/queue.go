@@ -18,6 +18,8 @@ const (
 	// windowSize is how far before the end of the file a sync starts to read. An earlier offer that is pending has an author who leads.
 	windowSize = 2 << 10
 	readSize   = 32 << 10
+	// minItemSize is that of a claim or a cancellation of one offer.
+	minItemSize = 29
 	// maxOfferAge makes a sync ignore the offers of syncs that were killed long before it.
 	maxOfferAge = time.Minute
 )
@@ -44,7 +46,7 @@ type queue struct {
 // offer is an offer with what the later items say about it.
 type offer struct {
 	commitlog.Item
-	isOld, isCancelled, isRejected bool
+	isOld, isDoubtful, isCancelled, isRejected bool
 	// claims are the attempts that have claimed it before any cancellation.
 	claims []codec.ID
 	// receipt is the one with the most servers that says that it is merged.
@@ -52,7 +54,7 @@ type offer struct {
 }
 
 func (o *offer) isPending() bool {
-	return !o.isOld && !o.isCancelled && !o.isRejected && o.receipt == nil
+	return !o.isOld && !o.isDoubtful && !o.isCancelled && !o.isRejected && o.receipt == nil
 }
 
 // openQueue returns an empty view near the end of the file.
@@ -92,14 +94,14 @@ func (q *queue) update(ctx context.Context, item *commitlog.Item, now time.Time)
 		known := q.extent.Data[max(0, len(q.extent.Data)-commitlog.AnchorSize-1):]
 		read := transport.NewReadRequest(q.path, q.extent.GetEnd()-int64(len(known)), length)
 		read.IsOptional, read.ZeroesBadSectors = true, true
-		replies, err := q.member.Client.RunBatch(ctx, 0, append(writes, read)...)
+		replies, err := q.member.RunBatch(ctx, 0, append(writes, read)...)
 		if err != nil {
 			return err
 		}
 		data := replies[len(writes)].Data
 		if writes = nil; !bytes.HasPrefix(data, known) || (len(data) == 0 && q.extent.Offset > 0) {
 			// The file has been deleted or shortened.
-			next, err := q.member.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: q.path, IsOptional: true})
+			next, err := q.member.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: q.path, IsOptional: true})
 			if err != nil {
 				return err
 			}
@@ -110,6 +112,12 @@ func (q *queue) update(ctx context.Context, item *commitlog.Item, now time.Time)
 		q.extent.Data = append(q.extent.Data, data[len(known):]...)
 		start := q.parsedLength
 		for end, next := range commitlog.IterateItems(q.extent.Data[start:]) {
+			// Invalid bytes may have been a claim or a cancellation of any earlier offer.
+			if q.parsedLength > 0 && start+end-len(next.Encode())-q.parsedLength >= minItemSize {
+				for _, o := range q.offers {
+					o.isDoubtful = o.isDoubtful || !o.isCancelled
+				}
+			}
 			q.parsedLength = start + end
 			// An offer that arrives during the sync is recent, whatever its author's clock shows.
 			q.addItem(next, q.extent.Offset+int64(q.parsedLength) <= q.initialSize && now.Sub(time.Unix(next.UnixTime, 0)) > maxOfferAge)

@@ -377,7 +377,7 @@ func (s *Sync) cancelIn(ctx context.Context, q *queue, ids []codec.ID) backend.C
 		var isClaimed, isMerged bool
 		for _, id := range ids {
 			o := q.byID[id]
-			isClaimed = isClaimed || o == nil || slices.ContainsFunc(o.claims, func(claim codec.ID) bool { return q.claims[claim] })
+			isClaimed = isClaimed || o == nil || o.isDoubtful || slices.ContainsFunc(o.claims, func(claim codec.ID) bool { return q.claims[claim] })
 			isMerged = isMerged || (o != nil && o.receipt != nil && o.Head == s.upload.Head)
 		}
 		switch {

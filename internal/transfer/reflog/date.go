@@ -148,13 +148,7 @@ func searchRecord(ctx context.Context, m *replica.Member, record replica.Record,
 			return nil, err
 		}
 	}
-	// A push reads the record before it takes its time. A modification time counts unless it shows that the server's clock is slow.
 	result.current.tightenLatest(result.record.ArrivalTime)
-	if modTime := record.ModTime.Unix(); !result.next.Head.IsZero() && result.next.EarliestTime >= result.current.EarliestTime {
-		result.current.tightenLatest(result.next.EarliestTime)
-	} else if result.current.LatestTime == 0 && modTime+replica.MaxClockSkew >= result.current.EarliestTime {
-		result.current.tightenLatest(modTime)
-	}
 	return result, nil
 }
 

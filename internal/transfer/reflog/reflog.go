@@ -204,71 +204,66 @@ func hasLossBetween(losses []commitlog.Loss, start, end int64) bool {
 
 // sortNewestFirst orders moves by time. The moves of one ref, which are adjacent and newest first, keep their order whatever the clocks show.
 func sortNewestFirst(moves []*move) []*move {
-	times := make(map[*move]int64, len(moves))
+	times, orders := make(map[*move]int64, len(moves)), make(map[*move]int64, len(moves))
 	for index, next := range moves {
-		if times[next] = next.EarliestTime; index > 0 && moves[index-1].name == next.name {
-			times[next] = min(times[next], times[moves[index-1]])
+		if times[next], orders[next] = next.EarliestTime, next.Order; index > 0 && moves[index-1].name == next.name {
+			times[next], orders[next] = min(times[next], times[moves[index-1]]), min(orders[next], orders[moves[index-1]])
 		}
 	}
-	slices.SortStableFunc(moves, func(a, b *move) int { return cmp.Compare(times[b], times[a]) })
+	slices.SortStableFunc(moves, func(a, b *move) int {
+		return cmp.Or(cmp.Compare(times[b], times[a]), cmp.Compare(orders[b], orders[a]))
+	})
 	return moves
 }
 
-// ListServerMoves implements backend.HistoryReader. Only the bounds of their times order the moves of different refs.
-func (r Reader) ListServerMoves(ctx context.Context) ([]backend.ServerMoves, error) {
+// ListServerMoves implements backend.HistoryReader.
+func (r Reader) ListServerMoves(ctx context.Context, isOldest func(head backend.Head, generation int64) bool) ([]backend.ServerMoves, error) {
 	var servers map[*replica.Member]refMoves
 	if err := r.readRefs(ctx, backend.Patterns{"*"}, func(ctx context.Context, refs replica.Refs) (err error) {
-		servers, err = r.readAllMoves(ctx, refs, func(int, *move) bool { return false })
+		mayOmit := isOldest != nil && len(r.session.GetSnapshot().Losses) == 0
+		servers, err = r.readAllMoves(ctx, refs, func(_ int, oldest *move) bool {
+			return mayOmit && isOldest(backend.Head{Name: oldest.name, Commit: oldest.Head}, oldest.Generation)
+		})
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	// The first server's entry of a push has no upper bound, and the second's has.
-	latestTimes := map[backend.Head]int64{}
-	for _, refs := range servers {
-		for _, next := range slices.Concat(slices.Collect(maps.Values(refs))...) {
-			head := backend.Head{Name: next.name, Commit: next.Head}
-			latestTimes[head] = max(latestTimes[head], next.LatestTime)
-		}
-	}
-	results := make([]backend.ServerMoves, len(r.session.Members))
+	results, losses := make([]backend.ServerMoves, len(r.session.Members)), r.session.GetSnapshot().Losses
 	for index, m := range r.session.Members {
 		var all []*move
 		for _, name := range slices.Sorted(maps.Keys(servers[m])) {
-			latest := int64(math.MaxInt64 / 2)
-			for _, next := range servers[m][name] {
-				next.tightenLatest(latestTimes[backend.Head{Name: name, Commit: next.Head}])
-				next.LatestTime, latest, all = cmp.Or(next.LatestTime, latest), next.EarliestTime, append(all, next)
+			slices.Reverse(servers[m][name])
+			// A move that a repair has taken from another ref keeps its own order.
+			for moveIndex, next := range servers[m][name][min(1, len(servers[m][name])):] {
+				next.Order = max(next.Order, servers[m][name][moveIndex].Order)
 			}
+			all = append(all, servers[m][name]...)
 		}
-		if servers[m] != nil {
-			results[index] = orderMoves(sortNewestFirst(all), r.session.GetSnapshot().Losses)
+		slices.SortStableFunc(all, func(a, b *move) int { return cmp.Compare(a.Order, b.Order) })
+		if result := &results[index]; servers[m] != nil {
+			result.IsUsable, result.LossCount = true, 2*len(losses)
+			for moveIndex, next := range all {
+				ordered := backend.OrderedMove{Head: backend.Head{Name: next.name, Commit: next.Head}, Order: moveIndex, LossCount: countLosses(losses, next)}
+				if moveIndex > 0 && all[moveIndex-1].Order == next.Order {
+					ordered.Order = result.Moves[moveIndex-1].Order
+				}
+				result.Moves = append(result.Moves, ordered)
+			}
 		}
 	}
 	return results, nil
 }
 
-// orderMoves gives moves, which are newest first, a greater order wherever all earlier ones have certainly ended.
-func orderMoves(moves []*move, losses []commitlog.Loss) backend.ServerMoves {
-	result := backend.ServerMoves{IsUsable: true, LossCount: len(losses)}
-	order, latest := 0, int64(math.MinInt64/2)
-	for _, next := range slices.Backward(moves) {
-		if next.EarliestTime > latest+replica.MaxClockSkew {
-			order++
+// countLosses returns backend.OrderedMove.LossCount. A push to one server may follow a lost one, however long before the repair it was.
+func countLosses(losses []commitlog.Loss, next *move) (count int) {
+	for _, loss := range losses {
+		// The order of an upgraded move is its rank on one server.
+		if isUpgraded := next.Kind == commitlog.MoveUpgrade; (isUpgraded && next.EarliestTime >= loss.UnixTime) || (!isUpgraded && next.Order > loss.Order) {
+			count += 2
 		}
-		latest = max(latest, next.LatestTime)
-		ordered := backend.OrderedMove{Head: backend.Head{Name: next.name, Commit: next.Head}, Order: order}
-		// The push that has replaced a lost one may have gone to the other server long before the repair.
-		for _, loss := range losses {
-			if next.EarliestTime >= loss.UnixTime {
-				ordered.LossCount += 2
-			}
-		}
-		if len(losses) > 0 && ordered.LossCount == 0 && !next.IsMirrored {
-			ordered.LossCount = 1
-		}
-		result.Moves = append(result.Moves, ordered)
 	}
-	result.LossCount *= 2
-	return result
+	if len(losses) > 0 && !next.IsMirrored {
+		return max(count, 1)
+	}
+	return count
 }

@@ -219,12 +219,14 @@ func writeRecords(remote *replicatest.Remote, name string, times []int64) (heads
 		id := newID(name, index)
 		move := commitlog.Move{
 			Kind: commitlog.MovePush, Sequence: int64(index + 1), Head: object.Hash(slices.Repeat(id[:], 4)), Generation: int64(index + 1),
-			Previous: slice.Abbreviate(previous), Slice: slice.Address{Pack: id, Length: 9000, Digest: id}, EarliestTime: unixTime, Author: "lab17@instrument",
+			Previous: slice.Abbreviate(previous), Slice: slice.Address{Pack: id, Length: 9000, Digest: id}, EarliestTime: unixTime,
+			Order: 1000 * unixTime, Author: "lab17@instrument",
 		}
 		for serverIndex, record := range records {
 			record = append(record, commitlog.EncodeBarrier(id)...)
 			base := commitlog.Position{Offset: int64(len(record)), Anchor: commitlog.GetAnchor(id)}
 			records[serverIndex] = append(record, MustReturn(commitlog.EncodeEntry(newID(id), base, commitlog.Update{Name: name, Moves: []commitlog.Move{move}}.Encode()))...)
+			records[serverIndex] = append(records[serverIndex], commitlog.EncodeConfirmation(id, newID(id), unixTime)...)
 			move.LatestTime = unixTime
 		}
 		previous, heads = move.Head, append(heads, move.Head)
