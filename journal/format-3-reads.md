@@ -33,12 +33,24 @@ cache read whole runs: 82 MB a day for both servers. With a list of links that a
 
 | decision | alternative | measured |
 |---|---|---|
-| Records give their own hashes, so a large slice's table is not read | tables are 40 bytes an object, 80 KB for 2,000 | 3.6 KB of index for one push of 2,000 values, 15.5 KB for ten |
+| Records give their own hashes, so a large slice's table is not read | tables are 40 bytes an object, 80 KB for 2,000 | 3.6 KB of index for one push of 2,000 values. Ten pushes take 13 KB, and 20 KB through `pull`; 24 KB before the seen sequence sized the read of the record |
 | Read a ref's record once a slice links to the same ref | one round trip for each push | 16 round trips for 810 pushes on three branches |
 | That read passes slices that the walk already has | my first version stopped there, at each merge | 131 round trips before; 126 and 20 for a deferred history |
 | No progress file: commits are stored last, and four table entries sample a part | a file of 400,000 digests at 1.5 TB | an interrupted fetch and its resumption read 0.7% more than the records |
 | One second of the link in flight, and a flush every 2 s | 16 MiB and no flush: concurrent requests end together, and a kill at 90% of 5 MB lost everything | 1.3 MB is read again. A fast link pays one round trip |
 | A history beyond the eager limit is discarded, and sequences predict that | keeping the part that was read | see `log` below; a lazy clone of 336 pushes fell from 244 to 8 KB |
+
+## Seeing is not saving
+
+**Wrong guess:** that a head on both members could be recorded as saved. The second server gets an entry once that is durable on the first, but its own entry may be unsynced, and a killed
+writer leaves no note. A later push trusted that record and exited 0. The simulation reported a broken first promise in 10 of 400 schedules.
+
+| option | result |
+|---|---|
+| Only an own push counts | Safe, but `status` in a new clone is never saved, and each follower's first `sync` after a move writes to a shared record. |
+| The witness | Only the newest few can be found. |
+| The age of the record | No proof after a failed fsync. |
+| **An unsynced confirmation of 27 bytes in the record, sent with the witness** | Chosen. No round trip and no fsync. Its loss only makes a later push repeat the move. |
 
 ## Lookups
 
@@ -71,4 +83,5 @@ merges, a branch with pushes of 35 values of 16 bytes, and one push of a million
 
 - A whole history costs one request and about 750 bytes for each push, or more where small neighbours are coalesced. Format 2 embedded the commits of 64 pushes in a header. Only an ancestry index avoids that.
 - The export from one large push misses its target of 4 MB, because a part's table has 3 MB. Reading the records beside the first hit would avoid it.
-- A download does not restart on the other server if the first is slow. Only large ones share their requests between the two.
+- One extent of up to 4 MiB stays on a slow server if the other has served nothing yet, since only a completed request shows a rate.
+- A full clone downloads a value whose loss was accepted, and which a repair has restored since, only when a command reads it. Format 2 fetched those once in each epoch.

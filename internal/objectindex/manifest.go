@@ -149,6 +149,9 @@ func (x *Index) listRuns(ctx context.Context) (runs []*run, err error) {
 // selectRuns returns the view of the listed runs that are intact and belong to the current record.
 // It verifies cursors only after the listing, so that it never combines runs of two records.
 func (x *Index) selectRuns(ctx context.Context, listed []*run) (*view, error) {
+	if len(listed) == 0 {
+		return newView(nil)
+	}
 	manifest, err := x.loadManifest(ctx)
 	if err != nil {
 		return nil, err

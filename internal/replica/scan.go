@@ -14,6 +14,9 @@ const (
 	maxScanSize = 1 << 20
 )
 
+// typicalPushSize is the bytes that a push adds to a record: a barrier, an entry, a confirmation, and perhaps a receipt.
+const typicalPushSize = 464
+
 // readEntries returns the accepted entries that start in [start, end), oldest first.
 func (m *Member) readEntries(ctx context.Context, ref commitlog.RefID, start, end int64) (entries []Entry, _ error) {
 	offset := max(0, start-commitlog.LookbehindSize)
@@ -46,12 +49,16 @@ func (m *Member) readEntries(ctx context.Context, ref commitlog.RefID, start, en
 // IterateEntries yields last, which is an entry of ref unless it is zero, and then the earlier accepted entries, newest first.
 // Its reads grow from 2 KB to 1 MiB. It yields an error last.
 func (m *Member) IterateEntries(ctx context.Context, ref commitlog.RefID, last Entry) iter.Seq2[Entry, error] {
+	return m.iterateEntries(ctx, ref, last, 2*probeSize)
+}
+
+func (m *Member) iterateEntries(ctx context.Context, ref commitlog.RefID, last Entry, firstSize int64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		if last.Name == "" || !yield(last, nil) {
 			return
 		}
 		// No entry fits before one that starts in the first window.
-		for end, size := last.Start, int64(2*probeSize); end > 0 && last.Start >= commitlog.WindowSize; end, size = end-size, min(4*size, maxScanSize) {
+		for end, size := last.Start, firstSize; end > 0 && last.Start >= commitlog.WindowSize; end, size = end-size, min(4*size, maxScanSize) {
 			entries, err := m.readEntries(ctx, ref, max(0, end-size), end)
 			if err != nil {
 				yield(Entry{}, err)
@@ -124,6 +131,11 @@ func getFirstSequence(entry Entry) int64 { return entry.Moves[0].Sequence }
 // IterateMoves yields the moves of ref up to maxSequence, newest first. A move that an entry repeats is yielded once. It starts at
 // the cached record if that has reached maxSequence, and otherwise reads the record. It yields an error last.
 func (m *Member) IterateMoves(ctx context.Context, ref commitlog.RefID, maxSequence int64) iter.Seq2[commitlog.Move, error] {
+	return m.IterateExpectedMoves(ctx, ref, maxSequence, 0)
+}
+
+// IterateExpectedMoves is IterateMoves for a caller that will probably stop after expectedCount moves. One read then has them all.
+func (m *Member) IterateExpectedMoves(ctx context.Context, ref commitlog.RefID, maxSequence, expectedCount int64) iter.Seq2[commitlog.Move, error] {
 	return func(yield func(commitlog.Move, error) bool) {
 		var err error
 		record := m.GetCachedRecord(ref)
@@ -138,7 +150,8 @@ func (m *Member) IterateMoves(ctx context.Context, ref commitlog.RefID, maxSeque
 			yield(commitlog.Move{}, err)
 			return
 		}
-		for entry, err := range m.IterateEntries(ctx, ref, last) {
+		firstSize := min(max(min(expectedCount, maxScanSize)*typicalPushSize, 2*probeSize), maxScanSize)
+		for entry, err := range m.iterateEntries(ctx, ref, last, firstSize) {
 			if err != nil {
 				yield(commitlog.Move{}, err)
 				return

@@ -70,6 +70,7 @@ func NewDownloader(session *replica.Session, cache backend.Cache, options Option
 	d := &Downloader{session: session, options: options, connectSlot: semaphore.NewWeighted(1), isWarned: map[string]bool{}}
 	d.Reader = objectcache.Reader{Cache: cache, Losses: cmp.Or(session.Config.Local.Graph.GetLosses(), loss.NewSet()), Source: d}
 	d.finder = d.newFinder()
+	d.hasRefreshed.Store(options.IsStrict) // Its caller checks the snapshot itself.
 	return d
 }
 

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -41,6 +42,8 @@ type finder struct {
 	locations map[codec.ID][]objectindex.Location
 	// commitLinks has a slice for some commits, by their abbreviations.
 	commitLinks map[codec.ID]Target
+	// uploadsByPart has the last slice of the upload of some parts with commits.
+	uploadsByPart map[sliceID]slice.Address
 	// childLocations has, for the parents of the commits that were found by hash, the location of their child.
 	childLocations map[object.Hash]objectindex.Location
 	packs          map[codec.ID]packUsage
@@ -54,7 +57,7 @@ func newFinder(listHeads func() []Target, local object.Reader, isStrict bool) *f
 	return &finder{
 		listHeads: listHeads, local: local, isStrict: isStrict, searchSlot: semaphore.NewWeighted(1), search: search{isVisited: map[sliceID]bool{}, isExhausted: map[boundary]bool{}},
 		locations: map[codec.ID][]objectindex.Location{}, commitLinks: map[codec.ID]Target{}, packs: map[codec.ID]packUsage{},
-		childLocations: map[object.Hash]objectindex.Location{},
+		childLocations: map[object.Hash]objectindex.Location{}, uploadsByPart: map[sliceID]slice.Address{},
 	}
 }
 
@@ -94,11 +97,23 @@ func (f *finder) addCommitLinks(targets []Target) {
 	defer f.mutex.Unlock()
 	if len(f.commitLinks) > maxCommitLinkCount {
 		clear(f.commitLinks)
+		clear(f.uploadsByPart)
 	}
 	for _, target := range targets {
 		if !target.IsPart() && !target.Address.IsZero() {
 			f.commitLinks[target.Commit] = target
+		} else if target.Address.CommitLength > 0 {
+			f.uploadsByPart[getSliceID(target.Address)] = target.upload
 		}
+	}
+}
+
+// replaceParts replaces each part among targets by its upload, if that is known. Only the upload links to the other commits.
+func (f *finder) replaceParts(targets []Target) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, target := range targets {
+		targets[index].Address = cmp.Or(f.uploadsByPart[getSliceID(target.Address)], target.Address)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -27,6 +28,19 @@ func ListSeenHeads(members ...*replica.Member) []Target {
 		return cmp.Or(cmp.Compare(b.time, a.time), a.GetRef().Compare(b.GetRef()), cmp.Compare(b.Sequence, a.Sequence), a.Head.Compare(b.Head))
 	})
 	return slices.CompactFunc(heads, func(a, b Target) bool { return a.Address == b.Address && a.Head == b.Head })
+}
+
+// newSequenceFinder returns a function that gives the sequence of the seen move of a ref. For any other ref, of which the clone may have
+// any part through merges, the result exceeds every sequence.
+func newSequenceFinder(session *replica.Session) func(commitlog.RefID) int64 {
+	getSequences := sync.OnceValue(func() map[commitlog.RefID]int64 {
+		sequences := map[commitlog.RefID]int64{}
+		for _, head := range ListSeenHeads(session.Members...) {
+			sequences[head.GetRef()] = max(sequences[head.GetRef()], head.Sequence)
+		}
+		return sequences
+	})
+	return func(ref commitlog.RefID) int64 { return cmp.Or(getSequences()[ref], codec.MaxInt) }
 }
 
 func getUnreferencedFileName(session *replica.Session) string {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/catalog"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectcache"
@@ -14,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // maxGapCount is the number of gaps between cached commits that FetchHistory fills one after another. It then reads those commits again.
@@ -47,6 +49,7 @@ func (d *Downloader) fetchAncestors(ctx context.Context, commits []object.Hash, 
 	if err != nil {
 		return err
 	}
+	f.replaceParts(located)
 	_, err = d.FetchCommits(ctx, append(roots, located...), limits)
 	return err
 }
@@ -87,19 +90,45 @@ func (d *Downloader) Locate(ctx context.Context, hashes []object.Hash) (map[obje
 // stored progress to resume, since it starts at the absent parents of the cached commits.
 func (d *Downloader) FetchHistory(ctx context.Context, commits []object.Hash) error {
 	isVisited, isRequested := map[object.Hash]bool{}, map[object.Hash]bool{}
-	for gapCount := 0; ; gapCount++ {
-		absent, err := d.listAbsentAncestors(ctx, commits, isVisited, false)
-		if absent = slices.DeleteFunc(absent, func(hash object.Hash) bool { return isRequested[hash] }); err != nil || len(absent) == 0 {
+	for gapCount, next := 0, commits; ; gapCount++ {
+		absent, err := d.listAbsentAncestors(ctx, next, isVisited, false)
+		if absent = slices.DeleteFunc(absent, func(p parent) bool { return isRequested[p.hash] }); err != nil || len(absent) == 0 {
 			return err
 		}
-		for _, hash := range absent {
+		next = sliceutil.Map(absent, func(p parent) object.Hash { return p.hash })
+		for _, hash := range next {
 			isRequested[hash], isVisited[hash] = true, false
 		}
-		if err := d.fetchAncestors(ctx, absent, CommitLimits{passesCached: gapCount >= maxGapCount}); err != nil {
+		if gapCount == 0 && len(absent) == 1 {
+			err = d.findPush(ctx, commits, absent[0])
+		}
+		if err == nil {
+			err = d.fetchAncestors(ctx, next, CommitLimits{passesCached: gapCount >= maxGapCount})
+		}
+		if err != nil {
 			return err
 		}
-		commits = absent
 	}
+}
+
+// findPush adds the link to absent if that was the head of a ref whose seen head is one of descendants. An interrupted download of a
+// branch ends at such a commit, and generations ascend in the ref's record, so a search of that needs neither the index nor a table.
+func (d *Downloader) findPush(ctx context.Context, descendants []object.Hash, absent parent) error {
+	heads := slices.DeleteFunc(ListSeenHeads(d.session.Members...), func(t Target) bool { return !slices.Contains(descendants, t.Head) })
+	r, f, err := d.start(ctx)
+	if err != nil || len(heads) == 0 {
+		return err
+	}
+	s, ref := r.servers[0], heads[0].GetRef()
+	return r.run(ctx, s, func(ctx context.Context) error {
+		getGeneration := func(entry replica.Entry) int64 { return entry.Moves[0].Generation }
+		entry, _, err := s.SearchEntries(ctx, ref, s.GetCachedRecord(ref).Entry, getGeneration, absent.maxGeneration)
+		if errors.Is(err, failure.ErrCorrupt) {
+			return nil
+		}
+		f.addCommitLinks(sliceutil.Map(entry.Moves, func(move commitlog.Move) Target { return NewTarget(ref, move) }))
+		return err
+	})
 }
 
 // HasHistory reports whether the cache has all ancestors of commits.
@@ -109,21 +138,27 @@ func (d *Downloader) HasHistory(ctx context.Context, commits []object.Hash) (boo
 }
 
 // listAbsentAncestors walks the cached commits that the graph lacks, and returns their absent parents, except for accepted losses.
-func (d *Downloader) listAbsentAncestors(ctx context.Context, commits []object.Hash, isVisited map[object.Hash]bool, isOneEnough bool) (absent []object.Hash, _ error) {
-	for stack := slices.Clone(commits); len(stack) > 0 && (len(absent) == 0 || !isOneEnough); {
-		hash := stack[len(stack)-1]
-		if stack = stack[:len(stack)-1]; isVisited[hash] || objectcache.HasClosure(d.session.Config.Local.Graph, hash) {
+func (d *Downloader) listAbsentAncestors(ctx context.Context, commits []object.Hash, isVisited map[object.Hash]bool, isOneEnough bool) (absent []parent, _ error) {
+	var stack []parent
+	pushCommits := func(hashes []object.Hash, maxGeneration int64) {
+		for _, hash := range hashes {
+			stack = append(stack, parent{hash, maxGeneration})
+		}
+	}
+	for pushCommits(commits, 0); len(stack) > 0 && (len(absent) == 0 || !isOneEnough); {
+		next := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; isVisited[next.hash] || objectcache.HasClosure(d.session.Config.Local.Graph, next.hash) {
 			continue
 		}
-		isVisited[hash] = true
-		if gap, isGap := d.Losses.FindGap(hash); isGap {
-			stack = append(stack, gap.Ancestors...)
-		} else if commit, err := object.ReadCommit(ctx, d.Cache, hash); errors.Is(err, object.ErrMissing) {
-			absent = append(absent, hash)
+		isVisited[next.hash] = true
+		if gap, isGap := d.Losses.FindGap(next.hash); isGap {
+			pushCommits(gap.Ancestors, gap.MaxGeneration)
+		} else if commit, err := object.ReadCommit(ctx, d.Cache, next.hash); errors.Is(err, object.ErrMissing) {
+			absent = append(absent, next)
 		} else if err != nil {
 			return nil, err
 		} else {
-			stack = append(stack, commit.Parents...)
+			pushCommits(commit.Parents, commit.Generation-1)
 		}
 	}
 	return absent, context.Cause(ctx)

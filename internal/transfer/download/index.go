@@ -22,6 +22,8 @@ import (
 const (
 	// firstSampleCount is the number of objects of a large batch that are looked up first, to find the packs that have many.
 	firstSampleCount = 16
+	// minBulkCount is the size of the smallest batch that is worth the round trips for a pack's index file.
+	minBulkCount = 8
 	// runSearchCost is the bytes of the search of one run for one key: a bucket, and the overhead of two requests.
 	runSearchCost = 1400
 	// minHitCount is the number of objects of a pack that the index must have located before the pack's index file is considered.
@@ -89,7 +91,7 @@ func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary,
 		if err != nil {
 			return boundary{}, err
 		}
-		if !l.isStrict {
+		if !l.isStrict && len(l.missing) >= minBulkCount {
 			if err := l.readPackIndexes(ctx, s, index, locations, len(pending)); err != nil {
 				return boundary{}, err
 			}

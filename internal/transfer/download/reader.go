@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -38,7 +37,7 @@ const (
 	minActiveBytes = 64 << 10
 	// A read of minSplitCount requests, or of minSplitSize bytes, uses both servers.
 	minSplitCount = 2 * maxRequestCount
-	minSplitSize  = maxActiveBytes
+	minSplitSize  = 1 << 20
 )
 
 // server is what the Readers of one Downloader know of a member.
@@ -46,8 +45,10 @@ type server struct {
 	*replica.Member
 	ranges packstore.RangeCache
 	// budget has maxActiveBytes, and a request takes its share of windowSize.
-	budget     *semaphore.Weighted
-	windowSize atomic.Int64
+	budget                  *semaphore.Weighted
+	windowSize, activeBytes atomic.Int64
+	// isSlow puts the server last, once the other has overtaken it.
+	isSlow atomic.Bool
 	// hasFailed puts the server last until it answers again.
 	hasFailed atomic.Bool
 	index     serverIndex
@@ -82,7 +83,7 @@ func NewReader(session *replica.Session, members ...*replica.Member) *Reader {
 }
 
 func newReader(session *replica.Session, servers []*server) *Reader {
-	if len(servers) == 2 && servers[0].hasFailed.Load() && !servers[1].hasFailed.Load() {
+	if len(servers) == 2 && (servers[0].hasFailed.Load() || servers[0].isSlow.Load()) && !servers[1].hasFailed.Load() {
 		servers = []*server{servers[1], servers[0]}
 	}
 	return &Reader{session: session, servers: servers, failures: map[*server]error{}, findings: map[*server]error{}}
@@ -169,6 +170,13 @@ type Extent struct {
 
 func (e *Extent) getStart() int64 { return e.Address.Offset + e.Offset }
 
+func sumExtentLengths(extents []*Extent) (byteCount int64) {
+	for _, extent := range extents {
+		byteCount += extent.Length
+	}
+	return byteCount
+}
+
 // The stages of a read, in which a request covers less and less: one that fails may still have intact parts, in several files.
 const (
 	stageAcrossSlices = iota
@@ -185,25 +193,22 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 	pending := slices.SortedFunc(slices.Values(extents), func(a, b *Extent) int {
 		return cmp.Or(slices.Compare(a.Address.Pack[:], b.Address.Pack[:]), cmp.Compare(a.getStart(), b.getStart()))
 	})
-	var totalSize int64
-	for _, extent := range extents {
-		totalSize += extent.Length
-	}
+	totalSize := sumExtentLengths(extents)
 	r.session.Config.Environment.OnProgress(0, totalSize)
 	steps := [][2]int{{0, stageAcrossSlices}, {0, stageWithinSlice}, {0, stageSingle}, {1, stageAcrossSlices}, {1, stageWithinSlice}, {1, stageSingle}}
 	if len(r.servers) == 1 {
 		steps = steps[:3]
 	} else if !r.servers[1].hasFailed.Load() {
 		slices.SortStableFunc(steps, func(a, b [2]int) int { return a[1] - b[1] })
-		if batches := r.servers[0].coalesceExtents(pending, stageAcrossSlices); len(batches) >= minSplitCount || totalSize >= minSplitSize {
-			// Each server takes the next batch when it has room, so a slow one gets few.
-			var next atomic.Int64
-			group, ctx := errgroup.WithContext(ctx)
-			for index := range r.servers {
-				group.Go(func() error { return r.readBatches(ctx, index, stageAcrossSlices, batches, &next) })
-			}
-			if err := group.Wait(); err != nil {
+		if r.servers[0].isSlow.Load() {
+			steps[0], steps[1] = steps[1], steps[0]
+		} else if batches := r.servers[0].coalesceExtents(pending, stageAcrossSlices); !r.servers[1].isSlow.Load() &&
+			(len(batches) >= minSplitCount || (len(batches) > 1 && totalSize >= minSplitSize)) {
+			slowIndex, err := r.readFromBoth(ctx, batches)
+			if err != nil {
 				return err
+			} else if slowIndex == 0 {
+				steps[0], steps[1] = steps[1], steps[0]
 			}
 		}
 	}
@@ -227,100 +232,4 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 		}
 	}
 	return nil
-}
-
-// batch is the extents of one request, which covers the range from start to end of their pack.
-type batch struct {
-	extents    []*Extent
-	start, end int64
-}
-
-// coalesceExtents groups extents, which are sorted by their location.
-func (s *server) coalesceExtents(extents []*Extent, stage int) (batches []batch) {
-	maxSize := min(max(s.windowSize.Load()/4, minActiveBytes/2), maxBatchSize)
-	for index, extent := range extents {
-		start, end := extent.getStart(), extent.getStart()+extent.Length
-		if index > 0 && stage != stageSingle {
-			last, previous := &batches[len(batches)-1], extents[index-1].Address
-			isSameSlice := previous.Offset == extent.Address.Offset && [4]byte(previous.Digest[:]) == [4]byte(extent.Address.Digest[:])
-			if previous.Pack == extent.Address.Pack && (isSameSlice || stage == stageAcrossSlices) && start-last.end <= maxGapSize && end-last.start <= maxSize {
-				last.extents, last.end = last.extents[:len(last.extents)+1], max(last.end, end)
-				continue
-			}
-		}
-		batches = append(batches, batch{extents[index : index+1], start, end})
-	}
-	return batches
-}
-
-// readBatches reads from the server at index, until next has passed the last of batches.
-func (r *Reader) readBatches(ctx context.Context, index, stage int, batches []batch, next *atomic.Int64) error {
-	s := r.servers[index]
-	return r.run(ctx, s, func(ctx context.Context) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(maxRequestCount)
-		var err error
-		for position := next.Add(1) - 1; err == nil && position < int64(len(batches)); position = next.Add(1) - 1 {
-			size := batches[position].end - batches[position].start
-			weight := min(size*(maxActiveBytes/max(s.windowSize.Load(), minActiveBytes)), maxActiveBytes)
-			if err = s.budget.Acquire(ctx, weight); err == nil {
-				group.Go(func() error {
-					defer s.budget.Release(weight)
-					defer s.measureWindow(r.session.Config.Environment.Now)()
-					return r.readBatch(ctx, index, stage, batches[position])
-				})
-			}
-		}
-		return cmp.Or(group.Wait(), err)
-	})
-}
-
-// measureWindow returns a function that follows a request, and sets s.windowSize from the rate of all requests since now.
-func (s *server) measureWindow(now func() time.Time) func() {
-	startTime, startBytes := now(), s.Client.GetCounters().ReceivedBytes
-	return func() {
-		elapsed := max(now().Sub(startTime), time.Millisecond)
-		size := min((s.Client.GetCounters().ReceivedBytes-startBytes)*int64(windowDuration/time.Millisecond)/elapsed.Milliseconds(), maxActiveBytes)
-		// A short request has too few bytes to show that the link is slow.
-		if size > s.windowSize.Load() || elapsed > 2*windowDuration {
-			s.windowSize.Store(size)
-		}
-	}
-}
-
-func (r *Reader) readBatch(ctx context.Context, index, stage int, b batch) error {
-	s, first := r.servers[index], b.extents[0]
-	var consumeErr error
-	// The listing of a directory is long, and the slice is more likely to be on the other server.
-	options := packstore.ReadOptions{Cache: &s.ranges, SkipsListing: stage != stageWithinSlice}
-	_, err := s.GetPacks().ReadRangeWithOptions(ctx, first.Address, first.Offset, b.end-b.start, options, func(data []byte) (corruption error) {
-		for _, extent := range b.extents {
-			if extent.IsRead {
-				continue
-			}
-			err := extent.Consume(data[extent.getStart()-b.start:][:extent.Length:extent.Length])
-			if _, isLocal := errors.AsType[localError](err); isLocal || (err != nil && !errors.Is(err, failure.ErrCorrupt)) {
-				consumeErr = localError{err}
-				return nil
-			}
-			extent.IsRead, extent.attempts[index].corruption, corruption = err == nil, err, cmp.Or(corruption, err)
-			if extent.IsRead {
-				r.session.Config.Environment.OnProgress(extent.Length, 0)
-			}
-		}
-		return corruption
-	})
-	if errors.Is(err, failure.ErrCorrupt) {
-		first.attempts[index].isExhausted, err = len(b.extents) == 1 && stage != stageAcrossSlices, nil
-	}
-	if err = cmp.Or(consumeErr, err); stage == stageAcrossSlices {
-		// The bytes of a torn or displaced append are no corruption, if another file of the server has the slice.
-		suspects := slices.DeleteFunc(slices.Clone(b.extents), func(e *Extent) bool { return e.attempts[index].corruption == nil })
-		for _, part := range s.coalesceExtents(suspects, stageWithinSlice) {
-			if err == nil {
-				err = r.readBatch(ctx, index, stageWithinSlice, part)
-			}
-		}
-	}
-	return err
 }

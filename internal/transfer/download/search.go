@@ -19,7 +19,7 @@ const (
 	// With up to fewHeadCount seen branches, their slices are searched before the index, whatever the hashes are.
 	fewHeadCount = 4
 	// A table above largeTableSize is searched by range reads, until they have cost as much as the whole. A search counts as
-	// tableSearchCost bytes for each key, and largeTableSize for its two round trips.
+	// tableSearchCost bytes for each key, and largeTableSize for its two round trips. Earlier searches count twice, as more will follow.
 	largeTableSize  = 16 << 10
 	tableSearchCost = 4 << 10
 )
@@ -138,7 +138,7 @@ func (l *lookup) searchLargeTables(ctx context.Context, tables []*largeTable) er
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxPackIndexCount)
 	for _, t := range tables {
-		if t.spentBytes += largeTableSize + int64(len(l.missing))*tableSearchCost; t.spentBytes < t.Header.TableLength {
+		if t.spentBytes += t.spentBytes + largeTableSize + int64(len(l.missing))*tableSearchCost; t.spentBytes < t.Header.TableLength {
 			group.Go(func() error {
 				entries, err := l.reader.searchEntries(groupContext, &Table{Address: t.Address, Header: t.Header}, l.missing)
 				for _, entry := range entries {

@@ -47,18 +47,22 @@ func (d *Downloader) FetchSlices(ctx context.Context, roots []Target) error {
 	local := d.session.Config.Local
 	f := &sliceFetch{Reader: r, store: local.Store, flusher: newFlusher(local.Store, r.session.Config.Environment.Now)}
 	walk := Walk{IsNeeded: func(t Target) bool { return t.IsPart() || !local.Graph.ContainsPrefix(t.Commit[:]) }}
+	walk.getKnownSequence = newSequenceFinder(d.session)
 	walk.Add(roots...)
-	// The records of one round are read beside the headers of the next.
+	// The records of many slices are read together, beside the headers of the next ones.
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(2)
+	var bodies []*Extent
 	for err == nil && !walk.IsDone() {
 		var round []Target
-		var bodies []*Extent
+		var added []*Extent
 		if round, err = walk.takeWithEarlierMoves(groupContext, r, maxMoveCount); err == nil {
-			bodies, err = f.readRound(groupContext, &walk, round)
+			added, err = f.readRound(groupContext, &walk, round)
 		}
-		if err == nil {
-			group.Go(func() error { return r.Read(groupContext, bodies) })
+		if bodies = append(bodies, added...); err == nil && (walk.IsDone() || len(bodies) >= maxRoundCount || sumExtentLengths(bodies) >= maxRoundSize) {
+			full := bodies
+			bodies = nil
+			group.Go(func() error { return r.Read(groupContext, full) })
 		}
 	}
 	if err = cmp.Or(group.Wait(), err); err != nil {

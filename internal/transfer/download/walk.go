@@ -43,6 +43,8 @@ type Target struct {
 	// chainSequence is the sequence of the slice that links to the target, if that is of the same ref. Such a chain suggests that
 	// more of the ref's pushes are needed.
 	chainSequence int64
+	// upload is the slice that links to the target, if that is a part.
+	upload slice.Address
 	// isResumed is set if an earlier fetch has begun to store the target's upload.
 	isResumed bool
 }
@@ -59,7 +61,7 @@ func (t Target) GetRef() commitlog.RefID { return commitlog.RefID{Digest: t.Ref,
 // Follow returns the target of a link in the header of t.
 func (t Target) Follow(link slice.Link) Target {
 	if link.IsPart() {
-		return Target{Link: link, Generation: t.Generation, isResumed: t.isResumed}
+		return Target{Link: link, Generation: t.Generation, isResumed: t.isResumed, upload: t.Address}
 	}
 	next := Target{Link: link, Generation: t.Generation}
 	if !link.Ref.IsZero() && link.Ref == t.Ref {
@@ -73,6 +75,8 @@ func (t Target) Follow(link slice.Link) Target {
 type Walk struct {
 	// IsNeeded, if not nil, selects the targets. The first move that it rejects ends the read of a record. It is called concurrently.
 	IsNeeded func(Target) bool
+	// getKnownSequence, if not nil, returns the move of a ref at which the walk will probably end. It is called concurrently.
+	getKnownSequence func(commitlog.RefID) int64
 	// pending is a stack, so that the links of a round come before the targets that it has left.
 	pending []Target
 	isAdded map[sliceID]bool
@@ -151,8 +155,11 @@ func (w *Walk) AddEarlierMoves(ctx context.Context, r *Reader, targets []Target,
 
 // readMoves returns up to count needed moves of ref, from maxSequence backwards, and the range that is then read without a gap.
 func (w *Walk) readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, maxSequence int64, count int) (moves []Target, read sequenceRange, _ error) {
-	previous := w.readRanges[ref]
-	for move, err := range m.IterateMoves(ctx, ref, maxSequence) {
+	previous, expectedCount := w.readRanges[ref], int64(0)
+	if w.getKnownSequence != nil {
+		expectedCount = min(maxSequence-w.getKnownSequence(ref), int64(count))
+	}
+	for move, err := range m.IterateExpectedMoves(ctx, ref, maxSequence, expectedCount) {
 		if errors.Is(err, failure.ErrCorrupt) {
 			break // The links lead to the same slices.
 		} else if err != nil {

@@ -4,14 +4,21 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/fetch"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
@@ -143,4 +150,65 @@ func TestLongHistoryTakesFewRoundTrips(t *testing.T) {
 		f.RoundTripTime = 40 * time.Millisecond
 		measure("a pull of one push", 3, func() { full.mustFetch(mainName) })
 	})
+}
+
+// slowTransport takes a second for each large read of a pack.
+type slowTransport struct{ transport.Transport }
+
+func (s slowTransport) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	if length > 100_000 && strings.Contains(path, packstore.PackDirectory) {
+		if err := reliable.Sleep(ctx, time.Second); err != nil {
+			return nil, err
+		}
+	}
+	return s.Transport.Read(ctx, path, offset, length)
+}
+
+func TestSlowServerDoesNotDelayALargeFetch(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		f.partSize = 1 << 20
+		f.pushValues(mainName, 40, 200_000)
+		dial := f.Environment.Dial
+		for _, slowURL := range f.URLs {
+			f.Environment.Dial = func(url string, onReceive func(int)) (transport.Transport, error) {
+				opened, err := dial(url, onReceive)
+				if url == slowURL {
+					opened = slowTransport{opened}
+				}
+				return opened, err
+			}
+			for range 4 { // The first server of a fetch is random.
+				start := time.Now()
+				f.newClone(false).mustFetch("*")
+				expectAtMost(t, "milliseconds", time.Since(start).Milliseconds(), 500)
+			}
+		}
+	})
+}
+
+func TestConcurrentLookupsInMoreUnindexedObjectsThanFitInMemory(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	var samples [][]object.Hash
+	var links []slice.Link
+	for part := range 18 {
+		records := make([]slice.Record, 25_000)
+		for index := range records {
+			body := fmt.Append(nil, part, index)
+			records[index] = slice.Record{Hash: object.ComputeHash(object.KindBlob, body), Kind: object.KindBlob, Data: pack.AppendPlainRecord(nil, object.KindBlob, body)}
+		}
+		links = append(links, slice.Link{Address: f.writeSlice("", nil, records)})
+		samples = append(samples, sliceutil.Map(records[:400], func(record slice.Record) object.Hash { return record.Hash }))
+	}
+	head := f.commit(newValues("key", 1, 100))
+	records, _, _ := f.listRecords(head)
+	f.moveRef(mainName, head, f.writeSlice(mainName, links, records))
+	c := f.newClone(true)
+	c.mustFetch("*")
+	MustSucceed(t, c.download(func(ctx context.Context, reader object.Reader) error {
+		return replica.RunParallel(ctx, samples, reader.Prefetch)
+	}))
+	t.Log("bytes:", c.getReceivedBytes())
 }
