@@ -1,11 +1,9 @@
 package merge
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/rules"
 )
@@ -50,12 +48,24 @@ func TestRevertOfAChangeThatOnlyOneBaseHasMerges(t *testing.T) {
 	f.expectContents(f.mustMerge(Options{}, f.addCommit(contents{"k": "ok"}, left), right), contents{"k": "ok"})
 }
 
-func TestKnownIssueFieldThatIsChangedAgainAfterItsRevertIsLost(t *testing.T) {
-	f, options := newFixture(t), Options{Rules: rules.Set{{Pattern: "k", Strategy: rules.JSON}}}
-	heads := f.addRevertedEqualChange(options, `{"a":"ok","b":0}`, `{"a":"faulty","b":0}`)
-	result, err := f.runMerge(options, f.addCommit(contents{"k": `{"a":"faulty","b":0}`}, heads[0]), f.addCommit(contents{"k": `{"a":"ok","b":7}`}, heads[1]))
-	if f.check(err); result.Status != StatusConflict && f.readTree(result.Tree)["k"] != `{"a":"faulty","b":7}` {
-		err = errors.New("the merge lacks the last edit of the field")
+func TestFieldThatIsChangedAgainAfterItsRevertIsNotLost(t *testing.T) {
+	for seed := range 24 { // the hashes decide the order of the steps
+		rule, format := rules.Rule{Pattern: "k", Strategy: rules.JSON}, `{"a":%q,"b":%d,"c":%d}`
+		if seed%4 >= 2 {
+			rule, format = rules.Rule{Pattern: "k", Strategy: rules.CSV, KeyColumns: []string{"id"}}, "id,a,b,c\nx,%s,%d,%d\n"
+		}
+		f, options := newFixture(t), Options{Rules: rules.Set{rule}, AllowsVersion2: seed%2 == 0}
+		heads := f.addRevertedEqualChange(options, fmt.Sprintf(format, "ok", 0, seed), fmt.Sprintf(format, "faulty", 0, seed))
+		addEdit := func(head int, a string, b, c int) object.Hash {
+			return f.addCommit(contents{"k": fmt.Sprintf(format, a, b, c)}, heads[head])
+		}
+		f.expectConflict(options, "k", "common ancestors conflict", addEdit(0, "faulty", 0, seed), addEdit(1, "ok", 7, seed))
+		f.expectConflict(options, "k", "common ancestors conflict", addEdit(0, "faulty", 0, 99), addEdit(1, "ok", 7, seed))
+		f.expectConflict(options, "k", "common ancestors conflict", addEdit(0, "faulty", 0, 99), heads[1])
+		f.expectConflict(options, "k", "", addEdit(0, "faulty", 0, seed), addEdit(1, "ok", 7, seed), addEdit(1, "ok", 0, 99))
+		merged := f.mustMerge(options, addEdit(0, "ok", 0, 99), addEdit(1, "ok", 7, seed))
+		if actual, expected := f.contents[merged]["k"], fmt.Sprintf(format, "ok", 7, 99); actual != expected {
+			t.Errorf("seed %d: without the repeated change, the value is %q, expected %q", seed, actual, expected)
+		}
 	}
-	knownissue.ExpectFailure(t, "RA1", "the merge lacks the last edit", err)
 }

@@ -1,4 +1,4 @@
-# RA1: a change that is made again after its revert is lost (one case open)
+# RA1: a change that is made again after its revert is lost
 
 **Found by** classifying the possibly lost writes of [nested-bases.md](../nested-bases.md). Release 0.4 has it too.
 
@@ -27,4 +27,7 @@ One merge for all bases of a step would be cheaper, but needs a tree operation o
 
 **Test.** `TestChangeThatIsMadeAgainAfterItsRevertIsNotLost` fails without the fix.
 
-**Open.** The check compares whole values. Under a rule, an edit of another field hides the case: `TestKnownIssueFieldThatIsChangedAgainAfterItsRevertIsLost`.
+**Under a rule,** an edit of another field hid the case from that comparison of whole values. `listReappliedElementKeys` applies the same condition to each cell, field or record,
+for the keys under a rule in which a base differs from the base tree. It only adds conflicts, so a clean merge keeps its hash. It reads values only if the two sides differ in that key,
+and commits only for an element that has returned to a base's value. `TestFieldThatIsChangedAgainAfterItsRevertIsNotLost` was an expected failure, and now also has tables,
+edits on both sides, three heads, and a control that must merge.
