@@ -123,7 +123,7 @@ the product. The other verdicts are by reading. This reviewer's own changes to t
 | TF8 | Holds. | The files are equal, and the import takes the safe answer. |
 | UO7 | Holds for a client without earlier state. | Leaving service is the safe answer. No test compares the files of the two histories. |
 | TO1 | Holds for a lab that has stored nothing about markers. | The flag is the safe answer. |
-| UF5 | Holds while an export replaces files atomically, and deletes the old ones. | The exception is macOS, whose exchange is unused. |
+| UF5 | Holds while an export replaces files atomically, and deletes the old ones. | The exception is macOS, whose exchange is unused. Exports now keep that file where they can; the rest stays a known issue. |
 | KB18 | Holds for a second clone until the next pull. | After that pull, and for the deleted key, the history has the evidence: costly, not impossible. |
 | H1 | A choice. | Exit 2 is safe in both histories, but would end most dates of earlier releases. |
 | TW5, UW2 | Costly, not impossible. | Keeping the file, or a conflict, is safe in both histories. Labs would need `--force`. |
@@ -304,8 +304,14 @@ From 7348f2d to 066d768, by reading:
 
 `TestNewURLMustHaveWhatTheOldOneHasAcknowledged` was replaced in a package of format 3, and was not reviewed.
 
-The reviewer changed three tests too, and **nobody else has checked these**. `TestTextsMergeAsUsersSaveThem` and three unreleased digests expect a line break that a merge used to remove.
+The reviewer changed three tests too, which another model then checked. `TestTextsMergeAsUsersSaveThem` and three unreleased digests expect a line break that a merge used to remove.
 The setup of `TestLastWriteOfAKeyWithTwoValuesSurvivesRegularBases` had a merge that lost a write (RA1). It now expects that conflict, and writes the old merge commit itself, with the same hash.
+
+| test | what the second model ran | verdict |
+|---|---|---|
+| `TestLastWriteOfAKeyWithTwoValuesSurvivesRegularBases` | The test before and after 1d8ca57, printing the two heads of its last merge. | Right. Both hashes are equal, so the last assertion sees the same history. The old setup's merge had "ok", although commit 38 wrote "faulty" after every other write that it contains. |
+| `TestReleasedMergesKeepTheirBytes` | All 6,000 merges before and after e02e9e4. | Right. The 3,000 of tables and JSON are equal. Each other difference is a final line break, or one of 46 new conflicts under `settings`. Release 0.4 has none of those three strategies. Its exemption for truncation is now narrower. |
+| `TestTextsMergeAsUsersSaveThem` | By reading. | Right. It still expects exact bytes. The expectation changes only where the base and one side end with a line break, as docs/rules.md states. |
 
 ### Claims
 

@@ -1,7 +1,7 @@
 # The outcome of each known issue of release 0.4
 
 The first 61 rows are the known issues of 0.4 (c9f5b82), in the order of its README. Of those, 11 are fixed, 10 ended by a change of the contract, and 3 are limits that an independent
-[review](fault-test-review.md#after-release-04) has checked. 33 are open, and 4 more are open in part. The other 40 rows were found afterwards.
+[review](fault-test-review.md#after-release-04) has checked. 32 are open, and 5 more are open in part. The other 40 rows were found afterwards.
 
 An open issue's format 3 rule is read from [the specification](../docs/format/remote-3.md). **No such rule has been tested against its issue**, and formats 1 and 2 keep the issue.
 The test of an open issue is an expected failure, unless the row says otherwise. Each named test was checked to exist.
@@ -60,7 +60,7 @@ The test of an open issue is an expected failure, unless the row says otherwise.
 | YS5 | contract changed | As XT5. | `TestPutCannotDropTheDeletionOfASecondImport` |
 | YF2 | contract changed | As XT5. | `TestEditMergesAfterACorrectionOfAForcedImport` |
 | XM6 | fixed | No record of 0.3 is trusted. | `TestBackupOfRelease03UndoesNoRevert` |
-| UF5 | open | Not accepted as a limit. No format 3 rule. | `TestKnownIssueSuspendedOpenWritesToTheReplacedFile`, `TestKnownIssueRenameBeforeAReplacementWithoutExchangeIsLost` |
+| UF5 | fixed, and open | The next export checks the replaced file again. Open on another file system than `.bkv`, past 1,024 files or 64 MiB, and without atomic exchanges. | `TestNextExportReportsTheWriteOfASuspendedOpen`, `TestKnownIssueSuspendedOpenWritesToTheReplacedFile`, `TestKnownIssueRenameBeforeAReplacementWithoutExchangeIsLost` |
 | KB17 | limit (checked), and open | A limit for a closed file or another machine. Open, without a test, for an open file on a system without leases. | `TestFileOfPausedWriterThatClosedItIsSkipped` |
 | WG4 | contract changed | Every record of 0.3 now needs one `import --force`. | `TestRecordOfRelease03NeedsOneForcedImport` |
 | TF8 | limit (checked) | `--append-only` ends it for the files that it matches. | `TestRotatedLogWithOpenWriterIsImportedAtOnce`, `TestRotatedAppendOnlyLogWithOpenWriterIsImportedAtOnce` |
@@ -72,7 +72,7 @@ The test of an open issue is an expected failure, unless the row says otherwise.
 | ZS1 | open | It is in the clone. No format 3 rule. | `TestKnownIssueCorruptListOfAcceptedLossesFailsAMerge` |
 | ZS2 | open | Format 3 ends it unless it keeps unsaved uploads by head. | `TestKnownIssueDiscardedCommitOfAnInterruptedPushFailsLaterPushes` |
 | MV1 | open | As UI1. | `TestKnownIssueAdmissionOfAnUnmarkedCopyDoesNotRetireTheOriginal` |
-| RA1 | fixed, and open | A conflict for a whole value. Open for a field beside another edit. No format 3 rule. | `TestChangeThatIsMadeAgainAfterItsRevertIsNotLost`, `TestKnownIssueFieldThatIsChangedAgainAfterItsRevertIsLost` |
+| RA1 | fixed | A conflict, for a whole value and for a cell, field or record under a rule. | `TestChangeThatIsMadeAgainAfterItsRevertIsNotLost`, `TestFieldThatIsChangedAgainAfterItsRevertIsNotLost` |
 | A quota of ProFTPD deletes packs | contract changed | Writes need `BKV_PROFTPD_NO_HARD_QUOTA=1`. A server that hides its name is not recognised. | `TestWritesToProFTPDNeedAStatementOnItsQuota` |
 | gesftpserver cannot sync a directory | fixed | The probe refuses it. | `TestProbeRefusesServerThatFailsToSyncADirectory` |
 | A failed `remote init` cannot be repeated | fixed | While the server answers. After a kill, the directory must be emptied by hand. | `TestFailedInitIsRepeatable` |

@@ -33,6 +33,7 @@ func findWrittenContent(t *testing.T, directory string) error {
 }
 
 // An O_PATH descriptor is in the state of an open call that has resolved its path, and has no write access yet.
+// This export has no retention directory, as if that were on another file system.
 func TestKnownIssueSuspendedOpenWritesToTheReplacedFile(t *testing.T) {
 	directory := createRacedDirectory(t)
 	resolved, err := os.OpenFile(filepath.Join(directory, racedName), unix.O_PATH, 0)

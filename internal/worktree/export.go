@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -129,6 +130,9 @@ func (w *Worktree) ExportDirectory(ctx context.Context, s *repo.Snapshot, direct
 	destination, err := filetree.OpenDestination(directory)
 	if err != nil {
 		return ExportResult{}, err
+	}
+	if err := destination.RetainDisplaced(filepath.Join(repo.GetStoreDirectory(w.Directory), "displaced")); err != nil && !isUnwritable(err) {
+		e.result.Warnings = append(e.result.Warnings, fmt.Sprintf("the files that an earlier export has replaced were not checked: %v", err))
 	}
 	err = errors.Join(e.writeAndRecord(ctx, destination), destination.Close())
 	if paths := destination.ListPreserved(); len(paths) > 0 {

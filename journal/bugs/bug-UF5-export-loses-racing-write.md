@@ -1,4 +1,4 @@
-# UF5: an export loses a write that races with the replacement of its file (open)
+# UF5: an export loses a write that races with the replacement of its file (open in part)
 
 **Found by** the fixer of `export`, as two limits of its design.
 
@@ -15,3 +15,11 @@ macOS has an exchange of its own, which is not used, because it could not be tes
 **Test.** `TestKnownIssueSuspendedOpenWritesToTheReplacedFile` and `TestKnownIssueRenameBeforeAReplacementWithoutExchangeIsLost` are expected to fail.
 
 **Review after 0.4.** Not accepted as a limit. See [fault-test-review.md](../fault-test-review.md#after-release-04).
+
+**Fixed in part.** The claim that nobody would read a kept file was wrong: the next export can. An export now renames each file that it has replaced or deleted into `.bkv/displaced`.
+The clone's next export deletes the unmodified ones, and names the others and exits 1 (`TestNextExportReportsTheWriteOfASuspendedOpen`).
+
+- Keeping the files in the output directory would cover every file system. It was not built: programs that read or copy that directory would find old versions there, and `--delete` would leave directories.
+- Without a bound, an export that deletes 50 GB would free nothing. So one export keeps at most 1,024 files and 64 MiB.
+
+(a) therefore stays open on another file system than `.bkv`, past that bound, and for a call that is suspended until the next export. Its expected failure is unchanged, and has no retention directory. (b) is unchanged.
