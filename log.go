@@ -37,6 +37,10 @@ func (r *Repository) LogKey(ctx context.Context, key string, revisions ...string
 type LogFilter struct {
 	// Key, unless nil, selects the commits that LogKey does.
 	Key *string
+	// Author, unless empty, is a pattern for the whole author; see Snapshot.ListMatching. A merge has no author.
+	Author string
+	// Prefixes, unless empty, selects the commits that differ from each of their parents in a key that starts with one of them.
+	Prefixes []string
 	// Since and Until, unless zero, are inclusive bounds on a commit's time. A merge has no time, and is selected
 	// if it can have been made within them: after its ancestors, and before its descendants in the log.
 	Since, Until time.Time

@@ -39,6 +39,7 @@ func listCommandGroups() []commandGroup {
 			{"ls", newListCommand},
 			{"export", newExportCommand},
 			{"log", newLogCommand},
+			{"blame", newBlameCommand},
 			{"show", newShowCommand},
 			{"diff", newDiffCommand},
 			{"rev-parse", newRevParseCommand},

@@ -12,13 +12,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
 type logFlags struct {
-	key, since, until   string
-	maxCount            int
-	graph, oneLine, all bool
+	key, author, since, until string
+	maxCount                  int
+	graph, oneLine, all       bool
+	cell                      *cellFlags
+	format                    *formatFlag
 }
 
 func newLogCommand(a *app) *cobra.Command {
@@ -28,6 +31,8 @@ func newLogCommand(a *app) *cobra.Command {
 		Short: "List the ancestors of a revision, newest first",
 		Example: `  bkv log -n 5
   bkv log --key calibration/gain
+  bkv log --key calibration/gains.csv --row ch7 --column gain --format csv
+  bkv log --author lab-07 --prefix lab/07/
   bkv log main..origin/lab/17 --since '1 week ago'
   bkv log --graph --oneline main 'origin/lab/*'`,
 		Args:              acceptArguments(0, math.MaxInt),
@@ -40,12 +45,21 @@ func newLogCommand(a *app) *cobra.Command {
 	command.Flags().BoolVar(&flags.all, "all", false, "start from every branch, remote branch and tag")
 	command.Flags().StringVar(&flags.since, "since", "", "list only the commits made at or after `DATE`, and the merges that can have been")
 	command.Flags().StringVar(&flags.until, "until", "", "list only the commits made at or before `DATE`, and the merges that can have been")
-	for _, filter := range []string{"key", "since", "until"} {
+	command.Flags().StringVar(&flags.author, "author", "", "list only the commits whose author matches `NAME`, which may be a pattern")
+	prefixes := command.Flags().StringArray("prefix", nil, "list only the commits that changed a key that starts with `P`; may be repeated")
+	flags.cell, flags.format = addCellFlags(command), addFormatFlag(command, "csv")
+	for _, filter := range append([]string{"key", "since", "until", "author", "prefix", "format"}, cellFlagNames...) {
 		command.MarkFlagsMutuallyExclusive(filter, "graph")
 	}
+	command.MarkFlagsMutuallyExclusive("format", "oneline")
 	markTextOnly(command, "graph", "oneline")
 	_ = command.RegisterFlagCompletionFunc("key", a.completeArguments(completeKeys, completeKeys)) // the flag exists
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, revisions []string) error {
+		if flags.cell.isSet() && !command.Flags().Changed("key") {
+			return newUsageError("--row, --column, --occurrence, --field and --rules need --key")
+		} else if command.Flags().Changed("author") && flags.author == "" {
+			return newUsageError("--author is empty")
+		}
 		refNames, err := mapRefNames(repository)
 		if err != nil {
 			return err
@@ -60,7 +74,7 @@ func newLogCommand(a *app) *cobra.Command {
 			}
 			revisions = []string{"HEAD"}
 		}
-		filter := bkv.LogFilter{ExpectedCount: flags.maxCount}
+		filter := bkv.LogFilter{Author: flags.author, Prefixes: *prefixes, ExpectedCount: flags.maxCount}
 		if command.Flags().Changed("key") {
 			filter.Key = &flags.key
 		}
@@ -70,15 +84,26 @@ func newLogCommand(a *app) *cobra.Command {
 		if filter.Until, err = parseOptionalDate(flags.until); err != nil {
 			return err
 		}
+		if flags.cell.isSet() {
+			return a.printCellLog(ctx, repository, &flags, filter, revisions)
+		} else if flags.format.isSet {
+			a.printText("commit,author,time,parents,message\n")
+		}
 		var isEmpty bool
 		commits := observeItems(repository.LogFiltered(ctx, filter, revisions...), &isEmpty)
 		defer func() {
 			if isEmpty && filter.Key != nil {
 				a.printWarning(fmt.Sprintf("found no selected commit that changes the key %q; --key takes a whole key, and no prefix or pattern", flags.key))
+			} else if isEmpty && (filter.Author != "" || len(filter.Prefixes) > 0) {
+				a.printWarning("found no selected commit; --author must match the whole author, as 'lab-07*' may, and a --prefix is plain text")
 			}
 		}()
 		var drawer graphDrawer
 		return printList(a, limitCount(commits, flags.maxCount), func(commit bkv.Commit) {
+			if flags.format.isSet {
+				a.printCSVRecord(commit.Hash.String(), commit.Author, formatCSVTime(commit.Time), strings.Join(sliceutil.Map(commit.Parents, bkv.Hash.String), " "), commit.Message)
+				return
+			}
 			text := formatCommit(commit, refNames[commit.Hash], flags.oneLine)
 			if flags.graph {
 				text = drawer.drawCommit(commit, text)

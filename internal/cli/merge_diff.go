@@ -66,33 +66,44 @@ func (a *app) printDiff(ctx context.Context, repository *bkv.Repository, flags *
 }
 
 func formatDifference(difference bkv.Difference) string {
-	format := func(text *string) string {
-		switch {
-		case text == nil:
-			return "(absent)"
-		case difference.Field != nil:
-			return formatLine(*text)
-		}
-		return formatCell(*text)
-	}
-	var element string
-	switch {
-	case difference.Field != nil:
-		element = formatCell(cmp.Or(*difference.Field, "(document)"))
-	case difference.Row != nil:
-		element = "row " + formatCell(strings.Join(difference.Row, "/"))
-		if difference.Occurrence > 0 {
-			element += fmt.Sprintf(" (occurrence %d)", difference.Occurrence)
-		}
-		element += ", " + formatCell(difference.Column)
-	case difference.Column != "":
-		element = "column"
+	switch label, isCell := locateDifference(difference), difference.Field == nil; {
+	case label != "":
+		return fmt.Sprintf("%s: %s -> %s", label, formatElement(difference.Old, isCell), formatElement(difference.New, isCell))
 	case difference.Old != nil:
 		return "- " + formatLine(*difference.Old)
-	default:
-		return "+ " + formatLine(*difference.New)
 	}
-	return fmt.Sprintf("%s: %s -> %s", element, format(difference.Old), format(difference.New))
+	return "+ " + formatLine(*difference.New)
+}
+
+// locateDifference returns "" for a line.
+func locateDifference(difference bkv.Difference) string {
+	return formatLocation(bkv.CellLocation{Row: difference.Row, Occurrence: difference.Occurrence, Column: difference.Column, Field: difference.Field})
+}
+
+func formatLocation(location bkv.CellLocation) string {
+	switch {
+	case location.Field != nil:
+		return formatCell(cmp.Or(*location.Field, "(document)"))
+	case location.Occurrence > 0:
+		return fmt.Sprintf("row %s (occurrence %d), %s", formatCell(strings.Join(location.Row, "/")), location.Occurrence, formatCell(location.Column))
+	case location.Row != nil:
+		return fmt.Sprintf("row %s, %s", formatCell(strings.Join(location.Row, "/")), formatCell(location.Column))
+	case location.Column != "":
+		return "column"
+	case len(location.Lines) > 0:
+		return strconv.Itoa(location.Lines[0])
+	}
+	return ""
+}
+
+// formatElement formats a cell, field or line, which is nil if it is absent.
+func formatElement(text *string, isCell bool) string {
+	if text == nil {
+		return "(absent)"
+	} else if isCell {
+		return formatCell(*text)
+	}
+	return formatLine(*text)
 }
 
 // formatLine quotes text that has control characters other than tabs, or bytes of a legacy encoding.

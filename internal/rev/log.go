@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cuvela/bkv/internal/glob"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/tree"
@@ -106,6 +107,8 @@ const CommitsPerTask = 128
 // LogFilter has the fields of bkv.LogFilter, which documents them.
 type LogFilter struct {
 	Key           *string
+	Author        string
+	Prefixes      []string
 	Since, Until  time.Time
 	ExpectedCount int
 }
@@ -119,6 +122,13 @@ func (r *Resolver) Log(ctx context.Context, filter LogFilter, revisions []string
 	}
 	if !filter.Since.IsZero() || !filter.Until.IsZero() {
 		commits = r.filterByTime(ctx, commits, filter.Since, filter.Until)
+	}
+	if filter.Author != "" {
+		matchesAuthor := glob.Compile(filter.Author)
+		commits = pipeline.Filter(commits, func(commit repo.Commit) bool { return len(commit.Parents) < 2 && matchesAuthor(commit.Author) })
+	}
+	if len(filter.Prefixes) > 0 {
+		commits = r.filterByPrefixes(ctx, commits, tree.ReducePrefixes(filter.Prefixes))
 	}
 	if filter.Key == nil {
 		return commits

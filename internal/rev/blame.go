@@ -1,0 +1,162 @@
+package rev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/rules"
+)
+
+// Attribution is the value of an element, and the commit that gave it. Value is nil after a deletion.
+type Attribution struct {
+	rules.Location
+	Commit repo.Commit
+	Value  *string
+}
+
+// checkSelector returns ErrInvalid if a value of key under rule cannot have the elements that selector names.
+func checkSelector(key string, rule *rules.Rule, selector rules.Location) error {
+	isCell, keyCount := len(selector.Row) > 0 || selector.Column != "", max(len(rule.KeyColumns), 1)
+	switch {
+	case isCell && !rule.IsTable():
+		return failure.Errorf(failure.ErrInvalid, "key %q has no rows and columns: no csv or tsv rule matches it, and it does not end in .csv or .tsv", key)
+	case selector.Field != nil && rule.Strategy != rules.JSON:
+		return failure.Errorf(failure.ErrInvalid, "key %q has no fields: no json rule matches it, and it does not end in .json", key)
+	case selector.Field != nil && *selector.Field != "" && !strings.HasPrefix(*selector.Field, "/"):
+		return failure.Errorf(failure.ErrInvalid, "field %q is no JSON Pointer, such as /limits/maximum", *selector.Field)
+	case len(selector.Row) > 0 && len(selector.Row) != keyCount:
+		return failure.Errorf(failure.ErrInvalid, "row %q has %d cells, but the rows of %q are named by %d; give one for each key column", selector.Row, len(selector.Row), key, keyCount)
+	case selector.Occurrence < 0 || selector.Occurrence > 0 && len(selector.Row) == 0:
+		return failure.Errorf(failure.ErrInvalid, "occurrence %d must be positive, and needs a row", selector.Occurrence)
+	}
+	return nil
+}
+
+// isSelected reports whether location is, or lies within, the row, column or field of selector.
+func isSelected(rule *rules.Rule, selector, location rules.Location) bool {
+	if selector.Field != nil {
+		return strings.HasPrefix(*location.Field+"/", *selector.Field+"/")
+	}
+	if selector.Occurrence == 0 {
+		location.Occurrence = 0
+	}
+	return (selector.Column == "" || selector.Column == location.Column) && (len(selector.Row) == 0 || rule.IsSameRow(selector, location))
+}
+
+// Blame attributes the selected elements that key has in the commit head, in their order.
+func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules.Rule, selector rules.Location) (attributions []Attribution, _ error) {
+	if err := checkSelector(key, rule, selector); err != nil {
+		return nil, err
+	}
+	history, err := r.readKeyHistory(ctx, key, []string{head.String()})
+	if err != nil {
+		return nil, err
+	}
+	data, err := history.readContent(ctx, history.versions[len(history.versions)-1])
+	var elements []rules.Element
+	if err == nil {
+		elements, err = rule.ListElements(data)
+	} else if !errors.As(err, new(unreadableError)) {
+		return nil, err
+	}
+	if err != nil {
+		return nil, failure.Errorf(failure.ErrInvalid, "cannot divide key %q into cells, fields or lines (%v); `bkv log --key` lists its changes", key, err)
+	}
+	elementCounts, err := mapContents(ctx, history, func(data []byte) (int, error) {
+		matches, err := rule.MatchElements(data, data)
+		return len(matches), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	trace := tracer{keyHistory: history, reportChange: func(version) {}}
+	trace.isReadable = func(v version) bool {
+		_, found := elementCounts[v.stored]
+		return found
+	}
+	trace.matchElements = func(older, current version) ([]rules.ElementMatch, error) {
+		oldData, oldErr := history.readContent(ctx, older)
+		newData, newErr := history.readContent(ctx, current)
+		if oldErr != nil || newErr != nil {
+			return nil, errors.Join(oldErr, newErr)
+		}
+		// Two readable versions may be incomparable, or divide differently when they are read together. Every element is then new.
+		matches, err := rule.MatchElements(oldData, newData)
+		isOutOfRange := func(match rules.ElementMatch) bool { return int(match.OldIndex) >= elementCounts[older.stored] }
+		if count := elementCounts[current.stored]; err != nil || len(matches) != count || slices.ContainsFunc(matches, isOutOfRange) {
+			r.Warn(fmt.Sprintf("commit %.12s counts as rewriting %q, which cannot be compared with its version in commit %.12s", current.Hash, key, older.Hash))
+			matches = slices.Repeat([]rules.ElementMatch{{OldIndex: -1}}, count)
+		}
+		return matches, nil
+	}
+	state, err := trace.traceChanges()
+	if err != nil {
+		return nil, err
+	} else if state == nil || len(state.changes) != len(elements) {
+		return nil, failure.Errorf(failure.ErrInvalid, "key %q is too large to compare with its earlier versions", key)
+	}
+	for index, element := range elements {
+		if isSelected(rule, selector, element.Location) {
+			attributions = append(attributions, Attribution{element.Location, history.versions[state.changes[index].getSourceIndex()].Commit, &elements[index].Value})
+		}
+	}
+	if len(attributions) == 0 && selector.GetID() != (rules.Location{}).GetID() {
+		return nil, failure.Errorf(failure.ErrKeyNotFound, "key %q has no such row, column or field in commit %.12s; `bkv blame` without them lists all", key, head)
+	}
+	return attributions, nil
+}
+
+// LogElement returns the changes of one cell or field of key among the commits that Log yields for filter and revisions, in that order.
+func (r *Resolver) LogElement(
+	ctx context.Context, key string, rule *rules.Rule, location rules.Location, filter LogFilter, revisions []string,
+) (attributions []Attribution, _ error) {
+	if err := checkSelector(key, rule, location); err != nil {
+		return nil, err
+	} else if location.Field == nil && (len(location.Row) == 0 || location.Column == "") {
+		return nil, failure.Errorf(failure.ErrInvalid, "the history of a cell needs both a row and a column")
+	}
+	included, _ := SplitRanges(revisions)
+	history, err := r.readKeyHistory(ctx, key, included)
+	if err != nil {
+		return nil, err
+	}
+	type cell struct {
+		value    *string
+		identity string
+	}
+	cells, err := mapContents(ctx, history, func(data []byte) (found cell, err error) {
+		found.value, found.identity, err = rule.FindElement(data, location)
+		return found, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	changes := map[Hash]Attribution{}
+	trace := tracer{
+		keyHistory: history,
+		isReadable: func(v version) bool {
+			_, found := cells[v.stored]
+			return found
+		},
+		matchElements: func(older, current version) ([]rules.ElementMatch, error) {
+			return []rules.ElementMatch{{IsEqual: cells[older.stored].identity == cells[current.stored].identity}}, nil
+		},
+		reportChange: func(v version) { changes[v.Hash] = Attribution{location, v.Commit, cells[v.stored].value} },
+	}
+	if _, err := trace.traceChanges(); err != nil {
+		return nil, err
+	}
+	for commit, err := range r.Log(ctx, filter, revisions) {
+		if err != nil {
+			return nil, err
+		} else if change, found := changes[commit.Hash]; found {
+			attributions = append(attributions, change)
+		}
+	}
+	return attributions, nil
+}
