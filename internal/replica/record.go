@@ -180,8 +180,15 @@ func (m *Member) appendAnchored(ctx context.Context, ref commitlog.RefID, encode
 	}
 }
 
+// A Probe is a caller's read that follows an entry in its batch. Reply is that of the last batch that was answered.
+type Probe struct {
+	Request transport.Request
+	Reply   transport.Reply
+}
+
 // sendAppend sends one batch: the append of read, any note, and the reads that must follow them. With ErrChanged, the record is valid.
-func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRead, note *commitlog.Note, attemptCount int) (Record, error) {
+func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRead, note *commitlog.Note, attemptCount int, probes ...*Probe,
+) (Record, error) {
 	writes, stateRead := []transport.Request{read.newAppend(true)}, m.newStateRead()
 	var positions []knownPosition
 	if note != nil {
@@ -189,6 +196,9 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 		writes, positions = append(writes, m.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck()
 	}
 	requests, sentAt := slices.Concat(writes, read.listRequests(), stateRead.listRequests(), listPositionReads(positions)), m.session.now()
+	for _, probe := range probes {
+		requests = append(requests, probe.Request)
+	}
 	replies, err := m.runWriteBatch(ctx, attemptCount, requests...)
 	if len(replies) == 1 && note != nil && errors.Is(err, fs.ErrNotExist) {
 		// The feed is missing, or the store directory is.
@@ -199,6 +209,9 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 	}
 	if err != nil {
 		return Record{}, err
+	}
+	for index, reply := range replies[len(replies)-len(probes):] {
+		probes[index].Reply = reply
 	}
 	replies = replies[len(writes):]
 	m.ObserveClock(replies[1].Info.ModTime, sentAt)
@@ -238,7 +251,7 @@ func (m *Member) Commit(ctx context.Context, base Record, update commitlog.Updat
 	return m.commit(ctx, base, update, 0)
 }
 
-func (m *Member) commit(ctx context.Context, base Record, update commitlog.Update, attemptCount int) (Record, Outcome, error) {
+func (m *Member) commit(ctx context.Context, base Record, update commitlog.Update, attemptCount int, probes ...*Probe) (Record, Outcome, error) {
 	if commitlog.GetRefID(update.Name) != base.Ref || (base.Name != "" && base.Name != update.Name) {
 		return base, Void, failure.Errorf(failure.ErrInvalid, "the refs %q and %q have the same digest; choose another name", update.Name, base.Name)
 	}
@@ -254,7 +267,7 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 	if isSingle {
 		firstNote = nil
 	}
-	record, err := m.sendAppend(ctx, base.Ref, read, firstNote, attemptCount)
+	record, err := m.sendAppend(ctx, base.Ref, read, firstNote, attemptCount, probes...)
 	switch view := record.view; {
 	case view.hasAccepted(read) && view.hasAppended(read):
 	case view.hasAppended(read) && !view.contents.HasUndecided && view.extent.HasPosition(base.Base):
@@ -276,7 +289,8 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 // MoveRef repeats Commit, with new bases and delays, until the update that decide returns for the record at the base is Accepted
 // without an error, or decide returns nil or an error. record needs no Base. The outcome is Accepted once any attempt was, and
 // otherwise Unknown if any attempt was. decide may find the move of such an attempt, and must then repeat it.
-func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record) (*commitlog.Update, error)) (_ Record, outcome Outcome, err error) {
+func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record) (*commitlog.Update, error), probes ...*Probe,
+) (_ Record, outcome Outcome, err error) {
 	ref, outcome := record.Ref, Void
 	for retry := m.StartRetry(); err == nil; record.Base = (commitlog.Position{}) {
 		if record.Base.IsZero() {
@@ -293,7 +307,7 @@ func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record)
 			continue
 		}
 		var last Outcome
-		if record, last, err = m.commit(ctx, record, *update, retry.failureCount); outcome == Void || last == Accepted {
+		if record, last, err = m.commit(ctx, record, *update, retry.failureCount, probes...); outcome == Void || last == Accepted {
 			outcome = last
 		}
 		if err != nil {

@@ -171,7 +171,7 @@ const readBackCount = 512
 // moves that the current operation has read on m. The seen ones are added. It belongs into a step on m.
 func ListUnreadable(ctx context.Context, session *replica.Session, m *replica.Member, heads []Target, hashes []object.Hash) (unreadable []object.Hash, _ error) {
 	d := NewDownloader(session, nil, Options{
-		Members: []*replica.Member{m}, Heads: append(slices.Clone(heads), ListEvidence(m)...), IsOperation: true, IsStrict: true, IsQuiet: true,
+		Members: []*replica.Member{m}, Heads: append(slices.Clone(heads), ListEvidence(m)...), IsOperation: true, IsStrict: true,
 	})
 	for batch := range slices.Chunk(hashes, readBackCount) {
 		overlay := objectcache.NewOverlay(nil)

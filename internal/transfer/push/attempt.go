@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/upload"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // attempt is a push under one snapshot. It ends with replica.ErrChanged if the snapshot changes, or if its plan has failed.
@@ -34,7 +37,6 @@ type attempt struct {
 	uploader *upload.Uploader
 	// early is the upload of round trip 1, or nil. sending is the latest one.
 	early, sending *sending
-	linkChecks     sync.WaitGroup
 	// mutex guards push.outcomes, push.excluded, push.found and push.restartCause.
 	mutex sync.Mutex
 }
@@ -56,8 +58,9 @@ type server struct {
 	index int
 	// refs has an element for each of attempt.refs.
 	refs []serverRef
-	// linkCheck is set once the server has all that its entries will reach. It receives the result of checkLinks.
-	linkCheck chan error
+	// hasClosures is set once the server has all that its entries will reach. unchecked are the slices that checkSlices must then find.
+	hasClosures bool
+	unchecked   []slice.Address
 }
 
 // run is the push. An ordinary one takes the three round trips that are numbered.
@@ -66,7 +69,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := a.startEarlyUpload(ctx); err != nil {
 		return err
 	}
-	if err := a.session.Refresh(ctx, a.bypassStalls(a.servers, a.beginOn)); err != nil {
+	if err := a.session.Refresh(ctx, a.bypassStalls(a.servers, a.beginOn, bypassesStall)); err != nil {
 		return err
 	}
 	a.hasComparedPair = a.session.IsEveryServerUsable()
@@ -76,8 +79,8 @@ func (a *attempt) run(ctx context.Context) error {
 		return nil
 	}
 	// The checks for a loss have run beside the entries. The witness needs no reply.
-	if slices.ContainsFunc(a.servers, func(s *server) bool { return s.linkCheck != nil }) {
-		if err := a.session.RunAll(ctx, a.waitForLinkCheck); err != nil {
+	if slices.ContainsFunc(a.servers, func(s *server) bool { return s.hasClosures }) {
+		if err := a.runRound(ctx, a.servers, a.checkSlices, waitsForPeer); err != nil {
 			return err
 		}
 		if err := a.session.CheckLosses(ctx); err != nil {
@@ -96,7 +99,7 @@ func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
 	}
 	// An ordinary push needs no request for the next three steps.
 	if lagging := a.listLagging(servers); len(lagging) > 0 {
-		if err := a.runRound(ctx, servers, func(ctx context.Context, s *server) error { return a.catchUp(ctx, s, lagging[s]) }); err != nil {
+		if err := a.runRound(ctx, servers, func(ctx context.Context, s *server) error { return a.catchUp(ctx, s, lagging[s]) }, bypassesCopy); err != nil {
 			return err
 		} else if a.checkRefusals(servers) {
 			return nil
@@ -105,10 +108,10 @@ func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
 	if err := a.startUpload(ctx, selectUsable(servers)); err != nil {
 		return err
 	}
-	if err := cmp.Or(a.runRound(ctx, servers, a.sending.waitOn), a.sending.getError()); err != nil {
+	if err := cmp.Or(a.runRound(ctx, servers, a.sending.waitOn, bypassesStall), a.sending.getError()); err != nil {
 		return err
 	}
-	if err := a.runRound(ctx, servers, a.ensureClosures); err != nil || a.IsUploadOnly {
+	if err := a.runRound(ctx, servers, a.ensureClosures, bypassesCopy); err != nil || a.IsUploadOnly {
 		return err
 	}
 	// Round trips 2 and 3: the entries, on one server after the other, so that racing pushes are decided on the first.
@@ -120,7 +123,7 @@ func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
 				return nil
 			}
 			return a.commitOn(ctx, s, peerRefs)
-		})
+		}, bypassesStall)
 		if err != nil {
 			return err
 		}
@@ -132,19 +135,31 @@ func selectUsable(servers []*server) []*server {
 	return slices.DeleteFunc(slices.Clone(servers), func(s *server) bool { return s.GetError() != nil })
 }
 
+// A bypass says when a server that has ended its step of a round goes on alone.
+type bypass int
+
+const (
+	waitsForPeer bypass = iota
+	bypassesStall
+	// bypassesCopy also ends the wait after maxCopyWait, as the other server may have days of pushes to copy.
+	bypassesCopy
+
+	maxCopyWait = 5 * time.Second
+)
+
 // runRound runs step on the usable ones of servers at once.
-func (a *attempt) runRound(ctx context.Context, servers []*server, step func(context.Context, *server) error) error {
+func (a *attempt) runRound(ctx context.Context, servers []*server, step func(context.Context, *server) error, mode bypass) error {
 	servers = selectUsable(servers)
 	members := make([]*replica.Member, len(servers))
 	for index, s := range servers {
 		members[index] = s.Member
 	}
-	return a.session.RunOn(ctx, members, a.bypassStalls(servers, step))
+	return a.session.RunOn(ctx, members, a.bypassStalls(servers, step, mode))
 }
 
 // bypassStalls returns step for one round on servers. If one server stalls after the other has ended its step, the push continues on
 // that one alone. The stalled step continues too, so the push can still be saved on both.
-func (a *attempt) bypassStalls(servers []*server, step func(context.Context, *server) error) replica.Step {
+func (a *attempt) bypassStalls(servers []*server, step func(context.Context, *server) error, mode bypass) replica.Step {
 	running, markDone := map[*server]context.Context{}, map[*server]context.CancelFunc{}
 	for _, s := range servers {
 		running[s], markDone[s] = context.WithCancel(context.Background())
@@ -155,16 +170,26 @@ func (a *attempt) bypassStalls(servers []*server, step func(context.Context, *se
 			return errNotUsable
 		}
 		s, peer := servers[index], servers[len(servers)-1-index]
-		if err = step(ctx, s); err != nil && !errors.Is(err, replica.ErrChanged) {
+		if err = step(ctx, s); errors.Is(err, reliable.ErrAbsentOnServer) {
+			err = failure.Errorf(failure.ErrCorrupt, "a directory of the remote is missing: %w; run `bkv repair`", err)
+		}
+		if err != nil && !errors.Is(err, replica.ErrChanged) {
 			a.uploader.Abandon(s.index, err)
 		}
-		if markDone[s](); err != nil || running[peer].Err() != nil {
+		if markDone[s](); err != nil || running[peer].Err() != nil || mode == waitsForPeer {
 			return err
 		}
 		waitContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(running[peer], cancel)()
-		if a.uploader.IsStalled(peer.index) || peer.Client.WaitUntilStalled(waitContext, s.Client) == nil {
+		if mode == bypassesCopy {
+			waitContext, cancel = context.WithTimeout(waitContext, maxCopyWait)
+			defer cancel()
+		}
+		if !a.uploader.IsStalled(peer.index) {
+			_ = peer.Client.WaitUntilStalled(waitContext, s.Client) // it ends without an error, or with waitContext
+		}
+		if running[peer].Err() == nil && ctx.Err() == nil {
 			// The round that follows on both servers meets any other error again.
 			if err := a.moveRefs(ctx, []*server{s}); errors.Is(err, replica.ErrChanged) {
 				return err
@@ -225,6 +250,5 @@ func (a *attempt) close() {
 	if a.sending != nil {
 		<-a.sending.done
 	}
-	a.linkChecks.Wait()
 	a.uploader.Close()
 }

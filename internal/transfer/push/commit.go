@@ -37,22 +37,25 @@ func copyPeerRefs(s *server, servers []*server) []serverRef {
 
 // commitOn gives each ref on s an accepted entry of this client with its head, unless the ref has diverged meanwhile.
 func (a *attempt) commitOn(ctx context.Context, s *server, peerRefs []serverRef) error {
-	return replica.RunParallel(ctx, a.refs, func(ctx context.Context, r *ref) error {
-		current, peer := &s.refs[r.index], serverRef{}
-		if peerRefs != nil {
-			peer = peerRefs[r.index]
-		}
+	if peerRefs == nil {
+		peerRefs = make([]serverRef, len(a.refs))
+	}
+	pending := slices.DeleteFunc(slices.Clone(a.refs), func(r *ref) bool {
+		current, peer := s.refs[r.index], peerRefs[r.index]
 		// The first server decides a tag, and only once the second has shown that it has no other value.
 		isWithheld := current.relation == isBehind && backend.IsTag(r.Name) && (!a.hasComparedPair || s.index > 0 && !peer.isDone)
-		if isWithheld || current.isDone || peer.relation == hasDiverged {
-			return nil
-		}
-		return a.moveRef(ctx, s, r, peer)
+		return isWithheld || current.isDone || peer.relation == hasDiverged
 	})
+	if len(pending) != 1 {
+		return replica.RunParallel(ctx, pending, func(ctx context.Context, r *ref) error { return a.moveRef(ctx, s, r, peerRefs[r.index]) })
+	}
+	probes, finish := a.newProbes(s)
+	defer finish()
+	return a.moveRef(ctx, s, pending[0], peerRefs[pending[0].index], probes...)
 }
 
 // moveRef appends entries for r on s until one is accepted together with its note, or the ref has diverged.
-func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef) (err error) {
+func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef, probes ...*replica.Probe) (err error) {
 	current := &s.refs[r.index]
 	if earliest, latest := a.session.GetTimeBounds(); a.early != nil && (!a.hasClock.Load() || latest-earliest > replica.MaxClockSkew) {
 		// The append that was to show the server's clock has failed.
@@ -74,7 +77,7 @@ func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef
 		}
 		isOnPeer := peer.hasEntry && peer.record.GetMove().Head == move.Head
 		return &commitlog.Update{Name: r.Name, IsOnPeer: isOnPeer, IsRepeat: current.relation == containsHead, Moves: []commitlog.Move{move}}, nil
-	})
+	}, probes...)
 	if hasSentMove && result != replica.Void {
 		a.updateOutcome(r, func(o *outcome) { o.hasMoved = true })
 	}

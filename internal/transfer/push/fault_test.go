@@ -3,6 +3,7 @@ package push_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -183,6 +185,8 @@ var faultScenarios = map[string]func(*lab) []backend.Head{
 	},
 }
 
+var testsAllFaults = flag.Bool("all-faults", false, "run every case of TestEveryFaultAtEveryRequest, instead of one scenario and an eighth of the others")
+
 // TestEveryFaultAtEveryRequest checks that no server ever has a head without its closure, that a verdict holds after every volatile byte
 // has gone, and that the next push is saved.
 func TestEveryFaultAtEveryRequest(t *testing.T) {
@@ -207,7 +211,8 @@ func TestEveryFaultAtEveryRequest(t *testing.T) {
 				})
 				for _, requestName := range slices.Sorted(maps.Keys(requests)) {
 					for _, faultName := range slices.Sorted(maps.Keys(faults)) {
-						if !isDistinctFault(requests[requestName], faultName) {
+						isSampled := *testsAllFaults || scenarioName == "own branch" && serverCount == 2 || codec.ComputeDigest([]byte(t.Name() + faultName + requestName))[0] < 32
+						if !isSampled || !isDistinctFault(requests[requestName], faultName) {
 							continue
 						}
 						t.Run(faultName+" at "+requestName, func(t *testing.T) {
@@ -369,6 +374,25 @@ func TestUnannouncedRestoreIsNeverReportedAsSaved(t *testing.T) {
 				writer.expectPush(backend.Partial, writer.commit("later"))
 			})
 		})
+	}
+}
+
+func TestUploadThatVanishesBeforeItsEntryIsNotSaved(t *testing.T) {
+	for _, refCount := range []int{1, 2} {
+		for _, partSize := range []int{0, 3000} {
+			t.Run(fmt.Sprint(refCount, " refs, parts of ", partSize), func(t *testing.T) {
+				runOnServers(t, 2, func(t *testing.T, f *fixture) {
+					writer := f.newLab()
+					writer.config.Environment.Sizes.Part = partSize
+					head := writer.commit("first")
+					f.failOnce(1, isEntry, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+						MustSucceed(os.Remove(f.listPackFiles(1, "*.data")[0]))
+						return apply(request)
+					})
+					writer.expectPush(backend.Partial, []backend.Head{head, rename(head, "heads/other")}[:refCount]...)
+				})
+			})
+		}
 	}
 }
 

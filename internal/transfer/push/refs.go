@@ -40,13 +40,13 @@ func (a *attempt) initializeRefs(ctx context.Context) error {
 		return err
 	}
 	for _, r := range a.refs {
-		// A tag that every member has shown never changes.
+		// A saved tag never changes.
 		lacksTag := func(s *server) bool {
 			seen := s.GetSeenMove(r.Name)
 			return seen.Head != r.Commit || !s.IsEvidence(seen)
 		}
 		r.isFinal = backend.IsTag(r.Name) && len(r.resent) == 0 && !a.IsUploadOnly && !slices.ContainsFunc(a.servers, lacksTag) &&
-			(len(a.servers) == 2 || a.session.State.SavedHeads[r.Name] == r.Commit)
+			a.session.State.SavedHeads[r.Name] == r.Commit
 		if !r.isFinal {
 			commit, err := object.ReadCommit(ctx, a.local.Reader, r.Commit)
 			if err != nil {
@@ -85,10 +85,11 @@ func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
 		*current = serverRef{relation: containsHead, isDone: true}
 		return nil
 	}
-	// A head in a record may be provisional, and may lack its note. Only the stored result of a push replaces an own entry.
+	// A head in a record may be provisional, and may lack its note. Only a stored result, or the confirmation of a saved push,
+	// replaces an own entry.
 	savedHead := a.session.State.SavedHeads[r.Name]
 	wasCompleted := savedHead == r.Commit || a.state.Partial[r.Name] == partialPush{r.Commit, s.index}
-	if id := commitlog.GetRefID(r.Name); wasCompleted {
+	if id := commitlog.GetRefID(r.Name); wasCompleted || s.GetSeenMove(r.Name).Head == r.Commit {
 		current.record, err = s.ReadRecord(ctx, id)
 	} else {
 		current.record, err = s.TakeBase(ctx, id, a.early == nil)
@@ -96,7 +97,8 @@ func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
 	if err == nil {
 		current.relation, err = a.compareHead(ctx, s, r, current.record.GetMove())
 	}
-	current.isDone = err == nil && current.relation == containsHead && (wasCompleted || savedHead == current.record.GetMove().Head)
+	wasCompleted = wasCompleted || current.record.IsConfirmed || savedHead == current.record.GetMove().Head
+	current.isDone = err == nil && current.relation == containsHead && wasCompleted
 	return err
 }
 
@@ -190,7 +192,7 @@ func (a *attempt) catchUp(ctx context.Context, s *server, refs []*ref) error {
 		ids[index] = commitlog.GetRefID(r.Name)
 	}
 	// The clone may still be able to send what the other server cannot supply.
-	if err := catchup.New(a.session, s.GetPeer(), s.Member).CatchUp(ctx, ids); errors.Is(err, catchup.ErrSourceFailed) {
+	if err := a.newCopier(s.GetPeer(), s).CatchUp(ctx, ids); errors.Is(err, catchup.ErrSourceFailed) {
 		s.GetPeer().SetError(err)
 	} else if err != nil && !errors.Is(err, catchup.ErrNoCopy) {
 		return err

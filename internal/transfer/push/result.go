@@ -12,7 +12,6 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
-	"github.com/cuvela/bkv/internal/transfer/upload"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -35,24 +34,24 @@ func (a *attempt) updateOutcome(r *ref, update func(*outcome)) {
 func (a *attempt) recordVerdicts(ctx context.Context) {
 	var saved, partial []*ref
 	for _, r := range a.refs {
-		o, records := &a.outcomes[r.index], []replica.Record{}
+		o, records, hasEntry := &a.outcomes[r.index], []replica.Record{}, false
 		for _, s := range selectUsable(a.servers) {
 			current := s.refs[r.index]
 			if current.relation == hasDiverged {
 				o.refuser = s.Member
-			} else if current.isDone && s.linkCheck != nil {
+			} else if current.isDone && s.hasClosures {
 				o.completed = append(o.completed, s.Member)
 				if move := current.record.GetMove(); move.Head == r.Commit {
 					s.SetSeenMove(r.Name, move)
 				}
 			}
-			if current.hasEntry {
+			if hasEntry = hasEntry || current.hasEntry; current.record.IsOwn {
 				records = append(records, current.record)
 			}
 		}
 		if memberCount := len(a.session.GetSnapshot().Members); len(o.completed) == memberCount {
 			saved = append(saved, r)
-			if a.recordSaved(ctx, r); len(records) == memberCount {
+			if a.recordSaved(ctx, r); hasEntry && len(records) == memberCount {
 				a.session.SendWitness(records...)
 			}
 		} else if len(o.completed) > 0 {
@@ -65,21 +64,7 @@ func (a *attempt) recordVerdicts(ctx context.Context) {
 	if len(saved) == len(a.refs) {
 		a.session.State.SavedAt = a.session.Config.Environment.Now()
 	}
-	// After a failure to read the history, a later push reads back more than it needs to.
-	isSaved := func(commit object.Hash) bool {
-		isIncluded, _ := a.isInHistory(ctx, commit, saved)
-		return isIncluded
-	}
-	a.session.State.SentCommits = slices.DeleteFunc(a.session.State.SentCommits, isSaved)
-	selectAll := func(*upload.Upload) bool { return true }
-	savedUploads, _ := a.listUnsaved(ctx, saved, selectAll)
-	reported, _ := a.listUnsaved(ctx, partial, selectAll)
-	a.uploader.UpdateState(func(state *upload.State) {
-		state.Unsaved = slices.DeleteFunc(state.Unsaved, func(u *upload.Upload) bool { return slices.Contains(savedUploads, u) })
-		for _, u := range reported {
-			u.IsReported = true
-		}
-	})
+	a.updateUnsaved(ctx, saved, partial)
 }
 
 // recordSaved stores that the head of r is saved, unless a descendant is known to be.
@@ -153,12 +138,12 @@ func (p *push) getRefResult(ctx context.Context, index int, refusal error) (back
 	case refusal != nil:
 		return backend.Refused, fmt.Errorf("push refused: %w", refusal)
 	}
-	cause := "this clone has only one URL of the pair; give it both with `bkv remote set-url`"
-	if len(p.session.Members) == 2 {
-		cause = p.session.GetFailure(ctx).Error()
+	const format = "the new tag %q needs both servers, as tags never move: %v"
+	tag := strings.TrimPrefix(p.Heads[index].Name, backend.TagPrefix)
+	if len(p.session.Members) == 1 {
+		return backend.Unknown, failure.Errorf(failure.ErrInvalid, format, tag, "this clone has only one URL of the pair; give it both with `bkv remote set-url`")
 	}
-	return backend.Unknown, failure.Errorf(failure.ErrUnreachable, "the new tag %q needs both servers, as tags never move: %s",
-		strings.TrimPrefix(p.Heads[index].Name, backend.TagPrefix), cause)
+	return backend.Unknown, failure.Errorf(failure.ErrUnreachable, format, tag, p.session.GetFailure(ctx))
 }
 
 func newUncertainError(cause error) error {
@@ -197,7 +182,7 @@ func (a *attempt) listUploads() (uploads []Uploaded) {
 	for _, r := range a.refs {
 		next := Uploaded{Head: r.Commit, Address: a.sending.plan.GetSource(r.Name).Link.Address}
 		for _, s := range selectUsable(a.servers) {
-			next.Servers[s.index] = s.linkCheck != nil
+			next.Servers[s.index] = s.hasClosures
 		}
 		uploads = append(uploads, next)
 	}

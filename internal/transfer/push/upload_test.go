@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -298,4 +299,83 @@ func TestFirstSavedPushReadsBackWhatEarlierOnesHaveUploaded(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPushReadsBackAnUploadOfWhichItSavesOnlyOneCommit(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		writer, sharedValue, laterValue := f.newLab(), generateBytes(1, 10_000), generateBytes(2, 10_000)
+		writer.save("first")
+		side := rename(writer.commitValue("shared", sharedValue), "heads/side")
+		head := writer.commitValue("later", laterValue)
+		writer.pushWithout(1, backend.Partial, head)
+		f.corruptCopies(0, sharedValue[5000:5032])
+		writer.expectPush(backend.Saved, side)
+		f.expectValue(side, "shared", sharedValue)
+		expectEqual(t, "the bytes of a repetition", writer.expectPush(backend.UpToDate, side).DataBytes, 0)
+		f.corruptCopies(0, laterValue[5000:5032])
+		writer.expectPush(backend.Saved, head)
+		f.expectValue(head, "later", laterValue)
+	})
+}
+
+func TestPushEndsAlthoughEveryProcessIsShorterThanItsReadBack(t *testing.T) {
+	const size = 8_000_000
+	for _, isAppend := range []bool{false, true} {
+		t.Run(fmt.Sprint("append ", isAppend), func(t *testing.T) {
+			runOnServers(t, 1, func(t *testing.T, f *fixture) {
+				writer, value := f.newLab(), generateBytes(1, size)
+				writer.config.Environment.Sizes.Part = 200_000
+				head := writer.commitValue("log", value)
+				if isAppend {
+					writer.expectPush(backend.Saved, head)
+					head = writer.commitValue("log", append(value, "line"...))
+				}
+				err := errReset
+				for attemptCount := 0; err != nil && attemptCount < 12; attemptCount++ {
+					ctx, cancel := context.WithCancel(t.Context())
+					var byteCount atomic.Int64
+					f.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+						reply, err := apply(request)
+						if byteCount.Add(int64(len(request.Data)+len(reply.Data))) > size*6/10 {
+							cancel()
+						}
+						return reply, err
+					})
+					_, _, err = writer.run(ctx, newRequest(head))
+					cancel()
+				}
+				MustSucceed(err)
+				f.expectHeads(head)
+			})
+		})
+	}
+}
+
+func TestLongCatchUpDelaysNeitherTheOtherServerNorTheVerdictForLong(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		author := f.newLab()
+		author.config.Environment.Sizes.Part = 10_000
+		author.save("first")
+		author.pushWithout(0, backend.Partial, author.commitValues("missed", 400, 10_000))
+		writer := author.copyDisk()()
+		writer.config.Name = "other"
+		head, start := writer.commit("small"), time.Now()
+		var slowLink sync.Mutex
+		var busyUntil time.Time
+		f.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			if request.Operation == replicatest.OperationReplace {
+				slowLink.Lock()
+				busyUntil = start.Add(max(busyUntil.Sub(start), time.Since(start)) + 500*time.Millisecond)
+				delay := time.Until(busyUntil)
+				slowLink.Unlock()
+				time.Sleep(delay)
+			}
+			return apply(request)
+		})
+		var moveCount atomic.Int64
+		time.AfterFunc(10*time.Second, func() { moveCount.Store(int64(len(f.listMoves(1, mainRef)))) })
+		writer.expectPush(backend.Partial, head)
+		expectAtMost(t, "the time of the push", time.Since(start), 90*time.Second)
+		expectEqual(t, "the moves of the healthy server after 10 s", moveCount.Load(), 3)
+	})
 }

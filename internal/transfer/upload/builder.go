@@ -61,9 +61,10 @@ func (b *sliceBuilder) addRecord(ctx context.Context, record slice.Record) error
 	return context.Cause(ctx)
 }
 
-// startPart starts the write of a part, once the window has room for it.
+// startPart starts the write of a part, once the window has room for it. A record that is large for the link goes alone, since an
+// interruption wastes every part in flight.
 func (b *sliceBuilder) startPart(ctx context.Context, part content) error {
-	for len(b.inFlight) > 0 && b.countBytesInFlight()+part.size > windowPartCount*b.sizer.getPartSize() {
+	for len(b.inFlight) > 0 && (b.countBytesInFlight()+part.size > b.sizer.getWindowSize() || part.size > b.sizer.GetLimit()*3/2) {
 		if err := b.finishOldestPart(ctx); err != nil {
 			return err
 		}

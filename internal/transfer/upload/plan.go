@@ -23,8 +23,8 @@ type Plan struct {
 // step is the upload of one head.
 type step struct {
 	backend.Head
-	// commits are in topological order, parents first.
-	commits []object.Hash
+	// commits are in topological order, parents first. They begin with PlanRequest.Resent, which is also in resent.
+	commits, resent []object.Hash
 	// parents are the older commits that the step needs, and bases has the source of each.
 	parents []object.Hash
 	bases   []*Source
@@ -78,7 +78,7 @@ func NewPlan(ctx context.Context, local backend.Local, request PlanRequest) (*Pl
 	plan := &Plan{sources: map[string]*Source{}}
 	// Branches go first, since their uploads usually include the tags' commits.
 	for _, head := range slices.SortedStableFunc(slices.Values(request.Heads), func(a, b backend.Head) int { return cmp.Compare(a.Name, b.Name) }) {
-		next := &step{Head: head, result: Source{Head: head.Commit}}
+		next := &step{Head: head, resent: request.Resent[head.Name], result: Source{Head: head.Commit}}
 		boundary := []graph.Boundary{{Commit: head.Commit, Known: head.Commit}}
 		if holders[head.Commit] == nil || hasLosses {
 			var err error
@@ -90,7 +90,7 @@ func NewPlan(ctx context.Context, local backend.Local, request PlanRequest) (*Pl
 				return nil, err
 			}
 		}
-		if next.commits = sliceutil.RemoveDuplicates(slices.Concat(request.Resent[head.Name], next.commits)); len(next.commits) == 0 {
+		if next.commits = sliceutil.RemoveDuplicates(slices.Concat(next.resent, next.commits)); len(next.commits) == 0 {
 			plan.sources[head.Name] = holders[boundary[0].Known]
 			continue
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/value"
 )
 
@@ -114,7 +115,39 @@ func (u *Uploader) IsAcknowledged(index int, upload *Upload) bool {
 // ListCommits returns the commits of upload, parents first.
 func (u *Uploader) ListCommits(ctx context.Context, upload *Upload) ([]object.Hash, error) {
 	commits, _, err := u.Local.Graph.ListNew(ctx, []object.Hash{upload.Head}, upload.Parents)
-	return commits, err
+	return sliceutil.RemoveDuplicates(slices.Concat(upload.Resent, commits)), err
+}
+
+func (u *Uploader) selectRoots(ctx context.Context, commits []object.Hash) (roots []object.Hash, _ error) {
+	isListed := make(map[object.Hash]bool, len(commits))
+	for _, hash := range commits {
+		commit, err := object.ReadCommit(ctx, u.Local.Reader, hash)
+		if err != nil {
+			return nil, err
+		} else if !slices.ContainsFunc(commit.Parents, func(parent object.Hash) bool { return isListed[parent] }) {
+			roots = append(roots, hash)
+		}
+		isListed[hash] = true
+	}
+	return roots, nil
+}
+
+// Narrow follows a saved push of heads, which include some commits of upload. Only the other commits remain unsaved.
+func (u *Uploader) Narrow(ctx context.Context, upload *Upload, heads []object.Hash) {
+	narrowed := &Upload{Head: upload.Head, Parents: slices.Concat(upload.Parents, heads)}
+	narrowed.Resent = slices.DeleteFunc(slices.Clone(upload.Resent), func(commit object.Hash) bool {
+		isSaved, _ := u.Local.Graph.IsAncestorOfAny(ctx, commit, heads)
+		return isSaved
+	})
+	commits, err := u.ListCommits(ctx, narrowed)
+	if err == nil {
+		narrowed.Roots, err = u.selectRoots(ctx, commits)
+	}
+	if err == nil { // otherwise a later push reads back more than it needs to
+		u.UpdateState(func(*State) {
+			upload.Parents, upload.Resent, upload.Roots = narrowed.Parents, narrowed.Resent, narrowed.Roots
+		})
+	}
 }
 
 // checkDependents reads back from t the bases of the deltas of upload, and the objects of its changed values that it omits.

@@ -27,7 +27,7 @@ type partSizer struct {
 	startTime           time.Time
 	// timedSize is that of a part that takes the intended time.
 	timedSize atomic.Int64
-	// latency is the time.Duration of an empty part.
+	// latency is the time.Duration of an empty part, or 0 until a part has been timed.
 	latency atomic.Int64
 }
 
@@ -48,12 +48,20 @@ func (p *partSizer) getPartSize() int {
 	return p.clampSize(min(p.timedSize.Load(), int64(p.GetLimit())))
 }
 
+// getWindowSize returns the bytes that may be in flight. That is half the window until a part has shown that the link carries it.
+func (p *partSizer) getWindowSize() int {
+	if p.latency.Load() == 0 {
+		return windowPartCount / 2 * p.getPartSize()
+	}
+	return windowPartCount * p.getPartSize()
+}
+
 // getInterval returns the least time between the starts of two parts.
 func (p *partSizer) getInterval() time.Duration { return time.Duration(p.latency.Load()) / 2 }
 
 // recordDuration records that every server has taken a part of size bytes within elapsed. An empty part would have taken latency.
 func (p *partSizer) recordDuration(size int, elapsed, latency, roundTripTime time.Duration) {
 	intended := min(max(minPartDuration+partRoundTripCount*roundTripTime, time.Since(p.startTime)/lossDivisor), maxPartDuration)
-	p.latency.Store(int64(latency))
+	p.latency.Store(int64(max(latency, 1)))
 	p.timedSize.Store(int64(transport.EstimateRate(int64(size), elapsed, latency) * transport.GetTransferTime(intended, latency).Seconds()))
 }

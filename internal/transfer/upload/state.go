@@ -43,9 +43,14 @@ type Upload struct {
 	// Slices are the parts, and then the last slice. The last slice is absent until Uploader.Send has written it.
 	Slices     []*WrittenSlice
 	IsComplete bool
-	// Bases are the older slices that the last slice links to, and Parents the commits that it needs from those.
+	// Bases are the older slices that the last slice links to, and Parents the commits that it needs from those. Uploader.Narrow
+	// adds to Parents.
 	Bases   []Source
 	Parents []object.Hash
+	// Resent are commits of the upload that Parents include.
+	Resent []object.Hash `json:",omitempty"`
+	// Roots are the commits of the upload that have no parent in it. A history that shares a commit with the upload has one of them.
+	Roots []object.Hash
 	// HasDependents is set if Slices omit bytes of a changed value.
 	HasDependents bool `json:",omitzero"`
 	// IsExpired is set once the acknowledgements have ceased to count. Nothing may then link to the upload without other evidence.

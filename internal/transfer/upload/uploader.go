@@ -16,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/reuse"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -73,7 +74,7 @@ type Uploader struct {
 	cleanUps    sync.WaitGroup
 	stopCleanUp context.CancelFunc
 
-	// mutex guards the fields below, everything that state points to, and the last two fields of each target.
+	// mutex guards the fields below, everything that state points to, and the last three fields of each target.
 	mutex      sync.Mutex
 	writeEnded sync.Cond
 	state      *State
@@ -92,8 +93,9 @@ type target struct {
 	ctx, cleanUpContext context.Context
 	fail, abandon       context.CancelCauseFunc
 	// writeCount is the number of writes in progress.
-	writeCount int
-	isStalled  bool
+	writeCount      int
+	isStalled       bool
+	appendedLengths map[codec.ID]int64
 }
 
 func (t *target) getError() error { return context.Cause(t.ctx) }
@@ -114,7 +116,7 @@ func New(ctx context.Context, config Config, state *State, verified Verified) *U
 	maps.Copy(verified, state.ReadBack)
 	ctx, u.stopCleanUp = context.WithCancel(ctx)
 	for index, server := range config.Servers {
-		t := &target{Server: server, index: index}
+		t := &target{Server: server, index: index, appendedLengths: map[codec.ID]int64{}}
 		t.cleanUpContext, t.abandon = context.WithCancelCause(ctx)
 		t.ctx, t.fail = context.WithCancelCause(t.cleanUpContext)
 		if server.Err != nil {
@@ -150,10 +152,16 @@ func (u *Uploader) IsStalled(index int) bool {
 	return u.targets[index].isStalled
 }
 
-// IsPresent reports whether the server at index has shown in this command that it has the slice at address: by a transfer of
-// it, or by a later append to its pack.
-func (u *Uploader) IsPresent(index int, address slice.Address) bool {
-	return u.isVerified(address.Digest, index) || u.isVerified(address.Pack, index)
+// GetAppendedLength returns the end of the last slice that this Uploader has appended to a pack on the server at index, or 0.
+func (u *Uploader) GetAppendedLength(index int, packID codec.ID) int64 {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.targets[index].appendedLengths[packID]
+}
+
+// ListAddresses returns those of the slices of upload.
+func (u *Uploader) ListAddresses(upload *Upload) []slice.Address {
+	return sliceutil.Map(u.listSlices(upload), func(next *WrittenSlice) slice.Address { return next.Address })
 }
 
 // Send uploads plan, of which expectedBytes is about the size. It returns once each slice is on one server, and is on the other
@@ -182,7 +190,11 @@ func (u *Uploader) Send(ctx context.Context, plan *Plan, expectedBytes int64) er
 
 // sendStep writes the upload of one head.
 func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePaths bool) error {
-	upload := &Upload{Name: next.Name, Head: next.Commit, Parents: next.parents, UnixTime: u.Now().Unix()}
+	upload := &Upload{Name: next.Name, Head: next.Commit, Parents: next.parents, Resent: next.resent, UnixTime: u.Now().Unix()}
+	var err error
+	if upload.Roots, err = u.selectRoots(ctx, next.commits); err != nil {
+		return err
+	}
 	builder := &sliceBuilder{Uploader: u, upload: upload}
 	selector := &objectSelector{Uploader: u, builder: builder, paths: map[codec.ID]reuse.Path{}, sent: objectSet{}, covered: objectSet{}}
 	if store, isSearchable := u.Local.Store.(reuse.Store); isSearchable && usesReusePaths {

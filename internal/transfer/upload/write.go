@@ -148,9 +148,8 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 func (u *Uploader) finishAppend(t *target, w *write) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if w.pack != nil {
+	if t.appendedLengths[w.slice.Address.Pack] = w.slice.Address.GetEnd(); w.pack != nil {
 		w.pack.ValidLengths[t.index] = w.slice.Address.GetEnd()
-		u.verified[w.pack.ID] = addServer(u.verified[w.pack.ID], t.index)
 	}
 	if w.pack != u.pack {
 		u.startUnlock(t, w.slice.Address.Pack)

@@ -1,0 +1,84 @@
+package push
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// A restore that nobody has announced can remove a slice at any time. So a server counts only if, after its entries, it still has the
+// trailer of each slice of the push, and of each that the push links to.
+
+// maxProbeCount bounds the trailers that are read in the batch of an entry.
+const maxProbeCount = 64
+
+// hasTrailer accepts half a trailer, since one corrupt byte is no reason to take a server out of service.
+func hasTrailer(address slice.Address, data []byte) bool {
+	trailer := slice.EncodeTrailer(address)
+	return bytes.HasPrefix(data, trailer[:len(trailer)-codec.IDSize]) || bytes.HasSuffix(data, trailer[len(trailer)-codec.IDSize:])
+}
+
+// reduceUnchecked omits each slice that precedes, in its pack, one that this attempt has appended and checks too.
+func (a *attempt) reduceUnchecked(s *server) {
+	s.unchecked = slices.DeleteFunc(sliceutil.RemoveDuplicates(s.unchecked), func(address slice.Address) bool {
+		return address.GetEnd() < a.uploader.GetAppendedLength(s.index, address.Pack)
+	})
+}
+
+// newProbes returns reads of the first unchecked slices of s, which save checkSlices its round trip. After they have run, finish
+// removes from s.unchecked what they have found.
+func (a *attempt) newProbes(s *server) (probes []*replica.Probe, finish func()) {
+	addresses, packs := map[*replica.Probe]slice.Address{}, s.GetPacks()
+	for _, address := range s.unchecked[:min(len(s.unchecked), maxProbeCount)] {
+		addProbe := func(path string, end int64) {
+			request := transport.NewReadRequest(path, end-slice.TrailerSize, slice.TrailerSize)
+			request.IsOptional, request.ZeroesBadSectors = true, true
+			probe := &replica.Probe{Request: request}
+			probes, addresses[probe] = append(probes, probe), address
+		}
+		addProbe(packs.GetPackPath(address.Pack, packstore.DataSuffix), address.GetEnd())
+		if address.GetEnd() != a.uploader.GetAppendedLength(s.index, address.Pack) {
+			addProbe(packs.GetSidePath(address), address.Length)
+		}
+	}
+	return probes, func() {
+		isFound := map[slice.Address]bool{}
+		for probe, address := range addresses {
+			isFound[address] = isFound[address] || hasTrailer(address, probe.Reply.Data)
+		}
+		s.unchecked = slices.DeleteFunc(s.unchecked, func(address slice.Address) bool { return isFound[address] })
+	}
+}
+
+// checkSlices follows the entries on s. It reports a loss unless s has each of its unchecked slices.
+func (a *attempt) checkSlices(ctx context.Context, s *server) error {
+	return replica.RunParallel(ctx, s.unchecked, func(ctx context.Context, address slice.Address) error {
+		_, err := s.GetPacks().ReadRange(ctx, address, address.Length-slice.TrailerSize, slice.TrailerSize, func(data []byte) error {
+			if !hasTrailer(address, data) {
+				return packstore.ErrAbsent
+			}
+			return nil
+		})
+		if !errors.Is(err, packstore.ErrAbsent) {
+			return err
+		}
+		if err := s.CheckDirectory(ctx); err != nil {
+			return err
+		}
+		// A repair that has accepted a loss leaves such slices.
+		if absent, err := catchup.ReadAbsent(ctx, s.Member); err != nil || absent.HasSlice(address) {
+			return err
+		}
+		return s.ReportLoss(commitlog.StaleLoss, "%s is missing or incomplete", address)
+	})
+}

@@ -1,0 +1,116 @@
+package push
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/upload"
+)
+
+// Any byte of an upload may have changed since an earlier command has sent it. So the first push that saves one of its commits reads
+// it back, and sends those commits again if no server has an intact copy.
+
+// listUnsaved returns the unsaved uploads that isSelected accepts, and that share a commit with the history of refs.
+func (a *attempt) listUnsaved(ctx context.Context, refs []*ref, isSelected func(*upload.Upload) bool) (included []*upload.Upload, err error) {
+	var selected []*upload.Upload
+	a.uploader.UpdateState(func(state *upload.State) {
+		selected = slices.DeleteFunc(slices.Clone(state.Unsaved), func(u *upload.Upload) bool { return !isSelected(u) })
+	})
+	for _, u := range selected {
+		for _, root := range u.Roots {
+			if isIncluded, err := a.isInHistory(ctx, root, refs); err != nil {
+				return nil, err
+			} else if isIncluded {
+				included = append(included, u)
+				break
+			}
+		}
+	}
+	return included, nil
+}
+
+// isInHistory reports whether commit, which the clone may have deleted, is an ancestor of the head of one of refs.
+func (a *attempt) isInHistory(ctx context.Context, commit object.Hash, refs []*ref) (bool, error) {
+	heads := listCommits(refs)
+	if slices.Contains(heads, commit) {
+		return true, nil
+	} else if isStored, err := a.local.Store.Has(commit); !isStored || len(heads) == 0 {
+		return false, err
+	}
+	return a.local.Graph.IsAncestorOfAny(ctx, commit, heads)
+}
+
+// assignResentCommits gives each commit of a discarded upload to the first ref that has it.
+func (a *attempt) assignResentCommits(ctx context.Context) error {
+	a.uploader.UpdateState(func(state *upload.State) { state.DiscardDependents(a.excluded) })
+	discarded, err := a.listUnsaved(ctx, a.refs, func(u *upload.Upload) bool { return u.IsDiscarded })
+	for _, u := range discarded {
+		commits, err := a.uploader.ListCommits(ctx, u)
+		// Nobody has all objects of a commit whose loss has been accepted.
+		commits = slices.DeleteFunc(commits, a.local.Graph.GetLosses().IsIncomplete)
+		for index := 0; err == nil && index < len(a.refs) && len(commits) > 0; index++ {
+			r := a.refs[index]
+			var remaining []object.Hash
+			remaining, _, err = a.local.Graph.ListNew(ctx, []object.Hash{u.Head}, append(slices.Clone(u.Parents), r.Commit))
+			isRemaining := map[object.Hash]bool{}
+			for _, commit := range remaining {
+				isRemaining[commit] = true
+			}
+			commits = slices.DeleteFunc(commits, func(commit object.Hash) bool {
+				if !isRemaining[commit] {
+					r.resent = append(r.resent, commit)
+				}
+				return !isRemaining[commit]
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// readBackUnsaved reads back from s what earlier commands have uploaded for the heads, and no push has saved. A push that cannot
+// be saved either omits those that have had a verdict, or each push of an outage would read all earlier ones.
+func (a *attempt) readBackUnsaved(ctx context.Context, s *server) error {
+	maySave := a.session.IsEveryServerUsable()
+	unsaved, err := a.listUnsaved(ctx, a.refs, func(u *upload.Upload) bool { return u.IsComplete && (maySave || !u.IsReported) })
+	const maxParallelCount = 8
+	for batch := range slices.Chunk(unsaved, maxParallelCount) {
+		if err := replica.RunParallel(ctx, batch, func(ctx context.Context, u *upload.Upload) error {
+			return a.uploader.Complete(ctx, s.index, u, false)
+		}); err != nil {
+			return err
+		}
+	}
+	for _, u := range unsaved {
+		s.unchecked = append(s.unchecked, a.uploader.ListAddresses(u)...)
+	}
+	return err
+}
+
+// updateUnsaved follows the verdicts. After a failure to read the history, a later push reads back more than it needs to.
+func (a *attempt) updateUnsaved(ctx context.Context, saved, partial []*ref) {
+	isSaved := func(commit object.Hash) bool {
+		isIncluded, _ := a.isInHistory(ctx, commit, saved)
+		return isIncluded
+	}
+	a.session.State.SentCommits = slices.DeleteFunc(a.session.State.SentCommits, isSaved)
+	selectAll := func(*upload.Upload) bool { return true }
+	shared, _ := a.listUnsaved(ctx, saved, selectAll)
+	reported, _ := a.listUnsaved(ctx, partial, selectAll)
+	isWhole := map[*upload.Upload]bool{}
+	for _, u := range shared {
+		if isWhole[u] = isSaved(u.Head); !isWhole[u] {
+			a.uploader.Narrow(ctx, u, listCommits(saved))
+		}
+	}
+	a.uploader.UpdateState(func(state *upload.State) {
+		state.Unsaved = slices.DeleteFunc(state.Unsaved, func(u *upload.Upload) bool { return isWhole[u] })
+		for _, u := range reported {
+			u.IsReported = true
+		}
+	})
+}
