@@ -112,14 +112,12 @@ func (t *task) raiseCollectionCount(ctx context.Context) error {
 // markMoves marks what the accepted moves reach. With isFenced, no entry whose base precedes the call is accepted later.
 func (c *collection) markMoves(ctx context.Context, isFenced bool) error {
 	return c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error {
-		sizes, err := listRecordSizes(ctx, m)
-		if err == nil && isFenced {
-			err = fenceRecords(ctx, m, sortRefs(sizes))
+		if isFenced {
+			if err := fenceAllRecords(ctx, m); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
-		}
-		records, err := readRecords(ctx, m, sortRefs(sizes))
+		records, err := listRecords(ctx, m)
 		reached := c.marks[m.GetIndex()]
 		if err == nil {
 			err = reached.run(ctx, records)

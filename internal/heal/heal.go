@@ -313,9 +313,13 @@ func readServerTime(ctx context.Context, session *replica.Session, m *replica.Me
 	return info.ModTime, err
 }
 
-// fenceRecords voids every entry for refs that is in transit to m.
-func fenceRecords(ctx context.Context, m *replica.Member, refs []commitlog.RefID) error {
-	return replica.RunParallel(ctx, refs, func(ctx context.Context, ref commitlog.RefID) error {
+// fenceAllRecords voids every entry that is in transit to m.
+func fenceAllRecords(ctx context.Context, m *replica.Member) error {
+	sizes, err := listRecordSizes(ctx, m)
+	if err != nil {
+		return err
+	}
+	return replica.RunParallel(ctx, sortRefs(sizes), func(ctx context.Context, ref commitlog.RefID) error {
 		return m.UseReserve(ctx, func() error {
 			_, err := m.Fence(ctx, ref)
 			return err

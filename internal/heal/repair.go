@@ -44,6 +44,10 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 				return err
 			}
 		}
+		// A restore that nobody has announced brings back the base of an entry in transit, and not its slice.
+		if err := t.runOn(ctx, t.ListUsable(), fenceAllRecords); err != nil && isFatal(ctx, err) {
+			return err
+		}
 		if err := t.heal(ctx, t.listMembers()); err != nil {
 			return err
 		}
@@ -186,16 +190,14 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 // prepareStale keeps the requests from before the loss from changing m, and checks the heads that only m has.
 func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.Copier, progress *returnProgress) (broken []brokenRef, _ error) {
 	reasons, peer := m.GetMembership().StaleReasons, getSource(m)
-	sizes, err := listRecordSizes(ctx, m)
 	// After a restore under a new name, each earlier request fails. Otherwise a paused entry can still arrive.
 	hasKeptIdentity := reasons != commitlog.StaleAdmission
-	if err == nil && hasKeptIdentity {
-		err = fenceRecords(ctx, m, sortRefs(sizes))
+	if hasKeptIdentity && isStale(m) {
+		if err := fenceAllRecords(ctx, m); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	records, err := readRecords(ctx, m, sortRefs(sizes))
+	records, err := listRecords(ctx, m)
 	var lastSlices []slice.Address
 	for _, record := range records {
 		lastSlices = append(lastSlices, record.GetMove().Slice)
