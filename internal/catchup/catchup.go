@@ -51,6 +51,8 @@ type Copier struct {
 	IgnoresLease bool
 	// HashesFound also hashes the slices that the target has already, without an accepted move that reaches them.
 	HashesFound bool
+	// ReportsLoss takes a target out of service that lacks a head which its author has confirmed as saved.
+	ReportsLoss bool
 	// Rebuild, if not nil, is called concurrently for a slice without an intact copy. It returns the slice's bytes, or nil.
 	Rebuild func(context.Context, slice.Address) ([]byte, error)
 	// AfterWindow, if not nil, is called with about the number of moves that remain, at the start and after each window.
@@ -215,6 +217,9 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 		if isBehind, isInRecord, err = c.containsMove(ctx, c.source, ref, last, head); !isInRecord {
 			b.moves, b.readSequence = []commitlog.Move{last}, last.Sequence
 		}
+	}
+	if c.ReportsLoss && isBehind && record.IsConfirmed && head.Kind != commitlog.MoveHealing && c.target.GetError() == nil {
+		return c.target.ReportLoss(commitlog.StaleLoss, "%s lacks the saved commit %.12s", b.name, last.Head)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -178,7 +178,7 @@ func (t *task) getCopier(ctx context.Context, m *replica.Member) (_ *catchup.Cop
 		t.copiers[m] = c
 	}
 	t.mutex.Unlock()
-	if c.IgnoresLease = !t.respectsLease; c.Absent == nil {
+	if c.IgnoresLease, c.ReportsLoss = !t.respectsLease, t.duration == 0; c.Absent == nil {
 		c.Absent, err = catchup.ReadAbsent(ctx, m)
 	}
 	return c, err

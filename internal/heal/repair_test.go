@@ -504,3 +504,15 @@ func TestInterruptedHashContinuesWhereItStopped(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairStartsANewEpochForALostEntryWithoutAWitness(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.save(2)
+		MustSucceed(os.Remove(f.listFiles(0, "/witness-")[0]))
+		editFile(f.listFiles(1, "/heads/")[0], func(data []byte) []byte { return data[:len(data)/2] })
+		f.repair(bkv.RepairOptions{Quick: true}, nil)
+		main.save(1)
+		f.expectHealed()
+	})
+}
