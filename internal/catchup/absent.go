@@ -44,6 +44,13 @@ type Absent struct {
 	isListed map[any]bool
 }
 
+// lossKey identifies a loss.Entry. Only an upgrade lists lost commits and refs that have moved back.
+type lossKey struct {
+	object, commit object.Hash
+	ref            string
+	isGap          bool
+}
+
 // ReadAbsent returns the list of m.
 func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
 	extent, err := m.ReadExtent(ctx, m.GetPath(absentPath), 0, maxAbsentSize)
@@ -78,7 +85,7 @@ func (a *Absent) add(entries []loss.Entry, listing Listing, addresses []slice.Ad
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, entry := range entries {
-		if key := [2]object.Hash{entry.Object, entry.Commit}; !a.isListed[key] {
+		if key := (lossKey{entry.Object, entry.Commit, entry.Ref, entry.IsGap()}); !a.isListed[key] {
 			a.isListed[key], a.entries, data = true, append(a.entries, entry), append(data, loss.EncodeEntries([]loss.Entry{entry})...)
 		}
 	}
@@ -118,7 +125,7 @@ func (a *Absent) HasSlice(address slice.Address) bool {
 func (a *Absent) IsReplaced(link slice.Link) bool { return a.has(listedSlice{Replaced, link.Address}) }
 
 // HasValue reports whether the loss of the object hash has been accepted.
-func (a *Absent) HasValue(hash object.Hash) bool { return a.has([2]object.Hash{hash}) }
+func (a *Absent) HasValue(hash object.Hash) bool { return a.has(lossKey{object: hash}) }
 
 func (a *Absent) has(key any) bool {
 	a.mutex.Lock()

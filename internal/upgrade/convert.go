@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
@@ -44,14 +45,20 @@ type converter struct {
 	holders map[codec.ID][]oldSlice
 	// failures has the cause for each slice that is corrupt or depends on one.
 	failures map[oldSlice]error
+	// isLost has the abbreviations of the accepted losses.
+	isLost map[codec.ID]bool
 }
 
 func newConverter(u *upgrade) *converter { return &converter{writer: newWriter(u)} }
 
 // convertHistories makes the closure of every move durable on every server.
 func (c *converter) convertHistories(ctx context.Context) error {
-	c.reader, c.holders = reader{source: c.upgrade}, nil
 	first, last := c.servers[0].history, c.servers[len(c.servers)-1].history
+	c.reader, c.holders = reader{source: c.upgrade, accepted: loss.NewSet(slices.Concat(first.acceptedLosses, last.acceptedLosses)...)}, nil
+	c.isLost = map[codec.ID]bool{}
+	for _, hash := range c.accepted.ListLostObjects() {
+		c.isLost[slice.Abbreviate(hash)] = true
+	}
 	pending := slices.Clone(first.moves)
 	if last != first {
 		pending = append(pending, last.moves...)
@@ -64,16 +71,34 @@ func (c *converter) convertHistories(ctx context.Context) error {
 	plannedBytes := max(first.packBytes-c.writtenBytes, 0)
 	c.Environment.OnProgress(0, plannedBytes)
 	defer func(startBytes int64) { c.Environment.OnProgress(0, c.writtenBytes-startBytes-plannedBytes) }(c.writtenBytes)
-	var err error
-	// A later move may bring the commits of a corrupt slice from the other server.
-	for count := len(pending) + 1; len(pending) > 0 && len(pending) < count && (err == nil || isCorruption(err)); {
-		count, c.failures = len(pending), map[oldSlice]error{}
-		pending, err = c.convertMoves(ctx, pending)
+	pending, err := c.convertRepeatedly(ctx, pending)
+	if isCorruption(err) && !c.accepted.IsEmpty() {
+		c.omitsLost = true
+		pending, err = c.convertRepeatedly(ctx, pending)
+		// A head that was given up leaves a gap in its ref's record.
+		if pending = slices.DeleteFunc(pending, c.isGivenUp); len(pending) == 0 && isCorruption(err) {
+			err = nil
+		}
 	}
 	if isCorruption(err) {
 		err = failure.Errorf(failure.ErrCorrupt, "cannot convert commit %.12s of %s: %v; run `bkv repair`", pending[0].Head, pending[0].name, err)
 	}
-	return cmp.Or(c.flush(ctx), c.wait(), err)
+	return cmp.Or(c.flushAll(ctx), err)
+}
+
+func (c *converter) isGivenUp(next *move) bool {
+	moves := next.slice.server.history.refs[next.name]
+	return c.accepted.IsAccepted(next.Head) && next != moves[len(moves)-1]
+}
+
+// convertRepeatedly repeats convertMoves while that makes progress, since a later move may bring the commits of a corrupt slice
+// from the other server.
+func (c *converter) convertRepeatedly(ctx context.Context, moves []*move) (_ []*move, err error) {
+	for count := len(moves) + 1; len(moves) > 0 && len(moves) < count && (err == nil || isCorruption(err)); {
+		count, c.failures = len(moves), map[oldSlice]error{}
+		moves, err = c.convertMoves(ctx, moves)
+	}
+	return moves, err
 }
 
 // convertMoves returns the moves for which it has found no intact slices, and the first such error.
@@ -161,7 +186,9 @@ func (c *converter) convertUpload(ctx context.Context, source oldSlice) (err err
 	}
 	for _, dependency := range old.ListCommitLinks() {
 		link, err := c.convertCommit(ctx, codec.ID(dependency.Commit), oldSlice{dependency.Slice, source.server})
-		if err != nil {
+		if isCorruption(err) && c.omitsLost && c.isLost[codec.ID(dependency.Commit)] {
+			continue // a recovered branch has the ancestors of the lost commit
+		} else if err != nil {
 			return err
 		}
 		header.Links = append(header.Links, *link)

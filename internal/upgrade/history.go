@@ -8,6 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
@@ -47,7 +48,11 @@ type history struct {
 	otherHolders []holder
 	// repairSlices may be replacements of corrupt slices.
 	repairSlices []oldSlice
-	losses       []commitlog.Loss
+	// laterSlices may have restored an accepted loss. They are all those after the first epoch, if there is such a loss.
+	laterSlices []oldSlice
+	// losses bound the pushes that the record may lack, and acceptedLosses are the objects that an operator has given up.
+	losses         []commitlog.Loss
+	acceptedLosses []loss.Entry
 	// packBytes is the size of the committed slices.
 	packBytes int64
 	summary   lengthlog.Summary
@@ -69,8 +74,11 @@ type historyScan struct {
 }
 
 // readHistory reads the whole length record. It starts from the beginning each time, since a power loss can have removed entries.
-func (s *server) readHistory(ctx context.Context) error {
+func (s *server) readHistory(ctx context.Context) (err error) {
 	scan := historyScan{history: &history{refs: map[string][]*move{}}, server: s, tables: lengthlog.NewTables()}
+	if scan.acceptedLosses, _, err = s.old.ReadLosses(ctx, 0); err != nil {
+		return err
+	}
 	var replay lengthlog.Replay
 	for visitedCount, hasMore := 0, true; hasMore && !scan.isFenced; {
 		data, err := s.old.ReadLengths(ctx, replay.GetLength(), remote.ReadWindow)
@@ -94,7 +102,14 @@ func (s *server) readHistory(ctx context.Context) error {
 	if isRestored {
 		scan.losses = append(scan.losses, commitlog.Loss{UnixTime: restoreTime})
 	}
-	s.history = scan.history
+	if s.history = scan.history; err != nil || len(scan.acceptedLosses) > 0 {
+		return err
+	}
+	// Releases before 0.4 have not listed what they gave up.
+	hasMarker, err := s.old.HasLossMarker(ctx, remote.AcceptedLossMarker)
+	if hasMarker {
+		scan.err = failure.Errorf(failure.ErrCorrupt, "its accepted losses are not listed; run `bkv repair --accept-loss`")
+	}
 	return err
 }
 
@@ -114,6 +129,9 @@ func (h *historyScan) addRecord(record *lengthlog.Record) {
 	for _, next := range record.Slices {
 		if h.packBytes += next.GetSize(); strings.HasPrefix(record.Author, lengthlog.CopyAuthor) {
 			h.repairSlices = append(h.repairSlices, oldSlice{next, h.server})
+		}
+		if len(h.acceptedLosses) > 0 && record.Epoch > 1 {
+			h.laterSlices = append(h.laterSlices, oldSlice{next, h.server})
 		}
 	}
 	origin, order := remote.GetOrigin(record), int64(len(h.moves)+1)

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
@@ -32,6 +33,9 @@ type reader struct {
 	uploads, partContents map[oldSlice]content
 	// replacements has what repairs have written in place of corrupt slices. It is read at the first such slice.
 	replacements map[oldSlice][]oldSlice
+	// omitsLost lets a slice lack the corrupt records that accepted lists. A repair may have restored one elsewhere, so that is the last resort.
+	omitsLost bool
+	accepted  *loss.Set
 }
 
 // readAhead replaces the content of cache with that of batch.
@@ -51,12 +55,16 @@ func (r *reader) readAhead(ctx context.Context, batch []oldSlice, cache *map[old
 		}
 		mutex.Unlock()
 		return ignoreFormatError(download.CheckSlices(ctx, s.old, selected, func(index int, checked *download.CheckedSlice) error {
-			if !checked.IsListed || len(checked.ListCorrupt()) > 0 {
+			if !checked.IsListed {
 				return nil
 			}
-			records := make([]slice.Record, len(checked.Records))
-			for index, next := range checked.Records {
-				records[index] = slice.Record{Hash: next.Hash, Kind: pack.GetRecordKind(next.Record), Base: pack.GetDeltaBase(next.Record), Data: next.Record}
+			records := make([]slice.Record, 0, len(checked.Records))
+			for _, next := range checked.Records {
+				if next.Record != nil {
+					records = append(records, slice.Record{Hash: next.Hash, Kind: pack.GetRecordKind(next.Record), Base: pack.GetDeltaBase(next.Record), Data: next.Record})
+				} else if !r.omitsLost || !r.accepted.IsLost(next.Hash) {
+					return nil
+				}
 			}
 			mutex.Lock()
 			defer mutex.Unlock()

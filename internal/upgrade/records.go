@@ -15,6 +15,13 @@ import (
 // writeRecords gives each ref on s the moves of that server's own history. Heads that a partial push has left different thus
 // stay different, and format 3 heals them as it does its own.
 func (s *server) writeRecords(ctx context.Context, c *converter) error {
+	absent, err := catchup.ReadAbsent(ctx, s.Member)
+	if entries, _ := c.accepted.ListEntries(); err == nil { // the set is in memory only
+		err = absent.Append(ctx, s.Member, entries, "", nil)
+	}
+	if err != nil {
+		return err
+	}
 	return replica.RunParallel(ctx, slices.Sorted(maps.Keys(s.history.refs)), func(ctx context.Context, name string) error {
 		return s.writeRecord(ctx, name, c.translateMoves(s.history.refs[name]))
 	})
@@ -22,6 +29,7 @@ func (s *server) writeRecords(ctx context.Context, c *converter) error {
 
 // translateMoves follows the conversion of moves, which are those of one ref.
 func (c *converter) translateMoves(moves []*move) []commitlog.Move {
+	moves = slices.DeleteFunc(slices.Clone(moves), func(next *move) bool { return c.commits[slice.Abbreviate(next.Head)].link == nil })
 	converted := make([]commitlog.Move, len(moves))
 	for index, next := range moves {
 		head := c.commits[slice.Abbreviate(next.Head)]

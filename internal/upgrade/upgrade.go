@@ -19,7 +19,6 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
 )
@@ -193,10 +192,6 @@ func (u *upgrade) readCheckedHistories(ctx context.Context) error {
 				return errUnusableHistory
 			}
 		}
-		// Format 3 cannot describe a lost commit or tree node.
-		if hasMarker, err := s.old.HasLossMarker(ctx, remote.AcceptedLossMarker); hasMarker || err != nil {
-			return cmp.Or(err, failure.Errorf(failure.ErrInvalid, "it has accepted losses, which format 3 cannot carry over"))
-		}
 		return s.history.err
 	})
 }
@@ -222,6 +217,9 @@ func (u *upgrade) convertAfterFence(ctx context.Context, c *converter) error {
 		}
 	}
 	if err := c.convertHistories(ctx); err != nil {
+		return err
+	}
+	if err := c.convertRestored(ctx); err != nil {
 		return err
 	}
 	if err := u.runOnServers(ctx, func(s *server, ctx context.Context) error { return s.writeRecords(ctx, c) }); err != nil {

@@ -226,18 +226,6 @@ func TestCorruptEntryBeforeTheCheckpointIsRefused(t *testing.T) {
 	expectContent(t, servers, lab)
 }
 
-func TestAcceptedLossesAreRefusedBeforeAnyChange(t *testing.T) {
-	t.Parallel()
-	servers, lab := startUsedRemote(t, 1, 2)
-	CommitKey(t, lab, "key", "a value that rots")
-	SaveNewCommit(t, lab, "d/")
-	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), "a value that rots")
-	ExpectRepair(t, openOperator(t, servers), bkv.RepairOptions{AcceptLoss: true}, nil)
-	if expectRefusal(t, servers, "accepted losses"); len(servers.GlobFiles(0, "store-*")) > 0 {
-		t.Error("the refused upgrade has created a store directory")
-	}
-}
-
 func TestIncompleteOrMismatchedURLsAreRefused(t *testing.T) {
 	t.Parallel()
 	servers, _ := startUsedRemote(t, 2, 2)

@@ -131,7 +131,7 @@ func (w *writer) addSlice(ctx context.Context, header slice.Header, records []sl
 
 // flush waits for the previous batch, and starts to write the current one. So the journal lists a slice after all that it links to.
 func (w *writer) flush(ctx context.Context) error {
-	if err := w.wait(); err != nil || len(w.packs) == 0 {
+	if err := w.flushes.Wait(); err != nil || len(w.packs) == 0 {
 		return err
 	}
 	packs, line := w.packs, encodeJournalLine(w.batch)
@@ -151,8 +151,11 @@ func (w *writer) flush(ctx context.Context) error {
 	return nil
 }
 
-// wait returns once every flushed batch is durable, or with the error of one.
-func (w *writer) wait() error { return w.flushes.Wait() }
+// flushAll returns once every slice is durable.
+func (w *writer) flushAll(ctx context.Context) error { return cmp.Or(w.flush(ctx), w.flushes.Wait()) }
+
+// getLastAddress follows addSlice.
+func (w *writer) getLastAddress() slice.Address { return w.batch[len(w.batch)-1].address }
 
 func (s *server) writePack(ctx context.Context, next *newPack) error {
 	dataPath := s.GetPacks().GetPackPath(next.id, packstore.DataSuffix)
