@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -130,13 +129,13 @@ func TestLazyFetchWithoutWritesSurvivesAPowerLoss(t *testing.T) {
 				server, author := single.Servers[0], single.OpenClone(false)
 				PushCommits(t, author, "saved", 1, 1)
 				reader := single.OpenClone(true)
-				lengthsPath := filepath.Join(single.Roots[0], "lengths")
+				lengthsPath := single.GetRecordPath(0, "heads/main")
 				durableLength := MustReturn(os.Stat(lengthsPath)).Size()
 
-				// Without the witness, the push looks like one whose entry is written but not yet synced.
+				// The push then looks like one whose entry is written but not yet synced.
 				CommitRandomValues(t, author, "provisional", 2, valueSize)
 				MustReturn(author.Push(ctx, bkv.PushOptions{}))
-				MustSucceed(os.Remove(filepath.Join(single.Roots[0], "buckets/witness")))
+				single.HideAcknowledgement("heads/main")
 				server.WriteError.Store(&writeErr)
 				MustReturn(reader.Fetch(ctx, bkv.FetchOptions{}))
 

@@ -98,6 +98,28 @@ func (r *Remote) ListStoredSlices(index int) (stored []StoredSlice) {
 	return stored
 }
 
+// GetRecordPath returns the path of the length record that has the existing ref name on the server at index.
+func (r *Remote) GetRecordPath(index int, name string) string {
+	if !r.isFormat3(index) {
+		return filepath.Join(r.Roots[index], "lengths")
+	}
+	return r.GlobFiles(index, replica.StorePrefix+"*/*/*/"+commitlog.GetRefID(name).Digest.String())[0]
+}
+
+// HideAcknowledgement removes what shows that the single server of r has acknowledged its last push, which has moved the ref name.
+func (r *Remote) HideAcknowledgement(name string) {
+	if !r.isFormat3(0) {
+		MustSucceed(os.Remove(filepath.Join(r.Roots[0], "buckets/witness")))
+		return
+	}
+	r.EditFiles(0, replica.StorePrefix+"*/feeds/witness-*", func([]byte) []byte { return nil })
+	EditFile(r.GetRecordPath(0, name), func(data []byte) []byte {
+		record := commitlog.Extent{Data: data}
+		accepted := record.Decode().Accepted
+		return data[:record.FindAppend(accepted[len(accepted)-1].Nonce).Offset] // without the receipt
+	})
+}
+
 // AppendDanglingHead moves the existing ref name of the server at index to a commit that does not exist.
 func (r *Remote) AppendDanglingHead(index int, name string) {
 	if !r.isFormat3(index) {
@@ -109,7 +131,7 @@ func (r *Remote) AppendDanglingHead(index int, name string) {
 	r.EditFiles(index, fmt.Sprintf("%s*/%s/%x-*", replica.StorePrefix, replica.FeedDirectory, ref.GetFeed()), func(data []byte) []byte {
 		return append(data, commitlog.Note{Ref: ref, Nonce: codec.ID{3}}.Encode()...)
 	})
-	r.EditFiles(index, replica.StorePrefix+"*/*/*/"+ref.Digest.String(), func(data []byte) []byte {
+	EditFile(r.GetRecordPath(index, name), func(data []byte) []byte {
 		accepted := commitlog.Extent{Data: data}.Decode().Accepted
 		update := MustReturn(commitlog.DecodeUpdate(accepted[len(accepted)-1].Payload))
 		move := update.Moves[len(update.Moves)-1]

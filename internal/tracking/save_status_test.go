@@ -3,8 +3,6 @@ package tracking_test
 import (
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -221,8 +219,7 @@ func TestUnacknowledgedEntryIsNotSaved(t *testing.T) {
 		SaveNewCommit(t, lab, "first")
 		reader := servers.CloneFrom()
 		second := SaveNewCommit(t, lab, "second")
-		// Without the witness, nothing shows that the last entry was acknowledged.
-		MustSucceed(os.Remove(filepath.Join(servers.Roots[0], "buckets/witness")))
+		servers.HideAcknowledgement("heads/main")
 		MustReturn(reader.Pull(t.Context(), bkv.PullOptions{}))
 		expectMonitoring(t, reader, false)
 		if status := MustReturn(reader.GetStatus(t.Context(), "")); status.Commit != second || status.UnsavedCommitCount != 1 {
