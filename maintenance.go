@@ -78,7 +78,9 @@ func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner
 	return &maintenance.Runner{
 		Store:        r.store,
 		TransferLock: tracking.GetLockName(remoteName),
-		OpenSession:  func() (backend.Session, error) { return r.openSession(remoteName, agent.Background) },
+		RunSession: func(ctx context.Context, run sessionFunc) error {
+			return r.runSession(ctx, remoteName, agent.Background, run)
+		},
 		ListTracked: func(urls []string) ([]backend.Head, error) {
 			heads, err := tracking.ListHeads(r.store, remoteName)
 			if err != nil {

@@ -39,8 +39,8 @@ type Runner struct {
 	Store Store
 	// TransferLock names the lock of Store that the remote's pushes and fetches hold.
 	TransferLock string
-	// OpenSession returns a session that needs no lock.
-	OpenSession func() (backend.Session, error)
+	// RunSession calls run with a session that needs no lock, and again if the remote turns out to have another format.
+	RunSession func(ctx context.Context, run func(context.Context, backend.Session) error) error
 	// ListTracked returns the heads that the repository has seen on the remote. It fails unless that still has urls.
 	ListTracked func(urls []string) ([]backend.Head, error)
 }
@@ -61,7 +61,7 @@ func (r *Runner) ServeRequest(ctx context.Context) error {
 // AdmitRequest runs the urgent step, and reports whether a bounded one should follow. Its delay would slow every transfer, so the
 // urgent step runs beside a step that is waiting for an idle link, and yields only after maxOverlap.
 func (r *Runner) AdmitRequest(ctx context.Context) (isAdmitted bool, err error) {
-	err = r.runExclusively(ctx, "checkpoint-"+r.TransferLock, func(session backend.Session) error {
+	err = r.runExclusively(ctx, "checkpoint-"+r.TransferLock, func(ctx context.Context, session backend.Session) error {
 		var runsUrgentStep bool
 		if runsUrgentStep, isAdmitted = session.SelectWork(ctx); runsUrgentStep {
 			// The next step reports any lasting error.
@@ -75,7 +75,7 @@ func (r *Runner) AdmitRequest(ctx context.Context) (isAdmitted bool, err error) 
 // RunSteps runs a step, and further ones for up to maxSeriesDuration while work remains. It yields to
 // transfers, and reports whether work still remains.
 func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
-	err = r.runExclusively(ctx, r.getName(), func(session backend.Session) error {
+	err = r.runExclusively(ctx, r.getName(), func(ctx context.Context, session backend.Session) error {
 		hasMore, err = r.repeatStep(ctx, r.bindStep(ctx, session, backend.Step{Duration: backgroundDuration, MayWait: true}))
 		return err
 	})
@@ -85,7 +85,7 @@ func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 // RunInline runs one short step, for a caller that waits for it.
 func (r *Runner) RunInline(ctx context.Context) error {
 	defer r.recordServed(ctx)
-	return r.runExclusively(ctx, r.getName(), func(session backend.Session) error {
+	return r.runExclusively(ctx, r.getName(), func(ctx context.Context, session backend.Session) error {
 		_, err := r.runYielding(ctx, minOverlap, r.bindStep(ctx, session, backend.Step{Duration: inlineDuration}))
 		if errors.Is(err, errYielded) {
 			return nil
@@ -97,16 +97,15 @@ func (r *Runner) RunInline(ctx context.Context) error {
 // RunForTransfer is RunInline for a transfer that cannot continue without the step, which therefore does not yield to it.
 // With ignoresLease it runs a longer healing step instead, since the holder of the lease may be paused or slow.
 func (r *Runner) RunForTransfer(ctx context.Context, ignoresLease bool) (hasMore bool, err error) {
-	session, err := r.OpenSession()
-	if err != nil {
-		return false, err
-	}
-	defer session.Close()
 	step := backend.Step{Duration: inlineDuration}
 	if ignoresLease {
 		step = backend.Step{Kind: backend.StepHealing, Duration: 10 * inlineDuration}
 	}
-	return r.bindStep(ctx, session, step)(ctx)
+	err = r.RunSession(ctx, func(ctx context.Context, session backend.Session) (err error) {
+		hasMore, err = r.bindStep(ctx, session, step)(ctx)
+		return err
+	})
+	return hasMore, err
 }
 
 // RunComplete does all the work in session, without a time limit.
@@ -123,7 +122,7 @@ func (r *Runner) bindStep(leaseContext context.Context, session backend.Session,
 }
 
 // runExclusively calls run with a new session, unless the repository's lock lockName is held.
-func (r *Runner) runExclusively(ctx context.Context, lockName string, run func(backend.Session) error) error {
+func (r *Runner) runExclusively(ctx context.Context, lockName string, run func(context.Context, backend.Session) error) error {
 	unlock, err := r.Store.TryLock(lockName)
 	if errors.Is(err, vfs.ErrLocked) {
 		return nil
@@ -131,12 +130,7 @@ func (r *Runner) runExclusively(ctx context.Context, lockName string, run func(b
 		return err
 	}
 	defer unlock()
-	session, err := r.OpenSession()
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	err = run(session)
+	err = r.RunSession(ctx, run)
 	return cmp.Or(context.Cause(ctx), err)
 }
 

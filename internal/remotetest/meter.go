@@ -1,6 +1,7 @@
 package remotetest
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -31,8 +32,12 @@ func StartMetered(t *testing.T) *Remote {
 		runner := maintenance.Runner{
 			Store:        store,
 			TransferLock: tracking.GetLockName(remoteName),
-			OpenSession:  func() (backend.Session, error) { return OpenBackend(repository, remoteName) },
-			ListTracked:  func([]string) ([]remote.Head, error) { return tracking.ListHeads(store, remoteName) },
+			RunSession: func(ctx context.Context, run func(context.Context, backend.Session) error) error {
+				session := MustReturn(OpenBackend(repository, remoteName))
+				defer session.Close()
+				return run(ctx, session)
+			},
+			ListTracked: func([]string) ([]remote.Head, error) { return tracking.ListHeads(store, remoteName) },
 		}
 		return runner.RunInline(t.Context())
 	}

@@ -1,9 +1,12 @@
 package selector_test
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend/selector"
@@ -55,6 +58,7 @@ func TestEachOperationCanBeTheFirstContact(t *testing.T) {
 		"verify":    func(r *bkv.Repository) error { return getError(r.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{})) },
 		"repair":    func(r *bkv.Repository) error { return getError(r.Repair(ctx, bkv.RepairOptions{})) },
 		"maintain":  func(r *bkv.Repository) error { return getError(r.PerformMaintenance(ctx, bkv.MaintenanceOptions{})) },
+		"step":      func(r *bkv.Repository) error { return RunMaintenanceStep(ctx, r) },
 		"push": func(r *bkv.Repository) error {
 			MustSucceed(SwitchTo(ctx, r, "other"))
 			CommitKey(t, r, "key", "value")
@@ -89,4 +93,20 @@ func TestNameOfARemovedRemoteCanBeUsedForAnotherFormat(t *testing.T) {
 	MustSucceed(lab.AddRemote(ctx, bkv.DefaultRemote, older.URLs...))
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	ExpectRevision(t, older.CloneFrom(), "main", head)
+}
+
+func TestMaintenanceLoopCanBeTheFirstContact(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		lab := NewLocalWithFormat(t, 2, 3).CloneFrom()
+		MustSucceed(selector.ForgetVersion(GetStore(lab), bkv.DefaultRemote)) // as after another clone's upgrade of the remote
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		MustReturn(lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{
+			Mode: bkv.MaintenanceLoop, OnFailure: func(err error) { t.Errorf("a step has failed: %v", err) },
+		}))
+		if version := selector.ReadVersion(GetStore(lab), bkv.DefaultRemote); version != 3 {
+			t.Errorf("the stored version is %d, expected 3", version)
+		}
+	})
 }
