@@ -197,11 +197,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 	case last.Head == head.Head && last.Kind == commitlog.MoveHealing && last.Slice != head.Slice && last.Sequence > head.Sequence:
 		isBehind, b.moves, b.readSequence = true, []commitlog.Move{last}, last.Sequence // It reaches what a repair has restored.
 	case last.Head == head.Head:
-		// A stale member must not return with the entry of a killed healer, which may be unsynced.
-		if c.target.GetError() != nil && !own.IsOwn && own.Epoch == c.target.GetMembership().Epoch {
-			_, err = c.target.TakeBase(ctx, ref, false)
-		}
-		return err
+		isAhead = true
 	case head.Head.IsZero():
 		if isBehind = true; ref.IsTag && c.source.GetIndex() == 0 {
 			isBehind, err = c.confirmTag(ctx, record)
@@ -217,6 +213,11 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 		if isBehind, isInRecord, err = c.containsMove(ctx, c.source, ref, last, head); !isInRecord {
 			b.moves, b.readSequence = []commitlog.Move{last}, last.Sequence
 		}
+	}
+	// A stale member must not return with the entry of another healer, which may be unsynced.
+	if isAhead && c.target.GetError() != nil && !own.IsOwn && own.Epoch == c.target.GetMembership().Epoch {
+		_, err := c.target.TakeBase(ctx, ref, false)
+		return err
 	}
 	if c.ReportsLoss && isBehind && record.IsConfirmed && head.Kind != commitlog.MoveHealing && c.target.GetError() == nil {
 		return c.target.ReportLoss(commitlog.StaleLoss, "%s lacks the saved commit %.12s", b.name, last.Head)

@@ -1,6 +1,7 @@
 package heal_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -29,10 +30,14 @@ type benchmarkPair struct {
 }
 
 // newBenchmarkPair makes pushCount pushes of valueCount random values to each branch.
-func newBenchmarkPair(b *testing.B, pushCount, valueCount, valueSize int) benchmarkPair {
+func newBenchmarkPair(b *testing.B, pushCount, valueCount, valueSize int, isSecondDown bool) benchmarkPair {
 	p := benchmarkPair{sshtest.MustStart(b, sshtest.Config{}), []string{b.TempDir(), b.TempDir()}}
 	options := bkv.Options{Author: "lab", Remote: bkv.RemoteOptions{StartUpkeep: func(string, string, time.Duration) error { return nil }}}
 	MustSucceed(bkv.InitRemoteWithFormat(b.Context(), p.roots, 3, options.Remote))
+	if hidden := p.roots[1] + "-down"; isSecondDown {
+		MustSucceed(os.Rename(p.roots[1], hidden))
+		defer os.Rename(hidden, p.roots[1])
+	}
 	var group errgroup.Group
 	group.SetLimit(8)
 	for index := range benchmarkBranchCount {
@@ -52,7 +57,9 @@ func newBenchmarkPair(b *testing.B, pushCount, valueCount, valueSize int) benchm
 					return nil
 				}))
 				MustReturn(repository.Commit(b.Context(), "results"))
-				MustReturn(repository.Push(b.Context(), bkv.PushOptions{Branches: []string{fmt.Sprint("HEAD:lab/", index)}}))
+				if _, err := repository.Push(b.Context(), bkv.PushOptions{Branches: []string{fmt.Sprint("HEAD:lab/", index)}}); !errors.Is(err, bkv.ErrPartial) {
+					MustSucceed(err)
+				}
 			}
 			return nil
 		})
@@ -120,7 +127,7 @@ func (p benchmarkPair) runFill(b *testing.B, link *sshtest.ProxyConfig, clientCo
 }
 
 func BenchmarkFillOfOneGigabyte(b *testing.B) {
-	p := newBenchmarkPair(b, 11, 8, 37_000)
+	p := newBenchmarkPair(b, 11, 8, 37_000, false)
 	b.Run("far", func(b *testing.B) { p.runFill(b, &farLink, 1) })
 	b.Run("far, four clients", func(b *testing.B) { p.runFill(b, &farLink, 4) })
 	b.Run("near", func(b *testing.B) { p.runFill(b, nil, 1) })
@@ -133,14 +140,7 @@ func BenchmarkFillOfOneGigabyte(b *testing.B) {
 
 // The second server lacks 13,800 small pushes, as after a day's outage.
 func BenchmarkStepsAfterAnOutage(b *testing.B) {
-	p := newBenchmarkPair(b, 46, 3, 2000)
-	for _, pattern := range []string{"heads/*", "packs/*", "locks/*", "feeds/witness-*", "buckets/*"} {
-		for _, path := range MustReturn(filepath.Glob(filepath.Join(p.roots[1], "store-*", pattern))) {
-			MustSucceed(os.RemoveAll(path))
-		}
-	}
-	MustSucceed(os.Remove(MustReturn(filepath.Glob(filepath.Join(p.roots[0], "store-*/feeds/witness-*")))[0]))
-	MustSucceed(os.RemoveAll(MustReturn(filepath.Glob(filepath.Join(p.roots[0], "store-*/buckets")))[0] + "/replication"))
+	p := newBenchmarkPair(b, 46, 3, 2000, true)
 	client := p.newClient(b, &farLink)
 	MustReturn(client.ConfigureRemote(b.Context(), "", "scrub-bytes-per-day", "0"))
 	b.ResetTimer()

@@ -54,7 +54,7 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 					return err
 				}
 			}
-			for _, lacking := range append(other.ListRangesBeyond(own), listRivalRanges(other, own)...) {
+			for _, lacking := range append(other.ListRangesBeyond(own), listRivalRanges(other)...) {
 				addresses, err := source.ListSlices(ctx, packID, other, lacking)
 				if err != nil {
 					return catchup.WrapSourceError(err)
@@ -87,16 +87,16 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 	return result, err
 }
 
-// listRivalRanges returns the ranges of the source's side files and range files that its data file also covers, and that the
-// target has only in its own. A copied clone can have put another slice at those offsets.
-func listRivalRanges(source, target packstore.Pack) (ranges []packstore.Range) {
-	if len(source.Files) < 2 {
-		return nil
+// listRivalRanges returns the ranges of the files of p that another one covers too. A copied clone can put two slices at one offset.
+func listRivalRanges(p packstore.Pack) (ranges []packstore.Range) {
+	for _, file := range p.Files {
+		if slices.ContainsFunc(p.Files, func(other packstore.File) bool {
+			return other != file && other.From <= file.From && file.To <= other.To
+		}) && !file.IsData() {
+			ranges = append(ranges, file.Range)
+		}
 	}
-	isData := func(file packstore.File) bool { return file.IsData() }
-	source.Files = slices.DeleteFunc(slices.Clone(source.Files), func(file packstore.File) bool { return isData(file) || file.To > source.DataSize })
-	target.Files = slices.DeleteFunc(slices.Clone(target.Files), isData)
-	return source.ListRangesBeyond(target)
+	return ranges
 }
 
 // copyRanges copies to m what compareDirectories finds. hasUnreadable is set if one of those

@@ -62,7 +62,7 @@ func copyAbsent(ctx context.Context, m *replica.Member, c *catchup.Copier) error
 // settleDivergence gives m a recovered/ branch for each head of ref that would otherwise be on one server only, or on none.
 func (t *task) settleDivergence(ctx context.Context, m *replica.Member, c *catchup.Copier, ref commitlog.RefID) error {
 	peer := m.GetPeer()
-	own, err := m.ReadRecord(ctx, ref)
+	own, err := m.TakeBase(ctx, ref, false) // That syncs the entry of another healer who has settled the ref.
 	if err != nil {
 		return err
 	}
