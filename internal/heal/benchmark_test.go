@@ -36,7 +36,7 @@ func newBenchmarkPair(b *testing.B, pushCount, valueCount, valueSize int, isSeco
 	MustSucceed(bkv.InitRemoteWithFormat(b.Context(), p.roots, 3, options.Remote))
 	if hidden := p.roots[1] + "-down"; isSecondDown {
 		MustSucceed(os.Rename(p.roots[1], hidden))
-		defer os.Rename(hidden, p.roots[1])
+		defer func() { MustSucceed(os.Rename(hidden, p.roots[1])) }()
 	}
 	var group errgroup.Group
 	group.SetLimit(8)

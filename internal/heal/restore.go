@@ -306,6 +306,7 @@ func (t *task) restoreHead(ctx context.Context, m *replica.Member, head backend.
 		head.Name, record = backend.GetRecoveredName(head), replica.Record{}
 	}
 	move := t.newHealingMove(record, head.Commit, t.readGeneration(ctx, head.Commit), address)
+	t.totals[m].MovedRefCount++
 	return true, c.SetHead(ctx, head.Name, record.GetMove().Head, commitlog.GetRefID(head.Name), move)
 }
 

@@ -1,0 +1,1 @@
+# Healing of format 3
