@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -63,7 +64,7 @@ func (r *Repository) DiffStaged(ctx context.Context, prefix string) iter.Seq2[Ch
 }
 
 func (r *Repository) diffTrees(ctx context.Context, oldRoot, newRoot Hash, prefix string) iter.Seq2[Change, error] {
-	return pipeline.Convert(tree.Diff(ctx, r.objects, oldRoot, newRoot, []byte(prefix)), describeChange)
+	return pipeline.Convert(segment.Diff(ctx, segment.NewReader(r.objects, oldRoot), segment.NewReader(r.objects, newRoot), prefix), describeChange)
 }
 
 func describeChange(change tree.Change) Change {

@@ -11,6 +11,8 @@ import (
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -51,8 +53,10 @@ const comparisonBatchSize = 8 << 20
 type ContentOptions struct {
 	// Rules, if not nil, is used instead of the rules stored under RulesKey in the new revision.
 	Rules *Rules
-	// AvoidDownloads makes a lazy clone compare no value.
-	AvoidDownloads bool
+	// AvoidDownloads makes a lazy clone compare no value, and ListsKeysOnly any clone.
+	AvoidDownloads, ListsKeysOnly bool
+	// Match, if not empty, keeps only the keys that match one of these patterns; see Snapshot.ListMatching.
+	Match []string
 }
 
 // DiffContents is Diff that also compares values by cell, field or line.
@@ -63,38 +67,70 @@ func (r *Repository) DiffContents(ctx context.Context, oldRevision, newRevision,
 }
 
 func (r *Repository) diffContents(ctx context.Context, oldRevision, newRevision, prefix string, options ContentOptions) iter.Seq2[ContentChange, error] {
-	if options.AvoidDownloads && r.objects.IsLazy() {
-		return pipeline.Convert(r.Diff(ctx, oldRevision, newRevision, prefix), func(change Change) ContentChange { return ContentChange{Change: change} })
+	selection, err := repo.NewKeySelection([]string{prefix}, options.Match)
+	if err != nil {
+		return pipeline.Fail[ContentChange](err)
 	}
-	contentRules := options.Rules
 	roots, err := r.readRoots(ctx, oldRevision, newRevision)
-	if err == nil && contentRules == nil {
-		contentRules, err = r.readStoredRules(ctx, roots[1])
+	if options.ListsKeysOnly || options.AvoidDownloads && r.objects.IsLazy() {
+		options.Rules = nil
+	} else if err == nil && options.Rules == nil {
+		options.Rules, err = r.readStoredRules(ctx, roots[1])
 	}
 	if err != nil {
 		return pipeline.Fail[ContentChange](err)
 	}
-	findRule := func(change tree.Change) *rules.Rule {
-		if change.Old.IsZero() || change.New.IsZero() {
-			return nil
-		}
-		return contentRules.set.FindForComparison(string(change.Key))
+	comparison := contentComparison{readers: [2]*segment.Reader{segment.NewReader(r.objects, roots[0]), segment.NewReader(r.objects, roots[1])}, rules: options.Rules}
+	changes := pipeline.Filter(pipeline.Concat(sliceutil.Map(selection.Prefixes, func(prefix string) iter.Seq2[tree.Change, error] {
+		return tree.Diff(ctx, r.objects, roots[0], roots[1], []byte(prefix))
+	})...), func(change tree.Change) bool { return selection.MatchesPatterns(string(change.Key)) })
+	return comparison.compareChanges(ctx, segment.ResolveChanges(ctx, changes, comparison.readers[0], comparison.readers[1]))
+}
+
+// contentComparison compares the values of two trees.
+type contentComparison struct {
+	// readers are those of the old and the new tree.
+	readers [2]*segment.Reader
+	// rules is nil if no value is compared.
+	rules          *Rules
+	skipsSegmented bool
+}
+
+// findRule returns nil if the values of change are not compared.
+func (c *contentComparison) findRule(change tree.Change) *rules.Rule {
+	if c.rules == nil || change.Old.IsZero() || change.New.IsZero() || c.skipsSegmented && c.readers[1].IsJoined(change.New) {
+		return nil
 	}
-	getWeight := func(change tree.Change) int64 { return 1024 + change.Old.Size + change.New.Size }
+	return c.rules.set.FindForComparison(string(change.Key))
+}
+
+// compareChanges describes changes, whose values the readers have resolved.
+func (c *contentComparison) compareChanges(ctx context.Context, changes iter.Seq2[tree.Change, error]) iter.Seq2[ContentChange, error] {
+	if c.rules == nil {
+		return pipeline.Convert(changes, func(change tree.Change) ContentChange { return ContentChange{Change: describeChange(change)} })
+	}
+	getWeight := func(change tree.Change) int64 {
+		if c.findRule(change) == nil {
+			return 1024
+		}
+		return 1024 + change.Old.Size + change.New.Size
+	}
 	return func(yield func(ContentChange, error) bool) {
-		for batch, err := range pipeline.Group(tree.Diff(ctx, r.objects, roots[0], roots[1], []byte(prefix)), comparisonBatchSize, getWeight) {
+		for batch, err := range pipeline.Group(changes, comparisonBatchSize, getWeight) {
 			var hashes []Hash
 			for _, change := range batch {
-				if findRule(change) != nil {
-					hashes = append(hashes, change.Old.Hash, change.New.Hash)
+				for side, ref := range []value.Ref{change.Old, change.New} {
+					if c.findRule(change) != nil && !c.readers[side].IsJoined(ref) {
+						hashes = append(hashes, ref.Hash)
+					}
 				}
 			}
 			if err == nil && len(hashes) > 0 {
-				err = r.objects.Prefetch(ctx, hashes)
+				err = c.readers[1].Prefetch(ctx, hashes)
 			}
 			for index := 0; err == nil && index < len(batch); index++ {
 				var compared ContentChange
-				if compared, err = r.compareValues(ctx, batch[index], findRule(batch[index])); err == nil && !yield(compared, nil) {
+				if compared, err = c.compareValues(ctx, batch[index]); err == nil && !yield(compared, nil) {
 					return
 				}
 			}
@@ -118,8 +154,8 @@ func (r *Repository) readStoredRules(ctx context.Context, root Hash) (*Rules, er
 	return &Rules{set}, err
 }
 
-func (r *Repository) compareValues(ctx context.Context, change tree.Change, rule *rules.Rule) (ContentChange, error) {
-	compared := ContentChange{Change: describeChange(change)}
+func (c *contentComparison) compareValues(ctx context.Context, change tree.Change) (ContentChange, error) {
+	compared, rule := ContentChange{Change: describeChange(change)}, c.findRule(change)
 	if rule == nil {
 		return compared, nil
 	}
@@ -130,7 +166,7 @@ func (r *Repository) compareValues(ctx context.Context, change tree.Change, rule
 	var contents [2][]byte
 	for index, ref := range []value.Ref{change.Old, change.New} {
 		var err error
-		if contents[index], err = value.ReadAll(ctx, r.objects, ref, rules.MaxValueSize); err != nil {
+		if contents[index], err = c.readers[index].ReadAll(ctx, ref, rules.MaxValueSize); err != nil {
 			return compared, err
 		}
 	}

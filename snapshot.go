@@ -121,7 +121,11 @@ func (s *Snapshot) ListMatching(ctx context.Context, prefix string, patterns ...
 		return pipeline.Fail[Entry](err)
 	}
 	return func(yield func(Entry, error) bool) {
-		for stored, err := range s.core.ScanSelection(ctx, selection) {
+		entries := s.core.ScanSelection(ctx, selection)
+		if s.core.Objects.IsLazy() {
+			entries = s.core.NewValueReader().PrefetchManifests(ctx, entries)
+		}
+		for stored, err := range entries {
 			var entry Entry
 			if err == nil {
 				entry, err = s.repository.describeContent(ctx, s.core.Root, string(stored.Key), stored.Value)

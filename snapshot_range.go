@@ -38,11 +38,22 @@ func (s *Snapshot) StatKeys(ctx context.Context, keys []string) ([]Entry, error)
 
 func (s *Snapshot) describeKeys(ctx context.Context, keys []string) ([]Entry, error) {
 	refs, err := tree.GetMany(ctx, s.core.Objects, s.core.Root, keys)
-	entries := make([]Entry, len(keys))
-	for index := 0; err == nil && index < len(keys); index++ {
-		entries[index], err = s.repository.describeContent(ctx, s.core.Root, keys[index], refs[keys[index]])
+	if err != nil {
+		return nil, err
 	}
-	return entries, err
+	entries := make([]Entry, 0, len(keys))
+	stored := pipeline.Convert(pipeline.IterateSlice(keys), func(key string) tree.Entry { return tree.Entry{Key: []byte(key), Value: refs[key]} })
+	for next, err := range s.core.NewValueReader().PrefetchManifests(ctx, stored) {
+		var entry Entry
+		if err == nil {
+			entry, err = s.repository.describeContent(ctx, s.core.Root, string(next.Key), next.Value)
+		}
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
 }
 
 // describeContent returns the Entry of key, which has the value stored in the tree root, and may be segmented.
@@ -59,7 +70,7 @@ func (r *Repository) describeContent(ctx context.Context, root Hash, key string,
 }
 
 // ListLevel treats keys as paths, and returns those that start with prefix and have no further "/". All others are
-// represented by their directories, whose Key ends with "/" and whose Hash is zero. It does not read inside a directory.
+// represented by their directories, whose Key ends with "/" and whose Hash is zero. It does not read inside a directory, and ignores SelectChangedSince.
 func (s *Snapshot) ListLevel(ctx context.Context, prefix string) ([]Entry, error) {
 	keys := []string{prefix} // VisitNames omits the key that equals prefix.
 	if err := tree.VisitNames(ctx, s.core.Objects, s.core.Root, prefix, func(name string) { keys = append(keys, prefix+name) }); err != nil {
@@ -90,7 +101,7 @@ func (s *Snapshot) ListLevel(ctx context.Context, prefix string) ([]Entry, error
 }
 
 func (s *Snapshot) hasKeyWithPrefix(ctx context.Context, prefix string) (bool, error) {
-	for _, err := range s.List(ctx, prefix) {
+	for _, err := range segment.OmitSegments(tree.Scan(ctx, s.core.Objects, s.core.Root, []byte(prefix))) {
 		return true, err
 	}
 	return false, nil

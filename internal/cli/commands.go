@@ -37,6 +37,7 @@ func listCommandGroups() []commandGroup {
 		{"Read data and history:", []commandEntry{
 			{"get", newGetCommand},
 			{"ls", newListCommand},
+			{"du", newDiskUsageCommand},
 			{"export", newExportCommand},
 			{"log", newLogCommand},
 			{"blame", newBlameCommand},

@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -191,18 +193,8 @@ func addPrefixFlag(command *cobra.Command) (getPrefixes func() []string) {
 }
 
 // concatenateChanges yields the changes that listChanges gives for each of prefixes in turn.
-func concatenateChanges(
-	prefixes []string, listChanges func(prefix string) iter.Seq2[bkv.Change, error],
-) iter.Seq2[bkv.Change, error] {
-	return func(yield func(bkv.Change, error) bool) {
-		for _, prefix := range prefixes {
-			for change, err := range listChanges(prefix) {
-				if !yield(change, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
+func concatenateChanges[T any](prefixes []string, listChanges func(prefix string) iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return pipeline.Concat(sliceutil.Map(prefixes, listChanges)...)
 }
 
 func (a *app) printChange(change bkv.Change) {
@@ -217,7 +209,8 @@ func newDiffCommand(a *app) *cobra.Command {
 With none, list the staged changes. A..B is A B, and A...B is what B changed since their merge base.
 Under a modified table or JSON value, list the changed cells or fields.`,
 		Example: `  bkv diff
-  bkv diff v12 main --prefix calibration/`,
+  bkv diff v12 main --prefix calibration/
+  bkv diff v12 main --match '*.csv' --format html > changes.html`,
 		Args:              acceptArguments(0, 2),
 		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
 	}
@@ -226,36 +219,45 @@ Under a modified table or JSON value, list the changed cells or fields.`,
 	command.MarkFlagsMutuallyExclusive("rules", "name-status", "name-only")
 	markTextOnly(command, "name-only")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		options, err := contents.readOptions(a.json)
+		if err != nil {
+			return err
+		}
+		selection, err := repo.NewKeySelection(getPrefixes(), options.Match)
+		if err != nil {
+			return err
+		}
 		if len(args) == 0 {
 			if current, err := repository.GetCurrentBranch(); err != nil || current.Commit.IsZero() {
-				changes := concatenateChanges(getPrefixes(), func(prefix string) iter.Seq2[bkv.Change, error] {
-					return repository.DiffStaged(ctx, prefix)
+				changes := concatenateChanges(selection.Prefixes, func(prefix string) iter.Seq2[bkv.ContentChange, error] {
+					matching := pipeline.Filter(repository.DiffStaged(ctx, prefix), func(change bkv.Change) bool { return selection.MatchesPatterns(change.Key) })
+					return pipeline.Convert(matching, func(change bkv.Change) bkv.ContentChange { return bkv.ContentChange{Change: change} })
 				})
 				a.warnOfUnmatchedPrefixesAt(ctx, repository, getPrefixes(), bkv.Staged)
-				return printList(a, changes, contents.getKeyPrinter(a))
+				return a.printDiff(contents, [2]string{"no commit", bkv.Staged}, changes)
 			}
 			args = []string{"HEAD"}
 		}
 		if len(args) == 1 && strings.Contains(args[0], "..") {
-			var err error
 			if args, err = splitDiffRange(ctx, repository, args[0]); err != nil {
 				return err
 			}
 		}
+		names := [2]string{args[0], getArgument(args, 1, bkv.Staged)}
 		if len(args) == 2 && getPrefixes()[0] != "" {
-			var err error
 			if args, err = pinRevisions(ctx, repository, args...); err != nil {
 				return err
 			}
 		}
 		a.warnOfUnmatchedPrefixesAt(ctx, repository, getPrefixes(), getArgument(args, 1, bkv.Staged), args[0])
-		for _, prefix := range getPrefixes() {
-			err := a.printDiff(ctx, repository, contents, args[0], getArgument(args, 1, bkv.Staged), prefix)
-			if err != nil {
-				return err
-			}
+		var isEmpty bool
+		err = a.printDiff(contents, names, observeItems(concatenateChanges(getPrefixes(), func(prefix string) iter.Seq2[bkv.ContentChange, error] {
+			return repository.DiffContents(ctx, args[0], getArgument(args, 1, bkv.Staged), prefix, options)
+		}), &isEmpty))
+		if isEmpty && len(options.Match) > 0 {
+			a.printWarning(fmt.Sprintf("found no changed key that matches %q; a pattern covers the whole key", options.Match))
 		}
-		return nil
+		return err
 	})
 	return command
 }

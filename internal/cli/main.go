@@ -53,6 +53,8 @@ type app struct {
 
 	// hasStarted is set once the arguments are accepted. An earlier error is a usage error.
 	hasStarted bool
+	// expectsEmptySelection is set if selecting no key is a normal result, which needs no warning.
+	expectsEmptySelection bool
 	// hasPrintedJSON is set once the command has produced its --json output, including any error.
 	hasPrintedJSON bool
 	progress       progressBar

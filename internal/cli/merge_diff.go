@@ -2,8 +2,8 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
+	"iter"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -20,6 +20,8 @@ const maxShownDifferences = 20
 type contentFlags struct {
 	showsAll, showsKeysOnly, omitsStatus bool
 	rulesPath                            string
+	patterns                             []string
+	format                               *formatFlag
 }
 
 func addContentFlags(command *cobra.Command) *contentFlags {
@@ -28,29 +30,31 @@ func addContentFlags(command *cobra.Command) *contentFlags {
 	command.Flags().BoolVar(&flags.showsKeysOnly, "name-status", false, "list only the keys, and read no value")
 	command.Flags().BoolVar(&flags.omitsStatus, "name-only", false, "as --name-status, without the kind of change")
 	addRulesFlag(command, &flags.rulesPath)
+	addMatchFlag(command, &flags.patterns)
+	flags.format = addFormatFlag(command, "html")
 	command.MarkFlagsMutuallyExclusive("cells", "name-status", "name-only")
+	command.MarkFlagsMutuallyExclusive("format", "name-only")
 	return flags
 }
 
-// getKeyPrinter returns the function that prints a change without its contents.
-func (f *contentFlags) getKeyPrinter(a *app) func(bkv.Change) {
-	if !f.omitsStatus {
-		return a.printChange
-	}
-	return func(change bkv.Change) { a.printText(a.formatKey(change.Key) + "\n") }
+// readOptions returns the options of a comparison. Unless asked to, `diff` reads values only for a person.
+func (f *contentFlags) readOptions(isJSON bool) (options bkv.ContentOptions, err error) {
+	options.Rules, err = readRules(f.rulesPath)
+	options.Match, options.ListsKeysOnly = f.patterns, f.showsKeysOnly || f.omitsStatus || isJSON && !f.showsAll && options.Rules == nil
+	return options, err
 }
 
-// printDiff lists the changes between two revisions. Unless asked to, it reads values only for a person.
-func (a *app) printDiff(ctx context.Context, repository *bkv.Repository, flags *contentFlags, oldRevision, newRevision, prefix string) error {
-	rules, err := readRules(flags.rulesPath)
-	if err != nil {
-		return err
+// printDiff lists changes, which lead from the first of revisions to the second.
+func (a *app) printDiff(flags *contentFlags, revisions [2]string, changes iter.Seq2[bkv.ContentChange, error]) error {
+	if flags.format.isSet {
+		return a.printDiffPage(revisions[0], revisions[1], changes)
 	}
-	isRequested := flags.showsAll || rules != nil
-	if flags.showsKeysOnly || flags.omitsStatus || a.json && !isRequested {
-		return printList(a, repository.Diff(ctx, oldRevision, newRevision, prefix), flags.getKeyPrinter(a))
-	}
-	return printList(a, repository.DiffContents(ctx, oldRevision, newRevision, prefix, bkv.ContentOptions{Rules: rules}), func(change bkv.ContentChange) {
+	isRequested := flags.showsAll || flags.rulesPath != ""
+	return printList(a, changes, func(change bkv.ContentChange) {
+		if flags.omitsStatus {
+			a.printText(a.formatKey(change.Key) + "\n")
+			return
+		}
 		a.printChange(change.Change)
 		if change.Note != "" && isRequested {
 			a.printf("    not compared: %s\n", change.Note)

@@ -158,7 +158,7 @@ func (a *app) printMergeSummary(result bkv.MergeResult, successFormat string) {
 	for _, change := range result.Changes {
 		a.printChange(change)
 	}
-	if omittedCount := result.ChangeCount - int64(len(result.Changes)); omittedCount > 0 {
+	if omittedCount := result.ChangeCount - int64(len(result.Changes)); omittedCount > 0 && result.Changes != nil {
 		a.printf("and %d more\n", omittedCount)
 	}
 	switch {

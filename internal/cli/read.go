@@ -46,8 +46,28 @@ func (a *app) withSnapshot(command *cobra.Command, run func(ctx context.Context,
 		if err != nil {
 			return err
 		}
+		if command.Flags().Changed(changedSinceFlag) {
+			base, err := repository.OpenSnapshot(ctx, command.Flag(changedSinceFlag).Value.String())
+			if err != nil {
+				return err
+			}
+			prefixes, _ := command.Flags().GetStringArray("prefix")
+			if command.Flag("prefix") == nil {
+				prefixes = args
+			}
+			a.warnOfUnmatchedPrefixes(ctx, prefixes, snapshot)
+			snapshot, a.expectsEmptySelection = snapshot.SelectChangedSince(base), true
+		}
 		return run(ctx, snapshot, args)
 	})
+}
+
+const changedSinceFlag = "changed-since"
+
+// addChangedSinceFlag adds a flag that withSnapshot applies.
+func (a *app) addChangedSinceFlag(command *cobra.Command) {
+	command.Flags().Var(new(revisionFlag), changedSinceFlag, "select only the keys that `REV` lacks, or has with another value")
+	_ = command.RegisterFlagCompletionFunc(changedSinceFlag, a.completeArguments(completeRevisions, completeRevisions)) // the flag exists
 }
 
 func newGetCommand(a *app) *cobra.Command {
@@ -98,6 +118,8 @@ func newListCommand(a *app) *cobra.Command {
 		Short: "List keys in byte order",
 		Example: `  bkv ls -l runs/
   bkv ls --match 'lab/*/day7.csv'
+  bkv ls lab/ --delimiter /
+  bkv ls --changed-since v12
   bkv ls --at origin/lab/17 --json`,
 		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeKeys),
@@ -106,21 +128,34 @@ func newListCommand(a *app) *cobra.Command {
 	command.Flags().BoolVarP(&endWithNull, "null", "z", false, "end each key with NUL instead of a newline")
 	markTextOnly(command, "null")
 	addMatchFlag(command, &patterns)
+	a.addChangedSinceFlag(command)
+	delimiter := command.Flags().String("delimiter", "", "with `/`, list one level: each directory below PREFIX instead of its keys")
 	command.RunE = a.withSnapshot(command, func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
+		if command.Flags().Changed("delimiter") && *delimiter != "/" {
+			return newUsageError("--delimiter is %q; the only delimiter is /", *delimiter)
+		}
 		var isEmpty bool
 		defer func() { a.warnOfUnmatchedSelection(ctx, snapshot, args, patterns, isEmpty) }()
-		terminator := string(getKeyTerminator(endWithNull))
-		entries := observeItems(snapshot.ListMatching(ctx, getArgument(args, 0, ""), patterns...), &isEmpty)
-		if a.json && !a.stdoutIsTerminal {
-			return a.writeEntries(entries)
-		}
-		return printList(a, entries, func(entry bkv.Entry) {
-			if showSizes {
+		prefix, terminator := getArgument(args, 0, ""), string(getKeyTerminator(endWithNull))
+		printEntry := func(entry levelEntry) {
+			if showSizes && entry.IsPrefix {
+				a.printText("-\t")
+			} else if showSizes {
 				a.printText(strconv.FormatInt(entry.Size, 10) + "\t")
 			}
 			a.printText(a.formatKey(entry.Key))
 			a.printText(terminator)
-		})
+		}
+		entries := snapshot.ListMatching(ctx, prefix, patterns...)
+		if *delimiter != "" && len(patterns) == 0 && !command.Flags().Changed(changedSinceFlag) {
+			entries = iterateSlice(snapshot.ListLevel(ctx, prefix))
+		}
+		if entries = observeItems(entries, &isEmpty); *delimiter != "" {
+			return printList(a, collapseLevel(entries, prefix), printEntry)
+		} else if a.json && !a.stdoutIsTerminal {
+			return a.writeEntries(entries)
+		}
+		return printList(a, entries, func(entry bkv.Entry) { printEntry(levelEntry{Key: entry.Key, Size: entry.Size}) })
 	})
 	return command
 }

@@ -45,7 +45,7 @@ func (a *app) warnOfUnmatchedPrefixes(ctx context.Context, prefixes []string, sn
 // warnOfUnmatchedSelection follows a command that has selected keys of snapshot, or none if isEmpty is set. It warns of each
 // prefix and pattern that has selected no key.
 func (a *app) warnOfUnmatchedSelection(ctx context.Context, snapshot *bkv.Snapshot, prefixes, patterns []string, isEmpty bool) {
-	if !isEmpty && len(prefixes) <= 1 && len(patterns) <= 1 || a.warnOfUnmatchedPrefixes(ctx, prefixes, snapshot) && isEmpty {
+	if a.expectsEmptySelection || !isEmpty && len(prefixes) <= 1 && len(patterns) <= 1 || a.warnOfUnmatchedPrefixes(ctx, prefixes, snapshot) && isEmpty {
 		return
 	}
 	if len(prefixes) == 0 {

@@ -13,9 +13,11 @@ import (
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rev"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // Hash is the address of an object.
@@ -124,18 +126,22 @@ func (m *Merger) updateHead(ctx context.Context, isDryRun bool, compute func(rep
 // listChanges sets Changes to the difference from head to Tree. It fails if that overwrites a staged change.
 func (r *Result) listChanges(ctx context.Context, head repo.Head) error {
 	r.Changes = []tree.Change{}
-	for change, err := range tree.Diff(ctx, r.Objects, head.Tree, r.Tree, nil) {
+	checked := func(yield func(tree.Change, error) bool) {
+		for change, err := range tree.Diff(ctx, r.Objects, head.Tree, r.Tree, nil) {
+			if err == nil && head.HasStagedChanges() {
+				var staged value.Ref
+				if staged, _, err = tree.Get(ctx, r.Objects, head.StagedTree, change.Key); err == nil && staged != change.Old {
+					err = repo.NewStagedKeyError(change.Key)
+				}
+			}
+			if !yield(change, err) || err != nil {
+				return
+			}
+		}
+	}
+	for change, err := range segment.ResolveChanges(ctx, checked, segment.NewReader(r.Objects, head.Tree), segment.NewReader(r.Objects, r.Tree)) {
 		if err != nil {
 			return err
-		}
-		if head.HasStagedChanges() {
-			staged, _, err := tree.Get(ctx, r.Objects, head.StagedTree, change.Key)
-			if err != nil {
-				return err
-			}
-			if staged != change.Old {
-				return repo.NewStagedKeyError(change.Key)
-			}
 		}
 		if r.ChangeCount++; r.ChangeCount <= MaxPlannedChanges {
 			change.Key = bytes.Clone(change.Key) // the tree node can then be freed

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -17,6 +18,8 @@ type Snapshot struct {
 	Root    Hash
 	// CommittedRoot is the tree to which the staged changes apply. It is zero for the snapshot of a commit.
 	CommittedRoot Hash
+	// BaseRoot, unless zero, limits ScanEntries to the keys whose content differs from that in this tree.
+	BaseRoot Hash
 	// Commit has the tree Root, or else CommittedRoot.
 	Commit Hash
 	// Name describes the version in error messages.
@@ -45,7 +48,13 @@ func (s *Snapshot) FindValue(ctx context.Context, key string) (value.Ref, error)
 
 // ScanEntries yields the entries whose keys start with prefix, in byte order.
 func (s *Snapshot) ScanEntries(ctx context.Context, prefix string) iter.Seq2[tree.Entry, error] {
-	return tree.Scan(ctx, s.Objects, s.Root, []byte(prefix))
+	if s.BaseRoot.IsZero() {
+		return tree.Scan(ctx, s.Objects, s.Root, []byte(prefix))
+	}
+	changes := pipeline.Filter(tree.Diff(ctx, s.Objects, s.BaseRoot, s.Root, []byte(prefix)), func(change tree.Change) bool {
+		return !change.New.IsZero() && segment.IsContentChange(change)
+	})
+	return pipeline.Convert(changes, func(change tree.Change) tree.Entry { return tree.Entry{Key: change.Key, Value: change.New} })
 }
 
 // GetChangeKind returns "added", "deleted" or "modified".

@@ -105,7 +105,7 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules
 			attributions = append(attributions, Attribution{element.Location, history.versions[state.changes[index].getSourceIndex()].Commit, &elements[index].Value})
 		}
 	}
-	if len(attributions) == 0 && selector.GetID() != (rules.Location{}).GetID() {
+	if len(attributions) == 0 && !selector.IsZero() {
 		return nil, failure.Errorf(failure.ErrKeyNotFound, "key %q has no such row, column or field in commit %.12s; `bkv blame` without them lists all", key, head)
 	}
 	return attributions, nil

@@ -33,10 +33,7 @@ func NewReader(objects object.Reader, root object.Hash) *Reader {
 
 // Resolve returns the Ref of the content of entry. That differs from entry.Value only for a segmented key, and only r can read it then.
 func (r *Reader) Resolve(ctx context.Context, entry tree.Entry) (value.Ref, error) {
-	if entry.Value.Size != ManifestSize {
-		return entry.Value, nil
-	}
-	if hasSegment, err := tree.HasPrefix(ctx, r.Reader, r.root, GetPrefix(string(entry.Key))); !hasSegment {
+	if hasSegments, err := r.hasSegments(ctx, entry); !hasSegments {
 		return entry.Value, err
 	}
 	manifest, err := value.ReadAll(ctx, r.Reader, entry.Value, ManifestSize)
@@ -46,6 +43,20 @@ func (r *Reader) Resolve(ctx context.Context, entry tree.Entry) (value.Ref, erro
 	}
 	r.keysByContent.Store(content.Hash, string(entry.Key))
 	return content, err
+}
+
+// hasSegments reports whether entry has the size of a manifest, and a segment.
+func (r *Reader) hasSegments(ctx context.Context, entry tree.Entry) (bool, error) {
+	if entry.Value.Size != ManifestSize {
+		return false, nil
+	}
+	return tree.HasPrefix(ctx, r.Reader, r.root, GetPrefix(string(entry.Key)))
+}
+
+// IsJoined reports whether ref is a result of Resolve for a segmented key.
+func (r *Reader) IsJoined(ref value.Ref) bool {
+	_, isJoined := r.keysByContent.Load(ref.Hash)
+	return isJoined
 }
 
 // OmitSegments yields those of entries that are no segments.
@@ -69,10 +80,7 @@ func (r *Reader) ResolveEach(ctx context.Context, entries iter.Seq2[tree.Entry, 
 
 // Prefetch implements object.Reader. It omits the contents of segmented keys.
 func (r *Reader) Prefetch(ctx context.Context, hashes []object.Hash) error {
-	return r.Reader.Prefetch(ctx, slices.DeleteFunc(slices.Clone(hashes), func(hash object.Hash) bool {
-		_, isJoined := r.keysByContent.Load(hash)
-		return isJoined
-	}))
+	return r.Reader.Prefetch(ctx, slices.DeleteFunc(slices.Clone(hashes), func(hash object.Hash) bool { return r.IsJoined(value.Ref{Hash: hash}) }))
 }
 
 // Copy is value.Copy for a result of Resolve. If the segments do not have the content of their manifest, it fails after writing them.
@@ -120,7 +128,7 @@ func (r *Reader) copySegments(ctx context.Context, output io.Writer, key string,
 
 // ReadAll is value.ReadAll for a result of Resolve.
 func (r *Reader) ReadAll(ctx context.Context, ref value.Ref, limit int64) ([]byte, error) {
-	if _, isJoined := r.keysByContent.Load(ref.Hash); !isJoined || ref.Size > limit { // value.ReadAll reports the limit
+	if !r.IsJoined(ref) || ref.Size > limit { // value.ReadAll reports the limit
 		return value.ReadAll(ctx, r.Reader, ref, limit)
 	}
 	var content bytes.Buffer

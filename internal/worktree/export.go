@@ -74,6 +74,9 @@ func (w *Worktree) newExporter(s *repo.Snapshot, options ExportOptions) (*export
 	if options.Prefix != "" || len(prefixes) == 0 {
 		prefixes = append(prefixes, options.Prefix)
 	}
+	if options.DeleteMissing && !s.BaseRoot.IsZero() {
+		return nil, failure.Errorf(failure.ErrInvalid, "an export of changed keys cannot delete files; export all keys, which rewrites no unchanged file")
+	}
 	if options.StripPrefix || options.DeleteMissing {
 		for _, prefix := range prefixes {
 			if err := requireDirectoryPrefix(prefix, "to be stripped or to delete files"); err != nil {
