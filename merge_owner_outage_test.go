@@ -492,5 +492,9 @@ func TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush(t *testing.T) {
 	} else if err == nil && ReadAllValues(t, analyst, "HEAD")["calibration/0"] != "" {
 		err = errors.New("the commit of lab/17 was merged")
 	}
+	if os.Getenv("BKV_TEST_FORMAT") == "3" { // its witnesses show which pushes have reached both servers
+		MustSucceed(err)
+		return
+	}
 	knownissue.ExpectFailure(t, "TN5", "the commit of lab/17 was merged", err)
 }

@@ -34,7 +34,7 @@ It also took the surviving server's last head for B. If two clones had pushed to
 (`TestExclusionRefusesTheLostHeadOfASplitBranch`), so B is now the last head whose push compared both servers.
 
 **Not covered** (`TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush`): that last push is itself killed between the servers, a second clone of the branch then pushes to the other server alone, and that server is lost. Covering
-it needs each move to state that it was saved on both servers.
+it needs a record that a push was saved on both servers, which only the witnesses of format 3 [give](bugs/bug-TN5-exclude-after-replacement.md).
 
 **A wrong guess.** I expected the new code to be half as long. Without authors and copy flags it is about as long as the old, because the bound is new. Its gain is that it reads
 the remote through one function, and trusts no author or clock.

@@ -46,7 +46,7 @@ The test of an open issue is an expected failure, unless the row says otherwise.
 | WM10 | contract changed | The rule declares the text, and `union` conflicts. | `TestDeclarationDecidesBetweenTwoReadings` |
 | WM3 | contract changed | The rule declares the text, and `union` conflicts. | `TestTwoLinesWithOneNameMergeInALogAndConflictAsSettings` |
 | MR8 | contract changed | The rule declares the text, and `union` conflicts. | `TestDeclarationDecidesBetweenTwoReadings` |
-| TN5 | fixed, and open | Exclusion uses no authors. One case with a killed push and a second clone is open. No format 3 rule. | `TestExclusionRefusesACommitWhosePushIsLost`, `TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush` |
+| TN5 | fixed, and open | Exclusion uses no authors. One case with a killed push and a second clone is open in formats 1 and 2. Format 3 refuses it, and the same test requires that under `BKV_TEST_FORMAT=3`. | `TestExclusionRefusesACommitWhosePushIsLost`, `TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush` |
 | KB36 | contract changed | It merges under `stable_rows = true`, and otherwise still conflicts. | `TestEditsThatResembleRenumberingMerge` |
 | XT2 | contract changed | It merges under `log`. | `TestAppendedRecordsOfAnyShapeMerge` |
 | XN3 | contract changed | The rule declares the text, and `union` conflicts. | `TestTwoLinesWithOneNameMergeInALogAndConflictAsSettings` |

@@ -40,3 +40,7 @@ excluded head's author is refused (`TestOfflineExclusionRefusesACommitOfTheExclu
 **Outcome.** Fixed by replacing the mechanism; see [commit-ownership.md](../commit-ownership.md). The text above describes release 0.4.
 
 **Review after 0.4.** The case that it does not cover is reproduced by `TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush`. See [fault-test-review.md](../fault-test-review.md#after-release-04).
+
+**Format 3** refuses that case. A move cannot supply the fact: `IsMirrored` is about the slice, and the killed push has it. `IsOnPeer` is only in the second server's entry, which is the lost one.
+But a saved push sends a witness to both servers. The bound is now the last move whose entry has a witness from before the loss (`markWitnessed`). That costs one read of the witness file,
+only after a loss. A missing witness, as of an upgraded move, gives an earlier bound, and so only more refusals.

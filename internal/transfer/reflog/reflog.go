@@ -34,6 +34,9 @@ type move struct {
 	// previous is the head before it, or zero. followsGap is set if the ref has had other heads between the two.
 	previous   object.Hash
 	followsGap bool
+	// entryEnds has the entries that end with this move. isWitnessed is set if both servers had it, or a later one, before the last loss.
+	entryEnds   []entryEnd
+	isWitnessed bool
 }
 
 // tightenLatest lowers the upper bound of the time of m to unixTime, unless that is 0.
@@ -56,6 +59,9 @@ func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last
 			}
 			// A repeat follows the original, whose bounds are at least as narrow.
 			current := moves[len(moves)-1]
+			if stored.Head == entry.GetMove().Head {
+				current.entryEnds = append(current.entryEnds, entryEnd{ref, entry.Epoch, entry.End})
+			}
 			current.tightenLatest(stored.LatestTime)
 			if current.tightenLatest(entry.ArrivalTime); isOldest(len(moves)-1, current) {
 				return moves, nil
@@ -224,6 +230,9 @@ func (r Reader) ListServerMoves(ctx context.Context, isOldest func(head backend.
 		servers, err = r.readAllMoves(ctx, refs, func(_ int, oldest *move) bool {
 			return mayOmit && isOldest(backend.Head{Name: oldest.name, Commit: oldest.Head}, oldest.Generation)
 		})
+		if err == nil && len(r.session.GetSnapshot().Losses) > 0 {
+			err = r.markWitnessed(ctx, servers)
+		}
 		return err
 	}); err != nil {
 		return nil, err
@@ -254,7 +263,7 @@ func (r Reader) ListServerMoves(ctx context.Context, isOldest func(head backend.
 	return results, nil
 }
 
-// countLosses returns backend.OrderedMove.LossCount. A push to one server may follow a lost one, however long before the repair it was.
+// countLosses returns backend.OrderedMove.LossCount. A push that only one server is known to have may follow a lost one, however long before the repair it was.
 func countLosses(losses []commitlog.Loss, next *move) (count int) {
 	for _, loss := range losses {
 		// The order of an upgraded move is its rank on one server.
@@ -262,7 +271,7 @@ func countLosses(losses []commitlog.Loss, next *move) (count int) {
 			count += 2
 		}
 	}
-	if len(losses) > 0 && !next.IsMirrored {
+	if len(losses) > 0 && !next.isWitnessed {
 		return max(count, 1)
 	}
 	return count

@@ -1,0 +1,56 @@
+package reflog
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/replica"
+)
+
+// A lost push descends from each head that both servers had before the loss. The first server's entry precedes the second's, and
+// cannot show that. A witness does. Its absence only makes an earlier head the bound.
+
+// maxWitnessReadSize is the end of a witness file that is read: about 500,000 pushes.
+const maxWitnessReadSize = 32 << 20
+
+// entryEnd identifies an entry on one member.
+type entryEnd struct {
+	ref    commitlog.RefID
+	epoch  codec.ID
+	offset int64
+}
+
+// markWitnessed sets isWitnessed in servers, whose moves are newest first.
+func (r Reader) markWitnessed(ctx context.Context, servers map[*replica.Member]refMoves) error {
+	members := r.session.GetSnapshot().Members
+	return r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
+		info, err := m.Client.Stat(ctx, m.GetWitnessPath())
+		var extent commitlog.Extent
+		if err == nil {
+			extent, err = m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-maxWitnessReadSize), min(info.Size, maxWitnessReadSize))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		isWitnessed := map[entryEnd]bool{}
+		for _, witness := range commitlog.IterateWitnesses(extent.Data) {
+			for index, member := range members {
+				if witness.Epochs[index] != member.Epoch { // the witness precedes that member's return to service
+					isWitnessed[entryEnd{witness.Ref, witness.Epochs[m.GetIndex()], witness.Positions[m.GetIndex()].Offset}] = true
+				}
+			}
+		}
+		for _, moves := range servers[m] {
+			hasLater := false
+			for _, next := range moves {
+				hasLater = hasLater || slices.ContainsFunc(next.entryEnds, func(end entryEnd) bool { return isWitnessed[end] })
+				next.isWitnessed = hasLater
+			}
+		}
+		return nil
+	})
+}
