@@ -114,7 +114,7 @@ func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head)
 	slices.SortFunc(heads, backend.Head.Compare)
 	lost, err := t.selectLost(ctx, usable, slices.Compact(heads))
 	for _, head := range lost {
-		if t.State.WasCommon(head) {
+		if t.WasDurable(head) {
 			t.addProblem(usable[0], usable[0].GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit,
 				"no server has commit %.12s, which was saved on %s; `bkv sync` in this clone pushes it back", head.Commit, head.Name)
 		} else {

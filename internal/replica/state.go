@@ -47,6 +47,12 @@ func (s State) WasCommon(head backend.Head) bool {
 	return slices.Contains([]object.Hash{s.SavedHeads[head.Name], s.CommonHeads[head.Name], s.MissingHeads[head.Name], s.LostHeads[head.Name]}, head.Commit)
 }
 
+// WasDurable reports whether only a loss of data can explain that no server has head. A single server's head is only common while it
+// is provisional.
+func (s *Session) WasDurable(head backend.Head) bool {
+	return s.State.WasCommon(head) && (len(s.GetSnapshot().Members) == 2 || s.State.CommonHeads[head.Name] != head.Commit)
+}
+
 // SeenMove is the last move of a ref that a member has shown, and whose closure the clone has.
 type SeenMove struct {
 	commitlog.Move

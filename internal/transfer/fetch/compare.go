@@ -120,9 +120,7 @@ func (r *reading) findMissingHeads(ctx context.Context, usable []*replica.Member
 	result.serverCounts = map[backend.Head]int{}
 	for index, head := range heads {
 		if result.serverCounts[head] = counts[index]; counts[index] == 0 {
-			// A single server's head is only common while its push is not known to be saved.
-			wasSaved, isProvisional := r.State.WasCommon(head), len(r.GetSnapshot().Members) == 1 && r.State.CommonHeads[head.Name] == head.Commit
-			result.missing = append(result.missing, backend.MissingHead{Head: head, WasSaved: wasSaved, WasDurable: wasSaved && !isProvisional})
+			result.missing = append(result.missing, backend.MissingHead{Head: head, WasSaved: r.State.WasCommon(head), WasDurable: r.WasDurable(head)})
 		}
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
@@ -255,5 +256,20 @@ func TestLocatorTellsSavedCommitsFromSingleCopies(t *testing.T) {
 			return nil
 		}))
 		f.Servers[1].IsDown.Store(true)
+	}
+}
+
+func TestProvisionalHeadOfASingleServerWasNotDurable(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.pushValues(mainName, 1, 100)
+	recordPath := filepath.Join(f.Servers[0].Root, f.session.Members[0].GetRecordPath(commitlog.GetRefID(mainName)))
+	size := mustReturn(os.Stat(recordPath)).Size()
+	f.omitsConfirmation = true
+	head, c := backend.Head{Name: mainName, Commit: f.pushValues(mainName, 1, 100)}, f.newClone(true)
+	c.mustFetch(mainName)
+	MustSucceed(t, os.Truncate(recordPath, size))
+	if result := mustReturn(c.fetch(backend.Patterns{mainName})); !slices.Equal(result.Missing, []backend.MissingHead{{Head: head, WasSaved: true}}) {
+		t.Errorf("%+v are missing, expected %v without WasDurable", result.Missing, head)
 	}
 }

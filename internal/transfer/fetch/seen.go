@@ -57,8 +57,7 @@ func (r *reading) recordSavedHeads(compared comparison, usable []*replica.Member
 	for _, known := range []map[string]object.Hash{state.SavedHeads, state.CommonHeads} {
 		for name, commit := range known {
 			head := backend.Head{Name: name, Commit: commit}
-			isDurable := len(r.GetSnapshot().Members) == 2 || state.SavedHeads[name] == commit
-			if count, isChecked := compared.serverCounts[head]; isChecked && count < len(usable) && isDurable {
+			if count, isChecked := compared.serverCounts[head]; isChecked && count < len(usable) && r.WasDurable(head) {
 				state.MissingHeads[name] = commit
 				delete(known, name)
 			}

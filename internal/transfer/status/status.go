@@ -90,7 +90,7 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 	return statuses, context.Cause(ctx)
 }
 
-func isSaved(head backend.MissingHead) bool { return head.WasSaved }
+func isSaved(head backend.MissingHead) bool { return head.WasDurable }
 
 // compareRefs sets BehindRefs and SplitRefs. A ref whose history is corrupt counts as split.
 func (r Reporter) compareRefs(ctx context.Context, refs replica.Refs, statuses []backend.ServerStatus) error {
