@@ -170,6 +170,13 @@ func TestGlobForgetsAProvisionalEntryThatAPowerLossHasRemoved(t *testing.T) {
 func TestListingAfterARollbackTrustsNoSize(t *testing.T) {
 	runSimulated(t, 1, func(t *testing.T, remote *replicatest.Remote, _ *replicatest.Clone) {
 		backup, reader := remote.Servers[0].Backup(), remote.NewClone()
+		// A confirmation would show the loss itself.
+		remote.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			if request.IsUnsynced {
+				return transport.Reply{}, transport.ErrRejected
+			}
+			return apply(request)
+		})
 		for number := 2; number <= 3; number++ {
 			remote.Servers[0].RollBack(backup)
 			MustSucceed(t, push(remote.NewClone(), "tags/v1", number))

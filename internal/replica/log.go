@@ -69,7 +69,7 @@ func newOptionalStat(path string) transport.Request {
 // RunBatch is reliable.Client.RunBatch for the append-only files. A record or an offers file has no zero byte, so a read
 // that returns one is repeated until two replies agree. A corrupt reply would otherwise hide an entry.
 func (m *Member) RunBatch(ctx context.Context, attemptCount int, requests ...transport.Request) ([]transport.Reply, error) {
-	replies, err := m.Client.RunBatch(ctx, attemptCount, requests...)
+	replies, err := m.runUnverified(ctx, attemptCount, requests)
 	for index, request := range requests[:len(replies)] {
 		const maxReadCount = 4
 		_, inStore, _ := strings.Cut(request.Path, "/")
@@ -83,6 +83,23 @@ func (m *Member) RunBatch(ctx context.Context, attemptCount int, requests ...tra
 		}
 	}
 	return replies, err
+}
+
+var errNoReply = errors.New("an append has had no reply for half of the retry timeout")
+
+// runUnverified bounds the time of each append without a pipeline. Only the growth of the file shows its progress, and other writers
+// can cause that for ever.
+func (m *Member) runUnverified(ctx context.Context, attemptCount int, requests []transport.Request) (replies []transport.Reply, _ error) {
+	for len(replies) < len(requests) && requests[len(replies)].Operation == transport.OperationAppend && !m.Client.CanPipeline() {
+		appendContext, cancel := context.WithTimeoutCause(ctx, m.session.Config.Environment.RetryTimeout/2, errNoReply)
+		next, err := m.Client.RunBatch(appendContext, attemptCount, requests[len(replies)])
+		if cancel(); err != nil {
+			return replies, err
+		}
+		replies = append(replies, next...)
+	}
+	next, err := m.Client.RunBatch(ctx, attemptCount, requests[len(replies):]...)
+	return append(replies, next...), err
 }
 
 // ReadExtent returns up to length bytes of an append-only file. An absent file is empty, and a bad sector reads as zeros.

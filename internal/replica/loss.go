@@ -60,9 +60,11 @@ func (m *Member) reportLostAppend(subject string, offset int64) error {
 }
 
 // checkRecord reports the losses that one record shows.
-func (m *Member) checkRecord(ctx context.Context, ref commitlog.RefID, view logView) error {
+func (m *Member) checkRecord(ctx context.Context, ref commitlog.RefID, known tail, view logView) error {
 	if view.lacksOwn {
-		return m.reportLostAppend(m.describeRef(ref), m.newRecordRead(ref).known.own.Offset)
+		return m.reportLostAppend(m.describeRef(ref), known.own.Offset)
+	} else if known.entry.IsConfirmed && view.entry.Start <= known.entry.Start && view.entry.Nonce != known.entry.Nonce {
+		return m.reportLostAppend(m.describeRef(ref), known.entry.End)
 	}
 	if m.GetError() != nil {
 		return nil
@@ -130,7 +132,8 @@ func (s *Session) flagFindings(ctx context.Context) {
 			(m.finding.Reason == commitlog.StaleSyncFailure || m.getMembership().StaleReasons == 0)
 	}
 	s.saveFindings()
-	if !slices.ContainsFunc(s.Members, isUnflagged) || s.forbidsFlags {
+	// Without a repository, a URL may be that of a backup, whose flag would take the original out of service.
+	if !slices.ContainsFunc(s.Members, isUnflagged) || s.forbidsFlags || s.Config.Files == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalWriteTimeout)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -154,12 +155,14 @@ func TestOutageAndPowerLossRaiseNoAlarm(t *testing.T) {
 		// The second server has an entry that its writer has not synced, and that a reader sees.
 		server, reader := remote.Servers[1], remote.NewClone()
 		cutRecord, cutFeed := keepFile(t, getRecordPath(server, mainName)), keepFile(t, getFeedPath(server, mainName))
-		cutWitnesses := []func(){keepFile(t, server.GetPath("feeds/witness-0")), keepFile(t, remote.Servers[0].GetPath("feeds/witness-0"))}
-		MustSucceed(t, push(remote.NewClone(), mainName, 2))
+		interceptOnce(server, transport.OperationAppend, "feeds/", func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			_, _ = apply(request)
+			return transport.Reply{}, transport.ErrRejected
+		})
+		ExpectError(t, push(remote.NewClone(), mainName, 2), failure.ErrPartial)
 		expectHeads(t, reader, "*", map[string]int{mainName: 2})
-		for _, cut := range append(cutWitnesses, cutRecord, cutFeed) {
-			cut()
-		}
+		cutRecord()
+		cutFeed()
 		if heads, err := read(reader, "*"); err != nil || heads[0][mainName] != newHead(2) || heads[1][mainName] != newHead(1) {
 			t.Fatalf("the heads are %.6v, with error %v", heads, err)
 		}
@@ -265,5 +268,26 @@ func TestBadSectorIsALossAndNoTimeout(t *testing.T) {
 		expectMemberError(t, clone, 0, failure.ErrServerLost)
 		MustSucceed(t, repair(clone, nil, 0))
 		expectHeads(t, clone, mainName, map[string]int{mainName: 3})
+	})
+}
+
+func TestReaderNoticesTheLossOfAConfirmedEntryOnTheOnlyServerThatAnswers(t *testing.T) {
+	runSimulated(t, 2, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+		backup, reader := remote.Servers[0].Backup(), remote.NewClone()
+		MustSucceed(t, push(lab, mainName, 2))
+		expectHeads(t, reader, mainName, map[string]int{mainName: 2})
+		remote.Servers[0].RollBack(backup)
+		remote.Servers[1].IsDown.Store(true)
+		expectMemberError(t, reader, 0, failure.ErrServerLost)
+	})
+}
+
+func TestEntryWhoseDirectoryHasVanishedShowsALoss(t *testing.T) {
+	runSimulated(t, 2, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+		interceptOnce(remote.Servers[0], transport.OperationAppend, "heads/", func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			MustSucceed(t, os.RemoveAll(filepath.Dir(getRecordPath(remote.Servers[0], mainName))))
+			return apply(request)
+		})
+		ExpectError(t, push(lab, mainName, 2), failure.ErrPartial, "lost data")
 	})
 }

@@ -50,6 +50,11 @@ func (s *Session) discover(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+	for _, m := range unknown {
+		if err := m.GetError(); errors.Is(err, errOtherRemote) && m.GetDirectory() == "" {
+			return err // the URL has never been that of a member
+		}
+	}
 	if first, last := s.Members[0], s.Members[len(s.Members)-1]; len(unknown) == 1 && first != last && first.GetDirectory() == last.GetDirectory() &&
 		first.GetDirectory() != "" {
 		unknown[0].setDirectory("", logView{})

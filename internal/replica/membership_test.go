@@ -366,3 +366,18 @@ func TestCloneFollowsServersThatWereAdmittedFromOlderBackups(t *testing.T) {
 		MustSucceed(t, errors.Join(admit(operator, false), repair(operator, nil, 0, 1), push(lab, mainName, 2)))
 	})
 }
+
+func TestAdmissionThatTheSurvivorHasNotAcknowledgedStopsThere(t *testing.T) {
+	runSimulated(t, 2, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+		remote.Servers[1].Wipe()
+		remote.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			if len(request.Data) > commitlog.WindowSize {
+				return transport.Reply{}, transport.ErrRejected
+			}
+			return apply(request)
+		})
+		ExpectError(t, admit(remote.NewClone(), false), transport.ErrRejected)
+		remote.Servers[0].SetHook(nil)
+		ExpectError(t, push(lab, mainName, 2), failure.ErrPartial, "--admit")
+	})
+}

@@ -88,7 +88,7 @@ func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read
 		err = m.CheckDirectory(ctx)
 	}
 	if err == nil {
-		err = m.checkRecord(ctx, ref, view)
+		err = m.checkRecord(ctx, ref, read.known, view)
 	}
 	if err != nil {
 		return Record{}, err
@@ -186,6 +186,8 @@ type Probe struct {
 	Reply   transport.Reply
 }
 
+var errVanished = errors.New("the record has vanished")
+
 // sendAppend sends one batch: the append of read, any note, and the reads that must follow them. With ErrChanged, the record is valid.
 func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRead, note *commitlog.Note, attemptCount int, probes ...*Probe,
 ) (Record, error) {
@@ -205,6 +207,12 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 		if err = m.AppendNote(ctx, ref.GetFeed(), *note); err == nil {
 			replies, err = m.RunBatch(ctx, 0, requests[len(writes):]...)
 			replies = append(make([]transport.Reply, len(writes)), replies...)
+		}
+	}
+	if len(replies) == 0 && errors.Is(err, fs.ErrNotExist) && !writes[0].CreatesParent {
+		// The record's directory has gone. The read reports any loss, and the next attempt creates the directory.
+		if _, err = m.ReadRecord(ctx, ref); err == nil {
+			err = errVanished
 		}
 	}
 	if err != nil {

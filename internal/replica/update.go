@@ -117,24 +117,28 @@ func (s *Session) publishSnapshot(ctx context.Context, next commitlog.Snapshot, 
 			return err
 		}
 	}
-	writtenCount := 0
+	writtenCount, isCopyable := 0, next.MayOverwrite(s.GetSnapshot())
 	for _, m := range targets {
 		unlock := m.lock()
 		previousID, isOverwritable := m.snapshot.ID, m.snapshot.Generation == 0 || next.MayOverwrite(m.snapshot)
 		unlock()
 		// An older snapshot is the evidence of a restore, until a reason replaces it.
 		isEvidence := !isOverwritable && previousID != s.GetSnapshot().ID && next.Members[next.FindMember(m.GetDirectory())].StaleReasons == 0
-		if m.HasFailed() || (isEvidence && m.GetError() != nil) {
+		if isEvidence && !m.HasFailed() && m.GetError() != nil {
 			continue
 		}
-		base, _ := bases.Load(m)
-		if err := s.RunOn(ctx, []*Member{m}, func(ctx context.Context, m *Member) error {
-			return m.writeSnapshot(ctx, base.(logView), next, func(current commitlog.Snapshot) bool { return current.ID == previousID })
-		}); ctx.Err() != nil || errors.Is(err, ErrChanged) {
-			return err
+		if base, _ := bases.Load(m); !m.HasFailed() {
+			if err := s.RunOn(ctx, []*Member{m}, func(ctx context.Context, m *Member) error {
+				return m.writeSnapshot(ctx, base.(logView), next, func(current commitlog.Snapshot) bool { return current.ID == previousID })
+			}); ctx.Err() != nil || errors.Is(err, ErrChanged) {
+				return err
+			}
 		}
 		if !m.HasFailed() {
 			writtenCount++
+		} else if !isCopyable && writtenCount == 0 {
+			// The stale member would otherwise have the newer snapshot, and the intact one would count as restored.
+			return m.GetError()
 		}
 	}
 	if writtenCount == 0 {

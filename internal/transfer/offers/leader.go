@@ -82,9 +82,9 @@ func (s *Sync) lead(ctx context.Context, q *queue, own *offer) (isDone bool, _ e
 		case lossCount >= minFatalLossCount && time.Since(startTime) > maxLeadDuration:
 			return true, failure.Errorf(failure.ErrUnreachable, "other clients have moved %s during each of %d merges; sync again", s.name, lossCount)
 		}
-		// Another leader may have merged the commit, and be about to send its receipt.
-		if reliable.Sleep(ctx, s.session.DrawDuration(getTakeoverDelay(q.member)/8<<min(lossCount, 4))) != nil || l.getHost().GetError() != nil ||
-			s.sendItem(ctx, q, nil) != nil {
+		// Another leader may have merged the commit, and be about to send its receipt. A plain push is raced again at once.
+		if l.getHost().GetError() != nil || q.hasLeader() &&
+			(reliable.Sleep(ctx, s.session.DrawDuration(getTakeoverDelay(q.member)/8<<min(lossCount, 4))) != nil || s.sendItem(ctx, q, nil) != nil) {
 			return false, context.Cause(ctx)
 		}
 		if l.own = q.byID[own.ID]; l.own == nil || !l.own.isPending() {

@@ -40,6 +40,8 @@ const (
 	slowLeaderFactor = 20
 	// crowdedGrowth is about ten offers. Once that many have followed a clone's last sync, its next one begins with an offer.
 	crowdedGrowth = 1 << 10
+	// probePath is a derived file, which each measurement of the server's clock empties.
+	probePath = replica.BucketDirectory + "/clock"
 	// maxOfferCount bounds the offers that one wait sends, if they keep vanishing.
 	maxOfferCount = 4
 )
@@ -397,12 +399,11 @@ func (s *Sync) startProbe(ctx context.Context) {
 		if s.stopProbe == nil && errors.Is(m.GetError(), failure.ErrUnreachable) {
 			ctx, s.stopProbe = context.WithCancel(ctx)
 			s.tasks.Go(func() {
-				if m.GetDirectory() == "" {
-					_, err := m.Client.Stat(ctx, replica.FormatPath)
-					s.hasServerReturned.Store(err == nil)
-				} else {
-					s.hasServerReturned.Store(m.MeasureClock(ctx) == nil)
+				_, err := m.Client.Stat(ctx, replica.FormatPath)
+				if err == nil && m.GetDirectory() != "" {
+					err = m.Client.Append(ctx, m.GetPath(probePath), []byte{0})
 				}
+				s.hasServerReturned.Store(err == nil)
 			})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -59,7 +60,10 @@ func (r Reader) FindHeadAtDate(ctx context.Context, name string, date backend.Da
 			usable = append(usable, found.(*estimate))
 		}
 		var doubt doubt
-		if head, doubt, err = r.combineEstimates(ctx, usable, bounds); err != nil || doubt.cause == "" {
+		if head, doubt, err = r.combineEstimates(ctx, usable, bounds); err == nil {
+			err = r.addRecoveredHeads(ctx, name, usable[0], bounds, &doubt)
+		}
+		if err != nil || doubt.cause == "" {
 			return err
 		}
 		if bounds.earliest != bounds.latest {
@@ -213,11 +217,9 @@ func (r Reader) combineEstimates(ctx context.Context, estimates []*estimate, dat
 			result.addCandidates(clockCause, candidates...)
 		}
 	}
-	if afterGap, hasGap := r.findGap(estimates, current.Move, date); hasGap {
+	if candidate, hasGap := r.findGap(estimates, current.Move, date); hasGap {
 		result.addCandidates(gapCause, current.Head)
-		if result.candidates = append(result.candidates, fmt.Sprintf("any commit up to %.12s", afterGap)); afterGap.IsZero() {
-			result.candidates[len(result.candidates)-1] = "a commit that the servers have lost"
-		}
+		result.candidates = append(result.candidates, candidate)
 	}
 	return current.Head, result, nil
 }
@@ -253,20 +255,46 @@ func (r Reader) listEarlierCandidates(ctx context.Context, estimates []*estimate
 	return candidates, nil
 }
 
-// findGap reports whether a move that no usable server has may have followed current by date. afterGap is a later head, or zero.
-func (r Reader) findGap(estimates []*estimate, current commitlog.Move, date interval) (afterGap object.Hash, hasGap bool) {
+// findGap reports whether a move that no usable server has may have followed current by date. candidate describes its head.
+func (r Reader) findGap(estimates []*estimate, current commitlog.Move, date interval) (candidate string, hasGap bool) {
 	nextTime, isContinued := int64(math.MaxInt64), false
 	for _, server := range estimates {
 		if next := server.next.Move; !next.Head.IsZero() && next.Head != current.Head {
-			afterGap, nextTime = next.Head, min(nextTime, next.EarliestTime)
+			candidate, nextTime = fmt.Sprintf("any commit up to %.12s", next.Head), min(nextTime, next.EarliestTime)
 			// A server that had missed current has an older previous head.
 			before := server.current.Move
 			before.Sequence = current.Sequence
 			isContinued = isContinued || isSuccessor(before, next)
 		}
 	}
-	if hasLossBetween(r.session.GetSnapshot().Losses, max(date.earliest+1, current.EarliestTime), nextTime) {
-		return object.Hash{}, true
+	if candidate != "" && !isContinued {
+		return candidate, true
 	}
-	return afterGap, !afterGap.IsZero() && !isContinued
+	return "a commit that the servers have lost", hasLossBetween(r.session.GetSnapshot().Losses, max(date.earliest+1, current.EarliestTime), nextTime)
+}
+
+// addRecoveredHeads adds to result the recovered branches of name that fork right after the move of found. Every server had lost
+// those pushes, and the branch had moved on before a repair.
+func (r Reader) addRecoveredHeads(ctx context.Context, name string, found *estimate, date interval, result *doubt) error {
+	if found.next.Head.IsZero() || !hasLossBetween(r.session.GetSnapshot().Losses, date.earliest, math.MaxInt64) {
+		return nil
+	}
+	records, err := found.member.ReadRefs(ctx, backend.Patterns{backend.BranchPrefix + "recovered/*"})
+	for _, recoveredName := range slices.Sorted(maps.Keys(records)) {
+		record := records[recoveredName]
+		if err != nil || backend.GetRecoveredName(backend.Head{Name: name, Commit: record.GetMove().Head}) != recoveredName {
+			continue
+		}
+		history := fetch.NewHistory(r.session, []download.Target{download.NewTarget(record.Ref, record.GetMove())})
+		var contains [2]bool
+		for index, bound := range []move{found.current, found.next} {
+			if contains[index] = bound.Head.IsZero(); !contains[index] && err == nil {
+				contains[index], err = history.Contains(ctx, found.member, record, bound.Head, bound.Generation)
+			}
+		}
+		if history.Close(); contains[0] && !contains[1] {
+			result.addCandidates(gapCause, found.current.Head, record.GetMove().Head)
+		}
+	}
+	return err
 }

@@ -7,16 +7,21 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/heal"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/download"
 	"github.com/cuvela/bkv/internal/transfer/fetch"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
@@ -46,7 +51,7 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 		return cmp.Or(s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *replica.Member) (err error) {
 			status := &statuses[slices.Index(s.Members, m)]
 			if status.RefCount = len(refs[m]); m.GetError() == nil {
-				status.Usage, err = r.readUsage(ctx, m)
+				status.Usage, err = r.readUsage(ctx, m, refs[m])
 			}
 			if err == nil && m.GetIndex() >= 0 {
 				status.RepairProgress, err = heal.ReadProgress(ctx, m, m.GetError() != nil || len(status.BehindRefs) > 0)
@@ -140,7 +145,7 @@ func (r Reporter) compareRefs(ctx context.Context, refs replica.Refs, statuses [
 }
 
 // readUsage lists the packs. Only a walk of all moves could tell an upload that was never saved, so only torn slices count as uncommitted.
-func (r Reporter) readUsage(ctx context.Context, m *replica.Member) (usage backend.Usage, _ error) {
+func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[string]replica.Record) (usage backend.Usage, _ error) {
 	packs := m.GetPacks()
 	directories, err := packs.ListDirectoryNames(ctx)
 	if err != nil {
@@ -151,6 +156,11 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member) (usage backe
 		return usage, err
 	}
 	var mutex sync.Mutex
+	uncovered := map[codec.ID][]slice.Address{}
+	for _, record := range records {
+		address := record.GetMove().Slice
+		uncovered[address.Pack] = append(uncovered[address.Pack], address)
+	}
 	locked := map[codec.ID]packstore.Pack{}
 	for _, packID := range locks {
 		locked[packID] = packstore.Pack{}
@@ -167,10 +177,14 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member) (usage backe
 			usage.PackCount += min(len(ranges), 1)
 			for _, covered := range ranges {
 				usage.CommittedBytes += covered.To - covered.From
+				uncovered[packID] = slices.DeleteFunc(uncovered[packID], func(a slice.Address) bool { return covered.From <= a.Offset && a.GetEnd() <= covered.To })
 			}
 		}
 		return err
 	}); err != nil {
+		return usage, err
+	}
+	if usage.MissingBytes, err = checkSlices(ctx, m, slices.Concat(slices.Collect(maps.Values(uncovered))...)); err != nil {
 		return usage, err
 	}
 	// Each clone keeps its pack open between its pushes, so only a torn end is a push in progress.
@@ -200,4 +214,30 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member) (usage backe
 	space, err := m.Client.ReadSpace(ctx)
 	usage.FreeBytes = space.FreeBytes
 	return usage, err
+}
+
+// checkSlices reports a loss if m lacks the end of one of addresses, which are those of heads that no listed file covers.
+func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Address) (missingBytes int64, _ error) {
+	if len(addresses) == 0 {
+		return 0, nil
+	}
+	absent, err := catchup.ReadAbsent(ctx, m)
+	if err != nil {
+		return 0, err
+	}
+	var byteCount atomic.Int64
+	err = replica.RunParallel(ctx, slices.DeleteFunc(addresses, absent.HasSlice), func(ctx context.Context, address slice.Address) error {
+		_, err := m.GetPacks().ReadRange(ctx, address, address.Length-1, 1, func([]byte) error { return nil })
+		if errors.Is(err, packstore.ErrAbsent) {
+			byteCount.Add(address.Length)
+			return nil
+		}
+		return err
+	})
+	if err == nil && byteCount.Load() > 0 {
+		if err = m.CheckDirectory(ctx); err == nil {
+			err = m.ReportLoss(commitlog.StaleLoss, "its packs lack %d bytes of the last pushes", byteCount.Load())
+		}
+	}
+	return byteCount.Load(), err
 }
