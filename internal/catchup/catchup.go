@@ -387,8 +387,7 @@ func (c *Copier) SetHead(ctx context.Context, name string, previous object.Hash,
 	}
 	b := &backlog{ref: commitlog.GetRefID(name), name: name, head: previous, last: move}
 	if move.Kind, move.Previous = commitlog.MoveHealing, slice.Abbreviate(previous); b.ref != origin {
-		move.Sequence, move.RunStart = 1, 0
-		move.EarliestTime, move.LatestTime = c.session.GetTimeBounds() // the ref has not had the head before
+		move.Sequence, move.RunStart, move.EarliestTime, move.LatestTime = 1, 0, 0, 0 // the entry dates it
 	}
 	return c.appendMoves(ctx, b, []commitlog.Move{move})
 }

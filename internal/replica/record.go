@@ -264,6 +264,11 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 		return base, Void, failure.Errorf(failure.ErrInvalid, "the refs %q and %q have the same digest; choose another name", update.Name, base.Name)
 	}
 	update.Epoch = m.GetMembership().Epoch
+	isUndated := update.GetLastMove().Kind == commitlog.MoveHealing && update.GetLastMove().LatestTime == 0
+	if isUndated && update.GetLastMove().EarliestTime == 0 {
+		update.Moves = slices.Clone(update.Moves)
+		update.Moves[len(update.Moves)-1].EarliestTime, _ = m.session.GetTimeBounds() // the base has observed the server's clock
+	}
 	read := logRead{path: m.GetRecordPath(base.Ref), known: base.view.tail, nonce: m.GenerateID()}
 	var err error
 	if read.appended, err = commitlog.EncodeEntry(read.nonce, base.Base, update.Encode()); err != nil {
@@ -288,6 +293,11 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 		receipt.appended = m.newReceiptEncoder(record)(receipt.nonce)
 		var next Record
 		if next, err = m.sendAppend(ctx, base.Ref, receipt, note, attemptCount); err == nil {
+			record = next
+		}
+	} else if isUndated && err == nil {
+		// No entry on the other server bounds the time of a repair's move.
+		if next, err := m.AppendReceipt(ctx, record); err == nil {
 			record = next
 		}
 	}

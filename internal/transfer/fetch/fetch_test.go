@@ -169,6 +169,12 @@ func TestSavedHeadsThatBothServersHaveLostAreReported(t *testing.T) {
 				MustSucceed(t, os.CopyFS(server.GetPath(name), os.DirFS(filepath.Join(backups[index], filepath.Base(server.GetPath(".")), name))))
 			}
 		}
+		// Without a repair, the confirmed entries that the clone has read would take both servers out of service.
+		operator := f.NewClone().Open()
+		MustSucceed(t, operator.RunOperation(t.Context(), func(ctx context.Context) error {
+			_ = operator.Refresh(ctx, nil)
+			return operator.FinishRepair(ctx, mustReturn(operator.BeginRepair(ctx, commitlog.StaleLoss, operator.Members...)), operator.Members...)
+		}))
 		lost := []backend.Head{{Name: mainName, Commit: head}, {Name: "tags/v1", Commit: head}}
 		expected := []backend.MissingHead{{Head: lost[0], WasSaved: true, WasDurable: true}, {Head: lost[1], WasSaved: true, WasDurable: true}}
 		if c.listRefs("*"); len(c.warnings) != 4 {
