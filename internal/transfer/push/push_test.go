@@ -1,6 +1,7 @@
 package push_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -128,6 +129,24 @@ func TestFailedAppendIsRolledBackAndStoredAsASideFile(t *testing.T) {
 			expectEqual(t, "the number of packs", len(f.listPackFiles(index, "*.data")), 2)
 			expectEqual(t, "the number of locks", len(MustReturn(os.ReadDir(server.GetPath("locks")))), 1)
 		}
+	})
+}
+
+func TestNextPushRollsBackAnInterruptedOne(t *testing.T) {
+	runOnServers(t, 1, func(t *testing.T, f *fixture) {
+		writer := f.newLab()
+		writer.save("first")
+		path := f.listPackFiles(0, "*.data")[0]
+		size, head := MustReturn(os.Stat(path)).Size(), writer.commit("second")
+		ctx, cancel := context.WithCancel(t.Context())
+		f.failOnce(0, isDataAppend, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			cancel()
+			return tearAppend(request, apply)
+		})
+		_, _, _ = writer.run(ctx, newRequest(head))
+		writer.expectPush(backend.Saved, head)
+		expectEqual(t, "the size of the torn pack", MustReturn(os.Stat(path)).Size(), size)
+		expectEqual(t, "the number of locks", len(MustReturn(os.ReadDir(f.Servers[0].GetPath("locks")))), 1)
 	})
 }
 

@@ -122,13 +122,7 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 			return nil
 		}
 	}
-	// Whatever the pack has behind validLength will never count.
-	u.cleanUps.Go(func() {
-		_ = t.UseReserve(t.cleanUpContext, func() error { // maintenance repeats a rollback that fails
-			_, err := t.Packs.RollBackFrom(t.cleanUpContext, address.Pack, validLength)
-			return err
-		})
-	})
+	u.startRollback(t, address.Pack, validLength)
 	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected) || t.ctx.Err() != nil {
 		return cmp.Or(context.Cause(t.ctx), err)
 	} else if reliable.IsInterruption(err) && !errors.Is(err, packstore.ErrDisplaced) {
@@ -175,11 +169,24 @@ func (u *Uploader) retirePack(pack *OpenPack, except *target) {
 	}
 	u.pack = &OpenPack{}
 	for _, t := range u.targets {
-		// An append in progress closes the pack when it ends. Maintenance rolls back what an earlier command has left.
-		if t != except && t.Err == nil && pack.ValidLengths[t.index] == pack.Length {
+		switch validLength := pack.ValidLengths[t.index]; {
+		case t == except || t.Err != nil:
+		case validLength == pack.Length:
 			u.startUnlock(t, pack.ID)
+		case t.writeCount == 0: // otherwise that write closes the pack when it ends
+			u.startRollback(t, pack.ID, validLength)
 		}
 	}
+}
+
+// startRollback removes an incomplete slice that follows validLength. Maintenance repeats a rollback that fails.
+func (u *Uploader) startRollback(t *target, packID codec.ID, validLength int64) {
+	u.cleanUps.Go(func() {
+		_ = t.UseReserve(t.cleanUpContext, func() error {
+			_, err := t.Packs.RollBackFrom(t.cleanUpContext, packID, validLength)
+			return err
+		})
+	})
 }
 
 func (u *Uploader) startUnlock(t *target, packID codec.ID) {
