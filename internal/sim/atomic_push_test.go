@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 // groupPrefix begins the names of the branches of a branchGroup.
@@ -49,7 +49,7 @@ func (w *world) pushBranchGroup() step {
 func (w *world) recordExposedGroups() {
 	for _, group := range w.history.groups {
 		hasIntactCopy := func(s *server) bool {
-			isAbsent := func(name string) bool { return s.getDurableHead(lengthlog.BranchPrefix + name).IsZero() }
+			isAbsent := func(name string) bool { return s.getDurableHead(backend.BranchPrefix + name).IsZero() }
 			return !s.hasLostData && !slices.ContainsFunc(group.names[:], isAbsent)
 		}
 		group.isExposedToLoss = group.isExposedToLoss || !slices.ContainsFunc(w.servers, hasIntactCopy)
@@ -66,7 +66,7 @@ func (w *world) findHalfGroup(hasRef func(name string) bool) string {
 			continue
 		}
 		for index, name := range group.names {
-			if hasRef(lengthlog.BranchPrefix+name) && !hasRef(lengthlog.BranchPrefix+group.names[1-index]) {
+			if hasRef(backend.BranchPrefix+name) && !hasRef(backend.BranchPrefix+group.names[1-index]) {
 				return name
 			}
 		}

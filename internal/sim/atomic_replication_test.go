@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 // replicateDuringPushes gives server1 a head of the shared branch that server0 lacks, and runs a maintenance step that
@@ -30,7 +30,7 @@ func TestReplicationMovesBothRefsOfAPushThatLandsDuringItsComparison(t *testing.
 			p := w.startCommand(lab, "commit, push", w.commitKeys(1), switchTo(lab.branch), pushEverything)
 			w.requireStatus(p, bkv.PushPartial)
 		})
-		refs, ownRef := w.servers[0].getDurableRefs(), lengthlog.BranchPrefix+lab.branch
+		refs, ownRef := w.servers[0].getDurableRefs(), backend.BranchPrefix+lab.branch
 		w.require(refs[sharedRef].Token == refs[ownRef].Token, "no single entry has moved %s and %s on server0", sharedRef, ownRef)
 		w.killsBackgroundSteps = false
 	})
@@ -48,7 +48,7 @@ func TestReplicationMovesBothRefsOfAPushBeforeItsCursor(t *testing.T) {
 			}
 		})
 		name := w.history.groups[0].names[0]
-		w.require(w.servers[0].getDurableHead(lengthlog.BranchPrefix+name).IsZero(), "the first step has copied %s", name)
+		w.require(w.servers[0].getDurableHead(backend.BranchPrefix+name).IsZero(), "the first step has copied %s", name)
 		reconnect := w.refuseConnections(lab, w.servers[0])
 		w.requireStatus(w.startCommand(lab, "commit, push", switchTo(name), w.commitKeys(1), pushBranch), bkv.PushPartial)
 		reconnect()

@@ -21,7 +21,7 @@ func runDirectedWithFormat(t *testing.T, serverCount, version int, script func(w
 	t.Helper()
 	var trace strings.Builder
 	run := func(w *world) {
-		w.initialFormat = version
+		w.initialFormat, w.admitsEachRestore = version, version >= format3
 		w.createRemote(serverCount)
 		first := w.addClient()
 		w.runCommand(first, "first push", w.commitKeys(2), pushBranch)
@@ -77,6 +77,11 @@ func skipMatches(count int, matches matcher) matcher {
 
 // isCommitAppend matches the append of an entry that moves a ref.
 func isCommitAppend(r *request) bool { return r.server.layout.isCommitAppend(r) }
+
+// isServiceAppend matches an append to the record that says whether a server is in service.
+func isServiceAppend(r *request) bool {
+	return r.operation == operationAppend && (r.path == lengthsPath || trimStore(r.path) == "state")
+}
 
 // tryHoldRequest runs the world until p sends a matching request, and returns that undelivered. It
 // returns nil if p exits first.

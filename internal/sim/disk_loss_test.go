@@ -65,7 +65,7 @@ func TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore(t *testing.T) {
 }
 
 func TestLateEndOfARepairDoesNotClearANewerMark(t *testing.T) {
-	isSecondEntry := func(r *request) bool { return r.server.index == 1 && matchRequest(operationAppend, lengthsPath)(r) }
+	isSecondEntry := func(r *request) bool { return r.server.index == 1 && isServiceAppend(r) }
 	forEachRequest(t, 2, isSecondEntry, func(w *world, lab *client, hold func(*process) *request) {
 		s := w.servers[1]
 		s.replaceDisk(newDisk(), 0)
@@ -92,7 +92,7 @@ func TestRepairReplacesADamagedSavedObject(t *testing.T) {
 		s := w.servers[0]
 		w.requireStatus(w.startPush(lab, 20), bkv.PushSaved)
 		s.replaceDisk(s.disk, 0)
-		clear(s.disk.getData("packs/" + s.disk.listDirectory("packs")[0].Name)[800:1300])
+		clear(s.disk.getData(s.layout.locateUpload(sharedRef).path)[800:1300])
 		w.requireCorruption(w.startCommand(lab, "verify", verifyRemote))
 		w.runCommand(lab, "repair", repairRemote(false))
 		s.hasLostData = false
@@ -143,9 +143,9 @@ func TestSyncEndsIfTheRefusingHeadCannotBeFetched(t *testing.T) {
 		reconnect := w.refuseConnections(lab, w.servers[1])
 		w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
 		reconnect()
-		slice := s.auditor.getDurableState().tables.Refs[w.getLastCommit().name].Slice
+		upload := s.layout.locateUpload(w.getLastCommit().name)
 		s.replaceDisk(s.disk, 0)
-		s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset+10] ^= 1
+		upload.getBytes(s.disk)[10] ^= 1
 		p := w.waitForExit(w.startCommand(other, "commit, sync", w.commitKeys(1), syncBranch))
 		w.require(errors.Is(p.err, bkv.ErrRefused), "the sync ended with %v, expected ErrRefused", p.err)
 	})

@@ -35,7 +35,7 @@ func runBeforeEarlyCommit(t *testing.T, isSerial bool, script func(w *world, aut
 		}
 		w.runCommand(author, "maintain", runCompleteUpkeep)
 		w.requireStatus(w.startPush(author, 1), bkv.PushSaved)
-		w.require(w.coverage[earlyCommitEvent] == 1, "the second push of a clone did not commit early")
+		w.require(w.coverage[earlyCommitEvent] == 1 || w.initialFormat >= format3, "the second push of a clone did not commit early")
 		w.runUntilIdle()
 		script(w, author)
 	})
@@ -161,7 +161,7 @@ func TestFaultBeforeEachRequestOfAnEarlyCommit(t *testing.T) {
 		return func(s *server, backup disk) delivery {
 			contents := s.disk.copyFiles()
 			for name, f := range backup {
-				if strings.HasPrefix(name, prefix) {
+				if strings.HasPrefix(trimStore(name), prefix) || (prefix == lengthsPath && isRecordPath(name)) {
 					contents[name] = f
 				}
 			}

@@ -46,7 +46,7 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 			{"catch-up: append moves without their slices", "^I[35]: ",
 				"internal/catchup/copy.go", "func writeRun", "return nil"},
 			{"catch-up: copy a diverged head", "^promise 3: .* drops a commit",
-				"internal/catchup/catchup.go", "func findCommonMove", "return true, nil"},
+				"internal/catchup/catchup.go", "func containsMove", "return last.Generation >= other.Generation, false, nil"},
 			{"catch-up: leave each head of a split on one server", "is split, and only one server has a ref",
 				"internal/heal/replicate.go", "func settleDivergence", "return nil"},
 			{"gc: delete without expiring the evidence", "^I[25]: ",

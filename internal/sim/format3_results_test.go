@@ -25,6 +25,12 @@ func (a *storeAuditor) getDurableHeads() map[string]object.Hash {
 	return heads
 }
 
+func (a *storeAuditor) locateUpload(name string) uploadLocation {
+	entries := a.getDurable().listEntries(name)
+	address := entries[len(entries)-1].update.GetLastMove().Slice
+	return uploadLocation{a.store + "/" + getPackStem(address.Pack) + ".data", address.Offset + address.GetRecordsOffset()}
+}
+
 func (a *storeAuditor) hasAcceptedCommit(commit object.Hash) bool {
 	return slices.ContainsFunc(a.getVisible().listAllEntries(), func(entry acceptedEntry) bool {
 		return a.world.history.containsCommit(entry.update.GetLastMove().Head, commit)

@@ -40,7 +40,7 @@ func TestLateCommitEntryHasNoEffectAfterAnUnnoticedRestoreAndARepair(t *testing.
 
 // The held entry may start a fence or complete one.
 func TestLateFenceDoesNotReturnARestoredServerToService(t *testing.T) {
-	isSecondEntry := func(r *request) bool { return r.server.index == 1 && matchRequest(operationAppend, lengthsPath)(r) }
+	isSecondEntry := func(r *request) bool { return r.server.index == 1 && isServiceAppend(r) }
 	forEachRequest(t, 2, isSecondEntry, func(w *world, lab *client, hold func(*process) *request) {
 		s := w.servers[1]
 		w.killsBackgroundSteps = true

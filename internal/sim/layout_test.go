@@ -43,6 +43,8 @@ type diskReader interface {
 	// getDurableHead returns the head that the ref name would have after a power loss, and getDurableHeads those of all refs.
 	getDurableHead(name string) object.Hash
 	getDurableHeads() map[string]object.Hash
+	// locateUpload returns where the pack records of the last slice of the ref name begin.
+	locateUpload(name string) uploadLocation
 	// hasAcceptedCommit reports whether a visible entry has given any ref a head that contains commit.
 	hasAcceptedCommit(commit object.Hash) bool
 	// hasCompletedPush reports whether the push of head by p is complete on the server, or was so before a loss that overlapped p.
@@ -61,6 +63,15 @@ type diskReader interface {
 	// listPrimaryPrefixes returns the prefixes of the files that cannot be recomputed.
 	listPrimaryPrefixes() []string
 }
+
+// uploadLocation is an offset in a data file.
+type uploadLocation struct {
+	path   string
+	offset int64
+}
+
+// getBytes returns the bytes of d from l on, which the caller may corrupt.
+func (l uploadLocation) getBytes(d disk) []byte { return d.getData(l.path)[l.offset:] }
 
 // newLayouts has the constructor of each format's layout.
 var newLayouts = map[int]func(*server) layout{1: newLegacyLayout, 2: newLegacyLayout, format3: newStoreAuditor}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
@@ -127,7 +128,7 @@ func (s *server) recordEntries(r *request, offset int) {
 		}
 		s.traceRecord(&record, outcome)
 		for _, update := range record.Updates {
-			if outcome == lengthlog.Accepted && strings.HasPrefix(update.Name, lengthlog.TagPrefix+disputedTag) {
+			if outcome == lengthlog.Accepted && strings.HasPrefix(update.Name, backend.TagPrefix+disputedTag) {
 				s.rivalTags = append(s.rivalTags, savedHead{update.Name, update.Head})
 			}
 		}
@@ -315,4 +316,9 @@ func describeRecord(record *lengthlog.Record, outcome lengthlog.Outcome) string 
 		return "commit offered for merging"
 	}
 	return "commit " + outcomeNames[outcome]
+}
+
+func (s legacyLayout) locateUpload(name string) uploadLocation {
+	last := s.getDurableRefs()[name].Slice
+	return uploadLocation{getDataPath(last.Pack), last.DataOffset}
 }

@@ -10,7 +10,7 @@ import (
 func TestHealingOfAStaleServerWithACorruptRecordAndNoCheckpointBuckets(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[0]
-		shortPath := getDataPath(s.getDurableRefs()[sharedRef].Slice.Pack)
+		shortPath := s.layout.locateUpload(sharedRef).path
 		w.corruptCheckpointedEntry(lab, s)
 		delete(s.disk, shortPath)
 		p := w.startCommand(lab, "repair", repairRemote(true))

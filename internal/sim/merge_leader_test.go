@@ -24,14 +24,14 @@ func (w *world) holdMergeEntry(leader, winner *client) *request {
 // requireMergeRestored zeroes the slice of the head of s, which a repair in the clone of leader must restore.
 func (w *world) requireMergeRestored(s *server, leader *client) {
 	w.runUntilIdle()
-	merged := s.getDurableRefs()[sharedRef]
+	merged, upload := s.getDurableHead(sharedRef), s.layout.locateUpload(sharedRef)
 	s.replaceDisk(s.disk, 0)
-	clear(s.disk.getData(getDataPath(merged.Slice.Pack))[merged.Slice.DataOffset:])
+	clear(upload.getBytes(s.disk))
 	w.loseClientPower(leader)
 
 	w.runCommand(leader, "repair, verify", repairRemote(false), verifyRemote)
 	head := s.getDurableHead(sharedRef)
-	w.require(head == merged.Head, "%s is at %s, expected the merge %s", sharedRef, head, merged.Head)
+	w.require(head == merged, "%s is at %s, expected the merge %s", sharedRef, head, merged)
 	w.runCommand(leader, "pull, verify", pullBranches(""), verifyClone)
 }
 
@@ -92,7 +92,7 @@ func TestLeaderMergesLateOffersAndStartsMaintenance(t *testing.T) {
 		s, followers := w.servers[0], w.addClones(24)
 		leader := w.startSyncs(w.addClones(1))[0]
 		w.loseRace(leader, winner, w.commitKeys(1))
-		winnersData := getDataPath(s.getDurableRefs()[sharedRef].Slice.Pack)
+		winnersData := s.layout.locateUpload(sharedRef).path
 		w.deliverRequest(w.holdRequest(leader, matchRequest(operationRead, winnersData)), delivery{})
 		w.pauseProcess(leader, 400*time.Millisecond)
 		syncs := append(w.startSyncs(followers), leader)
@@ -112,7 +112,7 @@ func TestLazySyncDownloadsNothingForAServerThatFailedItsPull(t *testing.T) {
 		}
 		defer w.refuseConnections(lab, w.servers[1])()
 		w.runCommand(lab, "pull, commit", pullBranches(""), w.commitKeys(1))
-		isDownload := matchRequest(operationRead, getDataPath(w.servers[0].getDurableRefs()[sharedRef].Slice.Pack))
+		isDownload := matchRequest(operationRead, w.servers[0].layout.locateUpload(sharedRef).path)
 		p := w.startCommand(lab, "sync", syncBranch)
 		w.intercept = func(r *request) bool {
 			w.require(r.process != p || !isDownload(r), "%s downloads objects", r)

@@ -72,7 +72,7 @@ func TestLeaderStopsOnceAnotherHasMergedItsCommit(t *testing.T) {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 		leader := w.startSyncs(w.addClones(1))[0]
 		w.loseRace(leader, winner, commitValue("large", string(value)))
-		winnersData := getDataPath(w.servers[0].getDurableRefs()[sharedRef].Slice.Pack)
+		winnersData := w.servers[0].layout.locateUpload(sharedRef).path
 		isDataRead := func(r *request) bool { return r.process == leader && matchRequest(operationRead, winnersData)(r) }
 		delayRead := func(r *request) bool {
 			if isDataRead(r) {

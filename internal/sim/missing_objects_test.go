@@ -68,13 +68,13 @@ func TestCloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt(t *testing.T) {
 			s, expected := w.servers[0], w.servers[1].getDurableHead(sharedRef)
 			reconnect := w.refuseConnections(lab, w.servers[1])
 			w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
-			unsaved := s.getDurableRefs()[sharedRef].Slice
+			unsaved := s.layout.locateUpload(sharedRef)
 			// A lazy fetch downloads the newest slice while it is provisional, so the corrupt one must be older.
 			w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
 			w.runUntilIdle()
 			reconnect()
 			s.replaceDisk(s.disk, 0)
-			s.disk.getData(getDataPath(unsaved.Pack))[unsaved.DataOffset+10] ^= 1
+			unsaved.getBytes(s.disk)[10] ^= 1
 
 			reader := w.addClient()
 			reader.isLazy = isLazy

@@ -148,7 +148,9 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 		isFirstRelease: c.isFirstRelease,
 		overlapsFetch:  slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
 	}
-	p.mustAdmit = slices.ContainsFunc(w.servers, func(s *server) bool { return s.layout.needsAdmitOption() })
+	p.mustAdmit = slices.ContainsFunc(w.servers, func(s *server) bool {
+		return s.layout.needsAdmitOption() || (w.admitsEachRestore && s.hasLostData)
+	})
 	if p.isFirstRelease {
 		w.history.firstReleaseAuthors = append(w.history.firstReleaseAuthors, p.name)
 	}

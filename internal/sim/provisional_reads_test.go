@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 func syncFastForwardOnly(p *process, r *bkv.Repository) error {
@@ -72,7 +72,7 @@ func TestFetchedTagSurvivesAPowerLoss(t *testing.T) {
 				return nil
 			})
 			entry.server.losePower(nil, 0)
-			durable := entry.server.getDurableHead(lengthlog.TagPrefix + name)
+			durable := entry.server.getDurableHead(backend.TagPrefix + name)
 			w.require(tagged == durable && !tagged.IsZero(), "%+v: the clone has the tag at %.8s, and the server at %.8s",
 				test, tagged, durable)
 		})

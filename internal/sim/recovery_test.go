@@ -121,9 +121,9 @@ func (w *world) corruptPartialPush(c *client) {
 	w.requireStatus(w.startPush(c, 3), bkv.PushPartial)
 	w.runUntilIdle()
 	reconnect()
-	slice := s.getDurableRefs()[w.getLastCommit().name].Slice
+	upload := s.layout.locateUpload(w.getLastCommit().name)
 	s.replaceDisk(s.disk, 0)
-	clear(s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset:])
+	clear(upload.getBytes(s.disk))
 }
 
 func TestReadKeepsItsHeadsIfItCannotFlagTheOtherServer(t *testing.T) {
@@ -138,7 +138,9 @@ func TestReadKeepsItsHeadsIfItCannotFlagTheOtherServer(t *testing.T) {
 			w.servers[1].replaceDisk(backup, 0)
 			p := w.startCommand(reader, "read", read)
 			flag := w.holdRequest(p, func(r *request) bool { return r.server == first && r.isWrite() })
-			w.intercept = func(r *request) bool { return r.server == first && r.path == lengthsPath } // no read-back
+			w.intercept = func(r *request) bool {
+				return r.server == first && (r.path == lengthsPath || trimStore(r.path) == "state")
+			} // no read-back
 			w.deliverRequest(flag, delivery{})
 			w.requireSuccess(p)
 		})

@@ -239,7 +239,7 @@ func TestZeroedPackIsReportedWithFileAndObject(t *testing.T) {
 		s := w.servers[0]
 		w.requireStatus(w.startPush(lab, 20), bkv.PushSaved)
 		s.replaceDisk(s.disk, 0)
-		name := "packs/" + s.disk.listDirectory("packs")[0].Name
+		name := s.layout.locateUpload(sharedRef).path
 		data := s.disk.getData(name)
 		w.require(!bytes.Equal(data[800:1300], make([]byte, 500)), "%s is zero already", name)
 		clear(data[800:1300])

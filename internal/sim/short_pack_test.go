@@ -55,7 +55,7 @@ func TestPushChecksThePacksThatItLinksTo(t *testing.T) {
 func TestImmediateRestoreOfAPushsOwnPackIsNoticed(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		s := w.servers[0]
-		path := getDataPath(s.auditor.getDurableState().tables.Refs[sharedRef].Slice.Pack)
+		path := s.layout.locateUpload(sharedRef).path
 		backup := s.disk.copyFiles()
 		restoreDataFile := func() {
 			s.replaceDisk(s.disk, 0)

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 const disputedTag = "release"
@@ -33,8 +33,8 @@ func (w *world) startPartialTagPush(c *client) *process {
 }
 
 func (w *world) requireUnsplitTag() {
-	first := w.servers[0].getDurableHead(lengthlog.TagPrefix + disputedTag)
-	second := w.servers[1].getDurableHead(lengthlog.TagPrefix + disputedTag)
+	first := w.servers[0].getDurableHead(backend.TagPrefix + disputedTag)
+	second := w.servers[1].getDurableHead(backend.TagPrefix + disputedTag)
 	w.require(second.IsZero() || second == first, "the tag is at %.8s on server0 and at %.8s on server1", first, second)
 }
 

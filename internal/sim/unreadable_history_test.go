@@ -32,14 +32,14 @@ func TestReadsUseTheOtherServerIfAnUnsavedAncestorIsMissing(t *testing.T) {
 		other, lister := w.addClone(false), w.addClone(false)
 		reconnectLab, reconnectOther := w.refuseConnections(lab, w.servers[1]), w.refuseConnections(other, w.servers[1])
 		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
-		unsaved := s.getDurableRefs()[sharedRef].Slice
+		unsaved := s.layout.locateUpload(sharedRef)
 		w.waitForExit(w.startCommand(other, "pull", pullBranches(sharedBranch)))
 		w.requireStatus(w.startPush(other, 1), bkv.PushPartial)
 		w.runUntilIdle()
 		reconnectLab()
 		reconnectOther()
 		s.replaceDisk(s.disk, 0)
-		delete(s.disk, getDataPath(unsaved.Pack))
+		delete(s.disk, unsaved.path)
 
 		w.sizes.EagerHistory = 1 // the lazy clone defers the history, and reads commits by hash
 		reader := w.addClient()
