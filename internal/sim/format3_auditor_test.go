@@ -159,7 +159,12 @@ func (a *storeAuditor) checkEntry(r *request, previousEntry, entry acceptedEntry
 // checkClosure checks that the slices of a move are durable (I3), and hold every object that its head leads to (promise 2, I5).
 func (a *storeAuditor) checkClosure(name string, move commitlog.Move) {
 	w, durable := a.world, a.getDurable()
+	needsSubstitute := false
 	w.walkSlices(move.Slice, a.isComplete, func(address slice.Address) bool {
+		if durable.isReplaced(address) {
+			needsSubstitute = true
+			return false
+		}
 		wasPresent := func(lost lostDisk) bool { return w.newStoreView(lost.disk, false).hasSlice(address) }
 		if !durable.hasSlice(address) && (!a.isDamaged || !slices.ContainsFunc(a.earlierDisks, wasPresent)) {
 			a.require(!a.getVisible().hasSlice(address), "I3: %s at %.8s reaches %s, which is not durable", name, move.Head, address)
@@ -169,6 +174,12 @@ func (a *storeAuditor) checkClosure(name string, move commitlog.Move) {
 	})
 	available := w.computeSliceClosure(move.Slice).closure
 	needed, err := w.history.getClosure(move.Head)
+	if needsSubstitute {
+		w.countEvent("protocol: substitute used")
+		if clear(a.isComplete); !a.isDamaged {
+			available = a.getVisible().getStoredObjects()
+		}
+	}
 	a.require(err == nil && isSubset(needed, available), "I5: the slices of %s at %.8s lack part of its closure", name, move.Head)
 	w.checkCommits(move.Head)
 }

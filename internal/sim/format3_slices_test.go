@@ -128,6 +128,25 @@ func (v storeView) isListedAbsent(address slice.Address) bool {
 	return bytes.Contains(v.readFile("absent"), hex.AppendEncode(nil, slice.EncodeMarker(address)))
 }
 
+// isReplaced reports whether a repair has put the objects of the lost slice at address in other slices.
+func (v storeView) isReplaced(address slice.Address) bool {
+	absent := v.readFile("absent")
+	return absent != nil && bytes.Contains(absent, hex.AppendEncode([]byte("replaced "), slice.EncodeMarker(address)))
+}
+
+// getStoredObjects returns the objects of the intact slices that accepted moves reach.
+func (v storeView) getStoredObjects() *objectSet {
+	stored := new(objectSet)
+	for _, address := range v.listReachedSlices() {
+		if v.hasSlice(address) {
+			for _, entry := range v.world.getSlice(address).entries {
+				stored.SetBit(stored, v.world.history.getIndex(entry.Hash), 1)
+			}
+		}
+	}
+	return stored
+}
+
 // listReachedSlices returns the slices that accepted moves reach, unless those are listed as absent.
 func (v storeView) listReachedSlices() (reached []slice.Address) {
 	isVisited := map[slice.Address]bool{}
@@ -137,6 +156,9 @@ func (v storeView) listReachedSlices() (reached []slice.Address) {
 				continue
 			}
 			v.world.walkSlices(move.Slice, isVisited, func(address slice.Address) bool {
+				if v.isReplaced(address) {
+					return false
+				}
 				reached = append(reached, address)
 				return true
 			})

@@ -158,6 +158,9 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 		operation.ConflictKeys = append(operation.ConflictKeys, conflict.Key)
 	}
 	operation.Diagnostics = strings.TrimSpace(fmt.Sprintf("%.600s %.600s", report.Error, result.Stderr))
+	if bytes.Contains(result.Stderr, []byte("panic: ")) {
+		operation.Diagnostics = fmt.Sprintf("%.4000s", result.Stderr)
+	}
 	c.classifyServers(operation, string(result.Stderr))
 	return result
 }
