@@ -132,7 +132,9 @@ func checkReflog(p *process, r *bkv.Repository) error {
 		}
 		for _, move := range w.history.moves {
 			wasSaved := w.history.isSavingMove(move) && move.sender.lastProcessAtExit < p.number && slices.Contains(w.history.saved, move.getHead())
-			w.require(!wasSaved || isListed[move.getHead()] || hasGap[move.name],
+			// A server that already had a descendant gets no such move.
+			isOnIntactServer := !move.server.hasEverLostData || len(w.servers) == 1
+			w.require(!wasSaved || !isOnIntactServer || isListed[move.getHead()] || hasGap[move.name],
 				"reflog: %s read neither a gap nor the move of %s to %.8s, which %s has saved", p.name, move.name, move.Head, move.sender.name)
 		}
 	})

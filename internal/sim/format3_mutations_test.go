@@ -51,8 +51,6 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 				"internal/heal/replicate.go", "func settleDivergence", "return nil"},
 			{"gc: delete without expiring the evidence", "^I[25]: ",
 				"internal/heal/collect.go", "func raiseCollectionCount", "return nil"},
-			{"fetch: do not push a lost head back", "^I6: .* has not pushed it back",
-				"internal/tracking/recovery.go", "return fetched.IsCompared &&", "return false"},
 			{"date: ignore the latest time of a move", "^date: ",
 				"internal/transfer/reflog/date.go", "func precedes", "return true"},
 			{"offer: report a conflict without a cancellation", "^promise 5: .* has ended with a conflict",
@@ -65,6 +63,8 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 				"internal/heal/step.go", "func canReturn", "return isStale(m) && m.GetPeer() != nil && m.GetPeer().GetError() == nil"},
 		},
 		firstFormat3LossSeed: {
+			{"fetch: do not push a lost head back", "^I6: .* has not pushed it back",
+				"internal/tracking/recovery.go", "return fetched.IsCompared &&", "return false"},
 			{"membership: use a stale member", "^(I9|promise 1): ",
 				"internal/replica/membership.go", "func findStaleness", "if m.getMembership().StaleReasons == commitlog.StaleLoss { return nil }"},
 			{"repair: return to service without the missed moves", "^I9: a repair ends without",

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv"
 )
@@ -51,15 +52,23 @@ func (f format3Faults) adjustWorkload(load *workload) {
 		w.runCommand(w.clients[0], "clone for the repair")
 		w.rates, w.rates.failedSync = rates, drawElement(w, 0.003, 0.01, 0.05)
 	}
+	collectionRate := drawElement(w, 0, 0, 0.15)
+	// Syncs combine their commits through offers only if several meet on one branch.
+	syncRate := drawElement(w, 0, 0, 0, 0.8)
+	if syncRate > 0 {
+		load.remainingCount, load.maxDelay = load.remainingCount+10, 50*time.Millisecond
+	}
 	if w.hasOnlyFullClones || (f.losesData && len(w.servers) == 2) {
 		load.planLosses(w.hasOnlyFullClones)
 	}
-	collectionRate := drawElement(w, 0, 0, 0.15)
 	load.startExtraCommand = func(c *client) *process {
 		if w.drawBool(0.05) {
 			return w.startCommand(c, "reflog, date", checkReflog, w.drawDateQuery())
 		} else if w.drawBool(collectionRate) {
 			return w.startCommand(c, "remote gc", collectGarbage)
+		} else if w.drawBool(syncRate) {
+			steps := []step{leaveConflicts, switchTo(sharedBranch), load.drawCommit(c), syncBranch}
+			return w.startCommand(c, "commit, sync on "+sharedBranch, steps[w.random.IntN(2):]...)
 		}
 		return nil
 	}

@@ -328,6 +328,9 @@ func (w *world) hasExpectedResult(p *process) bool {
 	if overlapsLoss && (matches(transport.ErrRejected) || matches(fs.ErrNotExist)) && strings.Contains(err.Error(), "probe the storage") {
 		return true // a restore has removed what the probe wrote
 	}
+	if matches(bkv.ErrExists) && strings.Contains(err.Error(), "another client is creating a store") {
+		return p.mustAdmit // two operators have raced
+	}
 	if matches(transport.ErrSyncFailed) {
 		return w.interceptSync != nil || w.hasHadFailedSync()
 	}
