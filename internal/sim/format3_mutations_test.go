@@ -38,7 +38,7 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 			{"push: link to a slice without evidence", "^I[35]: ",
 				push + "closure.go", "func copyClosures", "return nil"},
 			{"push: create a tag on the second server alone", "^promise 3: .* which server0 lacks",
-				push + "commit.go", "if isWithheld ||", "isWithheld = false"},
+				push + "commit.go", "return isWithheld ||", "isWithheld = false"},
 			{"upload: omit an object to which no reuse path leads", "^I5: ",
 				"internal/reuse/finder.go", "if s.oldBytes >= minCandidateBytes {", `isReused = map[object.Hash]bool{}
 				for hash, added := range s.candidates { isReused[hash] = added.isOld && added.isUnmatched }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 	"time"
 
@@ -229,7 +230,9 @@ func (w *world) sendReply(r *request, plan delivery, result reply) {
 			return
 		}
 		w.tracef("  %s: reply of %d bytes, %d entries, error %v", r, len(result.data), len(result.entries), result.err)
-		if r.operation == operationRead && r.server.layout.showsHeads(r.path) && (result.err == nil || len(result.data) > 0) {
+		store, _, _ := strings.Cut(r.path, "/")
+		isAbsentInStore := errors.Is(result.err, fs.ErrNotExist) && strings.HasPrefix(store, storePrefix) && r.server.disk[store] != nil
+		if r.operation == operationRead && r.server.layout.showsHeads(r.path) && (result.err == nil || len(result.data) > 0 || isAbsentInStore) {
 			r.process.hasReadRecord[r.server.index] = true
 		}
 		if r.session != nil && r.ctx.Err() != nil && result.err == nil && !r.isPing {

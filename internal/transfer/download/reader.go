@@ -189,6 +189,8 @@ const (
 func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 	if len(extents) == 0 {
 		return nil
+	} else if len(r.servers) == 0 {
+		return r.session.GetFailure(ctx)
 	}
 	pending := slices.SortedFunc(slices.Values(extents), func(a, b *Extent) int {
 		return cmp.Or(slices.Compare(a.Address.Pack[:], b.Address.Pack[:]), cmp.Compare(a.getStart(), b.getStart()))

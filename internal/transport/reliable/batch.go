@@ -35,9 +35,7 @@ func (c *Client) RunBatch(ctx context.Context, attemptCount int, requests ...tra
 		case writeIndex > 0:
 			next, err = c.runReads(ctx, remaining[:writeIndex])
 		case remaining[0].Operation == transport.OperationAppend:
-			var startSize atomic.Int64
-			startSize.Store(remaining[0].Offset)
-			next, err = c.AppendMonitored(ctx, remaining[:1], &startSize, attemptCount)
+			next, err = c.runAppend(ctx, remaining[:1], attemptCount)
 		default:
 			next, err = []transport.Reply{{}}, c.RunWrite(ctx, remaining[0])
 			if err != nil {
@@ -49,6 +47,18 @@ func (c *Client) RunBatch(ctx context.Context, attemptCount int, requests ...tra
 		}
 	}
 	return replies, nil
+}
+
+// runAppend bounds a small append by a timeout. Other appends to its file would otherwise pass for its progress for ever.
+func (c *Client) runAppend(ctx context.Context, requests []transport.Request, attemptCount int) ([]transport.Reply, error) {
+	if !requests[0].IsBulk {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, max(c.config.RetryTimeout, 2*minSyncWait<<min(attemptCount, 10)), errStalled)
+		defer cancel()
+	}
+	var startSize atomic.Int64
+	startSize.Store(requests[0].Offset)
+	return c.AppendMonitored(ctx, requests, &startSize, attemptCount)
 }
 
 func (c *Client) runPipeline(ctx context.Context, requests []transport.Request) (replies []transport.Reply, err error) {
