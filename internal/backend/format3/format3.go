@@ -87,6 +87,7 @@ func (s *Session) BeginSync(name string, mergeRules rules.Set) backend.BranchSyn
 
 // FinishTransfer implements backend.Maintainer.
 func (s *Session) FinishTransfer(ctx context.Context) backend.MaintenanceNeed {
+	s.confirmEarlierTags(ctx)
 	if s.CheckCorruptions(ctx, s.hasWritten); !s.hasWritten {
 		return backend.MaintenanceNeed{}
 	}
