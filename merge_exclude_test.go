@@ -2,7 +2,6 @@ package bkv_test
 
 import (
 	"errors"
-	"os"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -23,8 +22,7 @@ func TestExclusionKnowsTheOwnerAfterAnOutageAndAReplacement(t *testing.T) {
 	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
 	ExpectPush(t, lab18, bkv.PushSaved, nil)
 	SaveNewCommit(t, lab17, "later")
-	MustSucceed(os.RemoveAll(servers.Roots[1]))
-	MustSucceed(os.Mkdir(servers.Roots[1], 0o777))
+	servers.ReplaceDisk(1, "")
 	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
 
 	options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
