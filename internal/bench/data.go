@@ -77,8 +77,8 @@ type Record struct {
 	Commit string `json:"commit,omitempty"`
 }
 
-// encodedRecord is a Record whose value is in Bytes if it is not UTF-8.
-type encodedRecord struct {
+// EncodedRecord is a Record whose value is in Bytes if it is not UTF-8.
+type EncodedRecord struct {
 	Record
 	Bytes []byte `json:"value_base64,omitempty"`
 }
@@ -108,7 +108,7 @@ func WriteRecords(output io.Writer, records iter.Seq[Record]) error {
 	buffered := bufio.NewWriterSize(output, 1<<16)
 	encoder := json.NewEncoder(buffered)
 	for record := range records {
-		encoded := encodedRecord{Record: record}
+		encoded := EncodedRecord{Record: record}
 		if !utf8.ValidString(record.Value) {
 			encoded.Value, encoded.Bytes = "", []byte(record.Value)
 		}
@@ -129,7 +129,7 @@ func (c *Client) Export(ctx context.Context, visit func(Record) error, flags ...
 	defer reader.Close()
 	go func() { writer.CloseWithError(process.Wait().Err()) }()
 	for decoder := json.NewDecoder(reader); ; {
-		var record encodedRecord
+		var record EncodedRecord
 		if err := decoder.Decode(&record); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {

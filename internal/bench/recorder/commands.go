@@ -68,7 +68,7 @@ func (c *client) commitKeys(ctx context.Context, keys ...string) error {
 		if random.IntN(100) == 0 {
 			size *= 100
 		}
-		records = append(records, bench.Record{Key: key, Value: c.generateName() + "\n" + string(bench.GenerateCSV(random, size))})
+		records = append(records, bench.Record{Key: key, Value: c.generateName() + "\n" + string(c.corpus.GenerateValue(random, size))})
 	}
 	// A deletion always accompanies a new value, so that no commit is empty.
 	if len(records) > 2 && records[0].Key != records[len(records)-1].Key {
@@ -109,10 +109,11 @@ func (c *client) export(ctx context.Context, commit string, flags ...string) err
 	if result.ExitCode != bench.ExitOK {
 		return nil
 	}
-	records, err := bench.DecodeJSONLines[bench.Record](result.Stdout)
+	records, err := bench.DecodeJSONLines[bench.EncodedRecord](result.Stdout)
 	content := map[string]string{}
 	for _, record := range records {
-		addDigests(content, record)
+		record.Value += string(record.Bytes)
+		addDigests(content, record.Record)
 	}
 	operation.Digest = history.DigestContent(content)
 	return err

@@ -29,6 +29,7 @@ type Options struct {
 	Duration                  time.Duration
 	LockTimeout, RetryTimeout time.Duration
 	KillRate, PauseRate       float64
+	CorpusDirectory           string
 	DiskLoss, BitRot          bool
 	SelfHeal, Upgrade         bool
 	SFTP, Agents              bool
@@ -56,6 +57,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.PauseRate, "pause-rate", 0.05, "fraction of remote commands that get SIGSTOP for longer than the lock timeout")
 	flags.BoolVar(&o.DiskLoss, "disk-loss", false,
 		"also restart a server with an empty disk or a backup, and repair it under load")
+	flags.StringVar(&o.CorpusDirectory, "corpus", "", "take each value from the files of a random subdirectory of this directory")
 	flags.BoolVar(&o.BitRot, "bit-rot", false, "also flip bits in a server's files, and repair it under load")
 	flags.BoolVar(&o.SelfHeal, "self-heal", false, "repair no loss: only admit an empty disk, then sync and maintain")
 	flags.BoolVar(&o.Upgrade, "upgrade", false, "create the remote with format 1, and upgrade it during the load")

@@ -21,6 +21,7 @@ type recorder struct {
 	Options
 	environment *bench.Environment
 	writer      *history.Writer
+	corpus      bench.Corpus
 	urls        []string
 	allServers  []int
 	servers     []server // empty with external servers
@@ -63,6 +64,11 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 		return err
 	}
 	r := &recorder{Options: options, environment: environment, urls: options.URLs, knownCommits: map[string]bool{}}
+	if r.CorpusDirectory != "" {
+		if r.corpus, err = bench.ReadCorpus(r.CorpusDirectory, "*"); err != nil {
+			return err
+		}
+	}
 	r.runID = fmt.Sprintf("%s-%06x", r.Name, rand.Uint32N(1<<24))
 	if r.writer, err = history.OpenWriter(r.OutputPath); err != nil {
 		return err
