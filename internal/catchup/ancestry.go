@@ -34,10 +34,16 @@ func IsAncestor(ctx context.Context, session *replica.Session, m *replica.Member
 		queue = append(queue, parents[queue[0]]...)
 		delete(parents, queue[0])
 	}
-	if !closure.IsComplete(descendant.Slice) {
-		return false, newNoCopyError(closure[descendant.Slice])
+	if closure.IsComplete(descendant.Slice) {
+		return false, nil
 	}
-	return false, nil
+	absent, err := ReadAbsent(ctx, m)
+	for _, address := range closure.ListLost() {
+		if err == nil && !absent.IsReplaced(slice.Link{Address: address}) {
+			err = newNoCopyError(address)
+		}
+	}
+	return false, err
 }
 
 // HasHead reports whether the slices of move, a move on m, hold its commit.

@@ -93,7 +93,7 @@ func New(session *replica.Session, source, target *replica.Member) *Copier {
 type backlog struct {
 	ref  commitlog.RefID
 	name string
-	// head is that of the target, and last is the source's last move.
+	// head and generation are those of the target, whose generation is 0 if it lacks the ref. last is the source's last move.
 	head       object.Hash
 	generation int64
 	last       commitlog.Move
@@ -188,7 +188,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 	}
 	own, err := c.target.ReadRecord(ctx, ref)
 	head, last := own.GetMove(), record.GetMove()
-	if err != nil || last.Head.IsZero() {
+	if err != nil || last.Head.IsZero() || last.Kind == commitlog.MoveRemoval {
 		return err
 	}
 	b := &backlog{ref: ref, name: record.Name, head: head.Head, generation: head.Generation, last: last, readSequence: head.Sequence}
@@ -198,7 +198,10 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 		isBehind, b.moves, b.readSequence = true, []commitlog.Move{last}, last.Sequence // It reaches what a repair has restored.
 	case last.Head == head.Head:
 		isAhead = true
-	case head.Head.IsZero():
+	case head.Head.IsZero() || head.Kind == commitlog.MoveRemoval:
+		if b.generation = 0; !head.Head.IsZero() {
+			b.moves, b.readSequence = []commitlog.Move{last}, last.Sequence
+		}
 		if isBehind = true; ref.IsTag && c.source.GetIndex() == 0 {
 			isBehind, err = c.confirmTag(ctx, record)
 		}
@@ -305,11 +308,13 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 		}
 	}
 	// A repair can move a head backwards. A member in service must never do that, so it gets only the last move.
-	isHealing := func(move commitlog.Move) bool { return move.Kind == commitlog.MoveHealing }
+	isHealing := func(move commitlog.Move) bool {
+		return move.Kind == commitlog.MoveHealing || move.Kind == commitlog.MoveRemoval
+	}
 	if c.target.GetError() != nil || !slices.ContainsFunc(b.moves, isHealing) {
 		return nil
 	}
-	if b.moves, b.readSequence = []commitlog.Move{b.last}, b.last.Sequence; b.head.IsZero() {
+	if b.moves, b.readSequence = []commitlog.Move{b.last}, b.last.Sequence; b.generation == 0 {
 		return nil
 	}
 	isBehind, err := IsAncestor(ctx, c.session, c.source, b.head, b.generation, b.last)
@@ -386,7 +391,10 @@ func (c *Copier) SetHead(ctx context.Context, name string, previous object.Hash,
 		return err
 	}
 	b := &backlog{ref: commitlog.GetRefID(name), name: name, head: previous, last: move}
-	if move.Kind, move.Previous = commitlog.MoveHealing, slice.Abbreviate(previous); b.ref != origin {
+	if move.Kind != commitlog.MoveRemoval {
+		move.Kind = commitlog.MoveHealing
+	}
+	if move.Previous = slice.Abbreviate(previous); b.ref != origin {
 		move.Sequence, move.RunStart, move.EarliestTime, move.LatestTime = 1, 0, 0, 0 // the entry dates it
 	}
 	return c.appendMoves(ctx, b, []commitlog.Move{move})

@@ -22,6 +22,17 @@ type Closure map[slice.Address]slice.Address
 // IsComplete reports whether address reaches no lost slice.
 func (c Closure) IsComplete(address slice.Address) bool { return c[address].IsZero() }
 
+// ListLost returns the lost slices, sorted by location.
+func (c Closure) ListLost() (lost []slice.Address) {
+	for address, cause := range c {
+		if address == cause && !address.IsZero() {
+			lost = append(lost, address)
+		}
+	}
+	slices.SortFunc(lost, CompareLocations)
+	return lost
+}
+
 // Run visits roots and the slices that they reach.
 func (w Walk) Run(ctx context.Context, roots []slice.Link) (Closure, error) {
 	closure, dependents := Closure{}, map[slice.Address][]slice.Address{}

@@ -14,6 +14,8 @@ const (
 	MovePush    MoveKind = 1
 	MoveHealing MoveKind = 2 // a head that no push has set on this ref, such as that of a recovered/ branch
 	MoveUpgrade MoveKind = 3
+	// MoveRemoval makes the ref absent again, after a repair has found its only, unsaved head lost. Its head is a placeholder.
+	MoveRemoval MoveKind = 4
 )
 
 // Move is one change of a ref's head. A push writes the same move to both servers.
@@ -95,7 +97,7 @@ func AppendMove(buffer []byte, move Move) []byte {
 
 // ReadMove decodes the result of AppendMove.
 func ReadMove(decoder *codec.Decoder) (move Move) {
-	move.Kind, move.Sequence = MoveKind(decoder.ReadBounded(int(MoveUpgrade))), decoder.ReadInt()
+	move.Kind, move.Sequence = MoveKind(decoder.ReadBounded(int(MoveRemoval))), decoder.ReadInt()
 	decoder.ReadInto(move.Head[:])
 	move.Generation, move.Previous = decoder.ReadInt(), decoder.ReadID()
 	move.Slice, move.IsMirrored = slice.ReadAddress(decoder), decoder.ReadBool()

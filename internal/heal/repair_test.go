@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -444,18 +446,37 @@ func TestDisplacedAppendDoesNotHideALostSlice(t *testing.T) {
 	})
 }
 
-func TestUnsavedBranchWithoutItsSliceDoesNotKeepAMemberOutOfService(t *testing.T) {
-	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		f.newLab("main").save(1)
-		author := f.newLab("new")
-		path, _ := f.findValue(1, author.getValue(author.pushWithout(0)))
-		MustSucceed(os.Remove(path))
-		f.restore(1, f.BackUp(1))
-		f.repair(bkv.RepairOptions{Start: true}, nil)
-		f.runSteps()
-		MustReturn(author.Sync(t.Context(), bkv.SyncOptions{}))
-		f.expectHealed()
-	})
+func TestUnsavedRefsWithoutTheirSliceAreRemovedAndCanBePushedAgain(t *testing.T) {
+	for index := range 2 {
+		t.Run(fmt.Sprint("server ", index), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				f.newLab("main").save(1)
+				author := f.newLab("new")
+				value := author.getValue(author.commit(1, valueSize))
+				MustReturn(author.CreateTag(t.Context(), "v1", "HEAD"))
+				// Deleting them from the other server leaves the files of a partial push.
+				_, err := author.Push(t.Context(), bkv.PushOptions{Tags: true})
+				expectError(t, "Push", err, nil)
+				for _, path := range slices.Concat(f.listFiles(1-index, "/tags/"), f.listFiles(1-index, commitlog.GetRefID("heads/new").Digest.String()), f.listFiles(index, "/witness-")) {
+					MustSucceed(os.Remove(path))
+				}
+				f.deletePack(value)
+				f.restore(index, f.BackUp(index))
+				MustSucceed(os.Remove(f.listFiles(1-index, "/witness-")[0]))
+				f.repair(bkv.RepairOptions{Start: true}, nil)
+				f.runSteps()
+				if listing := MustReturn(bkv.ListRemote(t.Context(), f.URLs, f.Options.Remote)); len(listing.Branches) != 1 || len(listing.Tags) != 0 {
+					t.Errorf("the remote has %v, expected only main", listing)
+				}
+				other := f.newLab("new")
+				other.commit(1, valueSize)
+				MustReturn(other.CreateTag(t.Context(), "v1", "HEAD"))
+				MustReturn(other.Push(t.Context(), bkv.PushOptions{Tags: true}))
+				other.save(1)
+				f.expectHealed()
+			})
+		})
+	}
 }
 
 func TestFullRepairHashesTheCopiesOfMovesThatARecordHasLost(t *testing.T) {

@@ -68,13 +68,7 @@ func (t *task) findBroken(ctx context.Context, m *replica.Member, records []repl
 		return nil, err
 	}
 	closure, err := catchup.Walk{SelectLinks: selectLinks, Visit: visit}.Run(ctx, roots)
-	var lost []slice.Address
-	for address, cause := range closure {
-		if address == cause && !address.IsZero() {
-			lost = append(lost, address)
-		}
-	}
-	slices.SortFunc(lost, catchup.CompareLocations)
+	lost := closure.ListLost()
 	for _, record := range records {
 		next := brokenRef{Record: record, lost: lost}
 		for index, move := range moves[record.Ref] {
@@ -136,7 +130,9 @@ func (t *task) settleBroken(ctx context.Context, m *replica.Member, broken []bro
 
 func (t *task) replaceHead(ctx context.Context, m *replica.Member, c *catchup.Copier, record replica.Record, next commitlog.Move) error {
 	previous := record.GetMove().Head
-	if next.Head != previous {
+	if next.Kind == commitlog.MoveRemoval {
+		m.Warnf("%s is removed, since its commit %.12s is incomplete and was never saved", record.Name, previous)
+	} else if next.Head != previous {
 		m.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", record.Name, previous, next.Head)
 	}
 	return c.SetHead(ctx, record.Name, previous, record.Ref, next)
@@ -159,7 +155,7 @@ func (t *task) replaceUnsaved(ctx context.Context, m *replica.Member, c *catchup
 	}
 	// A member in service has every saved move.
 	switch other := record.GetMove(); {
-	case !other.Head.IsZero():
+	case !other.Head.IsZero() && other.Kind != commitlog.MoveRemoval:
 		if t.broken[peer][other.Slice] || t.broken[m][other.Slice] {
 			return none, nil
 		} else if err := c.CopyClosure(ctx, []slice.Link{catchup.NewLink(ref.Ref, other)}); !errors.Is(err, catchup.ErrNoCopy) {
@@ -167,8 +163,10 @@ func (t *task) replaceUnsaved(ctx context.Context, m *replica.Member, c *catchup
 		}
 	case !ref.fallback.Head.IsZero():
 		return t.newHealingMove(ref.Record, ref.fallback.Head, ref.fallback.Generation, ref.fallback.Slice), nil
-	case !ref.Ref.IsTag: // A tag would keep that commit for ever.
-		return t.writeLostHistory(ctx, m, ref.Record)
+	default:
+		removal, err := t.writeLostHistory(ctx, m, ref.Record)
+		removal.Kind = commitlog.MoveRemoval
+		return removal, err
 	}
 	return none, nil
 }
@@ -179,7 +177,7 @@ func (t *task) newHealingMove(previous replica.Record, head object.Hash, generat
 	return move
 }
 
-// writeLostHistory returns a move to the commit without keys. A record cannot be removed, so a ref without a complete move needs one.
+// writeLostHistory returns a move to the commit without keys.
 func (t *task) writeLostHistory(ctx context.Context, m *replica.Member, previous replica.Record) (commitlog.Move, error) {
 	body := backend.NewLostHistoryCommit().Encode()
 	hash := object.ComputeHash(object.KindCommit, body)
@@ -296,7 +294,7 @@ func (t *task) restoreHead(ctx context.Context, m *replica.Member, head backend.
 	}
 	record, err := m.ReadRecord(ctx, commitlog.GetRefID(head.Name))
 	current, history := record.GetMove().Head, t.Config.Local.Graph
-	isForward := current.IsZero() || backend.Head{Name: head.Name, Commit: current}.IsEmptiedTag()
+	isForward := current.IsZero() || record.GetMove().Kind == commitlog.MoveRemoval || backend.Head{Name: head.Name, Commit: current}.IsEmptiedTag()
 	if err == nil && !isForward && !record.Ref.IsTag && history.Contains(current) {
 		isForward, err = history.IsAncestor(ctx, current, head.Commit)
 	}

@@ -205,8 +205,8 @@ func (t *task) replicateChanges(ctx context.Context) error {
 		next.Blocked = slices.Concat(blocked[:]...)
 		for index, m := range members {
 			// Only the other server has that head, so it was never saved. A return to service removes it, and its author pushes it again.
-			if position := slices.IndexFunc(blocked[index], func(ref commitlog.RefID) bool { return !ref.IsTag }); position >= 0 && len(blocked[1-index]) == 0 {
-				return m.GetPeer().ReportLoss(commitlog.StaleLoss, "%v", t.copiers[m].Blocked[blocked[index][position]])
+			if len(blocked[index]) > 0 && len(blocked[1-index]) == 0 {
+				return m.GetPeer().ReportLoss(commitlog.StaleLoss, "%v", t.copiers[m].Blocked[blocked[index][0]])
 			}
 			t.reportBlocked(m)
 		}

@@ -57,11 +57,7 @@ func (w *storeWalk) run(ctx context.Context, records []replica.Record) error {
 				return (wasQueued && !isFirstLevel) || w.absent.IsReplaced(link)
 			}), nil
 		}}.Run(ctx, roots)
-		for address, cause := range closure {
-			if address == cause && !address.IsZero() {
-				w.lost = append(w.lost, address)
-			}
-		}
+		w.lost = append(w.lost, closure.ListLost()...)
 		return err
 	})
 	for _, record := range records {

@@ -120,6 +120,7 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 			return err
 		})
 	})
+	maps.DeleteFunc(records, func(_ string, record Record) bool { return record.GetMove().Kind == commitlog.MoveRemoval })
 	return records, err
 }
 

@@ -191,7 +191,7 @@ func (a *storeAuditor) checkDescent(move acceptedMove, previous commitlog.Move) 
 		a.require(peer.getDurableHead(move.name) == move.Head, "promise 3: %s at %.8s, which server0 lacks, is created", move.name, move.Head)
 	}
 	switch {
-	case previous.Head.IsZero() || w.history.includesHead(move.Head, savedHead{move.name, previous.Head}):
+	case previous.Head.IsZero() || previous.Kind == commitlog.MoveRemoval || w.history.includesHead(move.Head, savedHead{move.name, previous.Head}):
 	case a.isStale():
 		w.countEvent("protocol: head of a stale member replaced")
 	default:

@@ -106,7 +106,7 @@ func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
 func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commitlog.Move) (_ relation, err error) {
 	result, isRelated := hasDiverged, false
 	switch needsMove := len(r.resent) > 0; {
-	case move.Head.IsZero(), move.Head == r.Commit && needsMove:
+	case move.Head.IsZero(), move.Kind == commitlog.MoveRemoval, move.Head == r.Commit && needsMove:
 		return isBehind, nil
 	case move.Head == r.Commit:
 		return containsHead, nil
