@@ -38,6 +38,8 @@ type Options struct {
 	Heads []Target
 	// IsStrict restricts lookups to slices that Heads, or an accepted move on one of Members, reach. A pack's index file may list others.
 	IsStrict bool
+	// SkipsOtherRefs makes an object missing if only an unindexed push of a ref outside the heads has it.
+	SkipsOtherRefs bool
 	// IsQuiet suppresses the warnings of corruption.
 	IsQuiet bool
 }
@@ -82,6 +84,7 @@ func (d *Downloader) newFinder() *finder {
 		return append(slices.Clone(d.options.Heads), ListSeenHeads(d.session.Members...)...)
 	}
 	f := newFinder(listHeads, d.session.Config.Local.Store, d.options.IsStrict)
+	f.skipsOtherRefs = d.options.SkipsOtherRefs
 	f.addCommitLinks(d.options.Heads)
 	return f
 }

@@ -33,8 +33,8 @@ type finder struct {
 	listHeads func() []Target
 	// local, if not nil, has the commits of the seen heads.
 	local object.Reader
-	// isStrict restricts lookups to slices that an accepted move reaches.
-	isStrict bool
+	// isStrict and skipsOtherRefs are those of Options.
+	isStrict, skipsOtherRefs bool
 	// isFull is set once a table has not been kept.
 	isFull atomic.Bool
 

@@ -182,10 +182,10 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 	}
 	var others []Target
 	err := l.reader.run(ctx, searched.server, func(ctx context.Context) (err error) {
-		others, err = listUnindexed(ctx, searched)
+		others, err = l.listUnindexed(ctx, searched)
 		if errors.Is(err, catalog.ErrCorrupt) {
 			searched = boundary{server: searched.server}
-			others, err = listUnindexed(ctx, searched)
+			others, err = l.listUnindexed(ctx, searched)
 		}
 		return err
 	})
@@ -206,22 +206,24 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 }
 
 // listUnindexed returns slices from which every one that searched lacks is reachable.
-func listUnindexed(ctx context.Context, searched boundary) (targets []Target, err error) {
+func (l *lookup) listUnindexed(ctx context.Context, searched boundary) (targets []Target, err error) {
 	var progress catalog.Progress
 	if searched.index != nil {
 		if progress, err = catalog.ReadProgress(ctx, searched.server.Member, searched.cursor); err != nil {
 			return nil, err
 		}
 	}
-	if err := progress.ReadFeeds(ctx, searched.server.Member, false); err != nil {
+	for _, link := range slices.Concat(progress.NewLinks, progress.Links, progress.Unreadable) {
+		targets = append(targets, Target{Link: link})
+	}
+	if l.skipsOtherRefs {
+		return targets, nil
+	} else if err := progress.ReadFeeds(ctx, searched.server.Member, false); err != nil {
 		return nil, err
 	}
 	moves, err := catalog.ReadMoves(ctx, searched.server.Member, progress.Refs)
 	for _, move := range moves {
 		targets = append(targets, NewTarget(move.Ref, move.Move))
-	}
-	for _, link := range slices.Concat(progress.NewLinks, progress.Links, progress.Unreadable) {
-		targets = append(targets, Target{Link: link})
 	}
 	return targets, err
 }

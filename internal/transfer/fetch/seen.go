@@ -150,25 +150,30 @@ func (c Client) hasUnconfirmedHead(expected []backend.Head) bool {
 			}
 		}
 	}
-	return slices.ContainsFunc(expected, func(head backend.Head) bool { return !isSeen[head.Name] })
+	// A member at a new URL has shown no head yet.
+	return slices.ContainsFunc(c.listKnownNames(expected), func(name string) bool { return !isSeen[name] })
+}
+
+// listKnownNames returns, in order, the refs of expected and those that the clone has seen on every server.
+func (c Client) listKnownNames(expected []backend.Head) []string {
+	state, names := c.session.State, sliceutil.Map(expected, func(head backend.Head) string { return head.Name })
+	for _, known := range []map[string]object.Hash{state.SavedHeads, state.CommonHeads, state.MissingHeads} {
+		names = slices.AppendSeq(names, maps.Keys(known))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // ListLostHeads follows an operation. It returns the heads that neither their ref nor their recovered branch contains on any server,
 // among expected and those that the clone has seen on every server. It fails unless every server is usable, as another may have them.
 func (c Client) ListLostHeads(ctx context.Context, expected []backend.Head) (lost []backend.MissingHead, err error) {
 	s := c.session
-	var names []string
-	for _, known := range []map[string]object.Hash{s.State.SavedHeads, s.State.CommonHeads, s.State.MissingHeads} {
-		names = slices.AppendSeq(names, maps.Keys(known))
-	}
-	for _, head := range expected {
-		names = append(names, head.Name)
-	}
-	if slices.Sort(names); len(names) == 0 {
+	names := c.listKnownNames(expected)
+	if len(names) == 0 {
 		return nil, nil
 	}
 	err = s.ContinueOperation(ctx, func(ctx context.Context) error {
-		return c.readRefsOnce(ctx, slices.Compact(slices.Clone(names)), func(ctx context.Context, r *reading) error {
+		return c.readRefsOnce(ctx, names, func(ctx context.Context, r *reading) error {
 			compared, err := r.compareHeads(ctx, expected)
 			if lost = compared.missing; err != nil || len(lost) == 0 {
 				return err
