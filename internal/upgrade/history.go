@@ -53,10 +53,10 @@ type history struct {
 	// losses bound the pushes that the record may lack, and acceptedLosses are the objects that an operator has given up.
 	losses         []commitlog.Loss
 	acceptedLosses []loss.Entry
-	// packBytes is the size of the committed slices.
-	packBytes int64
-	summary   lengthlog.Summary
-	isFenced  bool
+	// packBytes is the size of the committed slices, and tableBytes that of their tables.
+	packBytes, tableBytes int64
+	summary               lengthlog.Summary
+	isFenced              bool
 	// err is set if the server is out of service, or if the record has lost an entry.
 	err error
 }
@@ -75,6 +75,7 @@ type historyScan struct {
 
 // readHistory reads the whole length record. It starts from the beginning each time, since a power loss can have removed entries.
 func (s *server) readHistory(ctx context.Context) (err error) {
+	s.history = nil // two would double the memory
 	scan := historyScan{history: &history{refs: map[string][]*move{}}, server: s, tables: lengthlog.NewTables()}
 	if scan.acceptedLosses, _, err = s.old.ReadLosses(ctx, 0); err != nil {
 		return err
@@ -127,7 +128,8 @@ func (h *historyScan) addRecord(record *lengthlog.Record) {
 	_, latest := boundClocks(record)
 	h.dateLosses(latest)
 	for _, next := range record.Slices {
-		if h.packBytes += next.GetSize(); strings.HasPrefix(record.Author, lengthlog.CopyAuthor) {
+		h.packBytes, h.tableBytes = h.packBytes+next.GetSize(), h.tableBytes+next.TableLength
+		if strings.HasPrefix(record.Author, lengthlog.CopyAuthor) {
 			h.repairSlices = append(h.repairSlices, oldSlice{next, h.server})
 		}
 		if len(h.acceptedLosses) > 0 && record.Epoch > 1 {

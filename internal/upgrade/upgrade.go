@@ -19,6 +19,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
 )
@@ -147,9 +148,11 @@ func (u *upgrade) convertBeforeFence(ctx context.Context, c *converter) error {
 		if err := c.open(ctx); err != nil {
 			return err
 		}
-		startBytes := c.writtenBytes
+		// A pack's index file and the object index each repeat the tables.
+		first, startBytes := u.servers[0].history, c.writtenBytes
+		neededBytes := float64(first.packBytes-startBytes) * (1 + 2*float64(first.tableBytes)/float64(max(first.packBytes, 1)))
 		if err := u.runOnServers(ctx, func(s *server, ctx context.Context) error {
-			return s.reserveSpace(ctx, u.servers[0].history.packBytes-startBytes)
+			return s.reserveSpace(ctx, int64(neededBytes))
 		}); err != nil {
 			return err
 		}
@@ -261,6 +264,9 @@ func (u *upgrade) buildIndexes(ctx context.Context, session *replica.Session) er
 		return session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
 			// A delayed request of an earlier release can have replaced the format file.
 			if err := m.RestoreFormat(ctx); err != nil {
+				return err
+			}
+			if err := remote.IgnoreAbsence(m.Client.Delete(ctx, m.GetPath(journalPath))); err != nil {
 				return err
 			}
 			_, err := indexer.Update(ctx, session, m, indexer.Options{ListsRecords: true})

@@ -297,6 +297,29 @@ func TestOldClonePushesBackASavedHeadThatTheUpgradeLacks(t *testing.T) {
 	ExpectRevision(t, servers.OpenClone(false), "v2", MustReturn(lab.Resolve(t.Context(), "main")))
 }
 
+func TestRestoredOldBackupIsUpgradedAgain(t *testing.T) {
+	t.Parallel()
+	for _, serverCount := range []int{1, 2} {
+		servers, lab := startUsedRemote(t, serverCount, 2)
+		var backups []string
+		for index := range serverCount {
+			backups = append(backups, servers.BackUp(index))
+		}
+		completeUpgrade(t, servers)
+		MustReturn(lab.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{})) // it raises the version of the snapshot
+		SaveNewCommit(t, lab, "later/")
+		for index, backup := range backups {
+			servers.ReplaceDisk(index, backup)
+		}
+		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err == nil || !strings.Contains(err.Error(), "bkv remote upgrade") {
+			t.Errorf("sync = %v, expected the advice to upgrade", err)
+		}
+		completeUpgrade(t, servers)
+		MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
+		expectContent(t, servers, lab)
+	}
+}
+
 // Each seed pushes from clients with right and wrong clocks, some without the annotations of later releases, and through outages.
 func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
 	t.Parallel()
