@@ -13,7 +13,6 @@ import (
 
 // Link names a slice that another one depends on.
 type Link struct {
-	// Address is zero if Commit is in the legacy set of an upgraded remote.
 	Address Address
 	// Commit is the start of the hash of the commit that is needed. It is zero for a part of the same upload.
 	Commit codec.ID

@@ -1,0 +1,89 @@
+# The upgrade to format 3 converts the data
+
+## Problem
+
+Format 3 gives a slice one address on both servers. Formats 1 and 2 have other offsets, links and even other slices on each server.
+The upgrade must work in place on 1.5 TB, survive a crash at any step, and stop releases that know nothing of it.
+
+## Options
+
+| | A. legacy set (the first specification) | B. push from a clone | C. transcode slices (chosen) |
+|---|---|---|---|
+| idea | keep the old packs and indexes; a zero address leads into them by commit hash | fetch everything, and send it through the uploader | copy each old slice's records into a new slice, and translate its links |
+| old formats stay in | every reader, healer, verifier, scrubber and `gc` | the old fetch | `upgrade`, which needs their decoders |
+| old code that must stay | at least `lengthlog` (1,033 lines), `remote/download` (3,524) and `closure` (662), plus a second healing path | `fetch` (3,024) and all below it | `lengthlog`, and the read side of `remote` |
+| healing of old data | by hash, or the peer's whole set; two sets must never mix | as any slice | as any slice |
+| extra disk | indexes only | the store, on each server and on the operator's machine | 1.0 to 1.5 times the store on each server, until the old files are deleted |
+| time for 1.5 TB | minutes | every tree is walked again | 1.5 to 4 hours at the rates below, with the labs online |
+
+Only C was built, so the figures of A and B are counts of existing code and reasoning. A is faster once, and costs every later change to
+format 3. It also leaves nearly all of the user's bytes outside the format whose point is that healing copies files. B needs a 1.5 TB clone, and
+the uploader reads back the base of every delta. C keeps deltas, reuse paths and the split into parts as they are, and needs no local store.
+The package has about 1800 lines.
+
+## Measurements
+
+One shared machine with a load average of 33 to 78 on 32 cores, 4 cores for the client, a pair written by release 0.4.
+
+| data on each server | transport | copy | locked out | indexes | peak memory | old and new size |
+|---|---|---|---|---|---|---|
+| 1,000 values of 1 MB | local, 3 runs | 3.7, 3.8, 4.8 s in all | under 0.1 s | | 445 MiB | 954 MiB of values; 957 MiB |
+| the same | OpenSSH on loopback, 3 runs | 5.9, 7.6, 9.6 s in all | 0.1 s | | 420 MiB | |
+| 100,200 pushes, 600 branches, 4 million objects | local, 2 runs | 11.3, 16.8 s | 2.8, 3.1 s | 14, 17 s | 440 MiB | 769; 919 MiB |
+| the same | OpenSSH, 1 run | 16.1 s | 5.1 s | 40 s | 421 MiB | |
+
+Two `cp -r` and a `sync` of the same gigabyte took 2.0 s. The upgrade also hashes every record. Extrapolated, a year of 600 labs (5 million
+pushes) locks the labs out for 3 to 4 minutes. The memory for such a history is an estimate from the sizes of the structures: 2 KB a push.
+
+The cost elsewhere: packs are filled in the order of the pushes, so one lab's old pushes are no longer adjacent. A clone of one branch of the aged
+pair takes 210 requests and 434 KB of index bytes, and took 142 and 145 KB. An order by ref would recurse deeply wherever branches merge each other.
+
+## Decisions
+
+- **Links are translated by commit, not by slice.** The second server's slices are then read only for commits that the first lacks, and the
+  same lookup replaces a corrupt slice by the peer's, or by a repair's copy.
+- **Each server's record gets that server's own moves.** The first plan merged the two logs, which needs ancestry, rules for diverged heads and
+  `recovered/` branches. Format 3 has all of that already. Only the sequence numbers are aligned.
+- **Random pack IDs and a journal, not deterministic addresses.** The content of a pack depends on provisional entries, on restores and on which copy
+  was intact, so one derived name could stand for two contents, and a late replace could destroy one. Range files avoid that, but would cost each
+  first lazy read two more round trips forever. A kill wastes at most one batch of 64 MiB, which `remote gc` frees.
+- **A reserve, not a clean-up, protects the old format from a full disk.** Deleting the copied packs would race with a second upgrade that is about to publish
+  them. The reserve is deleted after a failure, and also just before the fence, so that the records have room.
+- **The whole log is read again in each pass.** A cursor would have to notice every power loss. The log is 6% of the aged store.
+- **Dates.** An entry with a receipt and two agreeing clocks is exact. Any other is bounded by later entries. An entry without a server's clock
+  also removes the upper bound of its predecessor: without that, a wrong clock gave a wrong head in the seeded test.
+
+## The fence
+
+The model (format-3-ref-model.md) assumed a fence that no release passes. Each part below was removed once, with this result:
+
+| part | without it |
+|---|---|
+| an epoch entry with a foreign nonce, and an entry of an unknown kind | a paused push exits 0, and is missing |
+| `packs/failed-fsync` as a directory with an entry | a paused repair writes the old `format` again, the next repair clears the mark, and a later push exits 0 and is missing |
+| a step of 2^18 epochs | no test fails. It stays for releases before 0.4, which ignore that marker |
+
+The released programs were then stopped before each request, through a proxy, while a whole upgrade ran. Afterwards each resumed, ran `repair`, and pushed again.
+
+| release | operation | stops | exited 0 and missing |
+|---|---|---|---|
+| 0.4 | push, on a pair and on one server | 48, 25 | 0 |
+| 0.4 | `maintain` that finds corruption, likewise (writes, and reads of `format` and `lengths`) | 94, 50 | 0 |
+| 0.3 | push, `maintain`, on a pair | 44, 89 | 0 |
+| 0.2, 0.1 | push, on a pair | 33, 29 | 0 |
+
+Remotes and clones that each of 0.1 to 0.4 had written gave the same refs and reflog afterwards.
+
+## Wrong guesses
+
+- That accepted losses would have to be refused. Omitting the listed records sufficed, as the readers' rule for losses is common to all formats. But a value
+  that a clone has restored since lives in a slice that no move reaches, and would have gone with the old files. It now becomes a part of the last move.
+- That an old lazy clone would notice the upgrade. It read the old packs until those were deleted, and then reported a missing object.
+- That a replay of the log gives the heads. With a corrupt entry before the checkpoint it gives old ones, while clients see the new ones. The upgrade compares both.
+- That free space for the packs suffices. With small objects, the two further copies of the tables add half.
+
+## Left open
+
+- The check before the fence uses the old protocol's comparison of the servers (`mirror`), and a clone's old state is read through `backend/legacy`.
+  Deleting that protocol must keep or replace both.
+- The model still describes option A. The conversion has the enumerated kills and pauses of its tests, and no model, power losses or simulation.
