@@ -27,7 +27,7 @@ type Move struct {
 	Generation int64
 	// Previous abbreviates the head that this move replaces. If the preceding move has another head, moves are missing there.
 	Previous codec.ID
-	// Slice reaches the closure of Head. It is zero for a head in the legacy set of an upgraded remote.
+	// Slice reaches the closure of Head.
 	Slice slice.Address
 	// IsMirrored is set if both servers had acknowledged Slice and its parts.
 	IsMirrored bool
