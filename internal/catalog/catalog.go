@@ -8,6 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // Path is that of the catalog in the store directory.
@@ -19,10 +20,17 @@ const readSize = 2 << 10
 // ErrCorrupt means that the catalog lacks a batch that the index has relied on. Both must then be built again.
 var ErrCorrupt = failure.Errorf(failure.ErrCorrupt, "the catalog of the object index is corrupt")
 
+// indexClient reads a bad sector as a corrupt file, which the index then does without.
+type indexClient struct{ *reliable.Client }
+
+func (c indexClient) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	return c.ReadReplaceable(ctx, path, offset, length)
+}
+
 // OpenIndex returns the object index of m. Only a writer checks that its cursors are in the catalog: the entries of any run are
 // valid for a reader, which verifies each object.
 func OpenIndex(ctx context.Context, m *replica.Member, isWriter bool) (*objectindex.Index, error) {
-	return objectindex.OpenWithSlices(ctx, m.Client, m.GetPath(objectindex.Directory), func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
+	return objectindex.OpenWithSlices(ctx, indexClient{m.Client}, m.GetPath(objectindex.Directory), func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
 		if !isWriter {
 			return true, nil
 		}

@@ -2,14 +2,17 @@ package fetch_test
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cuvela/bkv/internal/catalog"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -19,6 +22,7 @@ import (
 	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/replica/replicatest"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
 	"github.com/cuvela/bkv/internal/transport"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
@@ -166,4 +170,45 @@ func TestSliceWithoutACopyIsIndexedOnceItIsRestored(t *testing.T) {
 	MustSucceed(t, f.newClone(true).downloadClosure(head))
 	f.updateIndexes(indexer.Options{Verifies: true})
 	f.expectIndexed()
+}
+
+func TestBadSectorInTheIndexCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1)
+		f.pushRandomly(rand.New(rand.NewPCG(10, 0)), 30)
+		f.updateIndexes(indexer.Options{})
+		for _, path := range mustReturn(filepath.Glob(f.Servers[0].GetPath(objectindex.Directory + "/*"))) {
+			var isRewritten atomic.Bool
+			f.Servers[0].SetHook(func(request transport.Request, apply func(transport.Request) (transport.Reply, error)) (transport.Reply, error) {
+				if isAffected := strings.HasSuffix(path, request.Path); isAffected && request.Operation == replicatest.OperationReplace {
+					isRewritten.Store(true)
+				} else if isAffected && request.Operation == transport.OperationRead && !isRewritten.Load() {
+					return transport.Reply{}, transport.ErrUnreadable
+				}
+				return apply(request)
+			})
+			MustSucceed(t, f.newClone(true).downloadClosure(f.heads["heads/lab0"]))
+			f.updateIndexes(indexer.Options{Verifies: true})
+			f.expectIndexed()
+		}
+	})
+}
+
+func TestUpdateEndsIfNoBatchArrivesWhole(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1)
+		f.pushValues(mainName, 1, 100)
+		var appendCount atomic.Int64
+		f.Servers[0].SetHook(func(request transport.Request, apply func(transport.Request) (transport.Reply, error)) (transport.Reply, error) {
+			if request.Operation == transport.OperationAppend && appendCount.Add(1) < 200 {
+				request.Data = request.Data[:len(request.Data)/2]
+			}
+			return apply(request)
+		})
+		if _, err := indexer.Update(t.Context(), f.session, f.session.Members[0], indexer.Options{}); !errors.Is(err, failure.ErrUnreachable) {
+			t.Errorf("the update has returned %v after %d appends, expected ErrUnreachable", err, appendCount.Load())
+		}
+	})
 }

@@ -42,6 +42,8 @@ type update struct {
 	index   *objectindex.Index
 	// hasReadFeeds is set once a batch has the result, so that a busy remote does not prolong the update.
 	hasReadFeeds bool
+	// races counts the consecutive batches that have not counted.
+	races *replica.Retry
 	// sliceLimit bounds the next batch. It starts low, so that a slow link completes one.
 	sliceLimit int
 }
@@ -154,9 +156,12 @@ func (u *update) extendIndex(ctx context.Context) (hasWorked bool, err error) {
 		return false, err
 	} else if !found || accepted.Nonce != batch.Nonce {
 		// Another client's batch has won, or the append was torn.
-		return true, u.member.StartRetry().WaitAfterRace(ctx)
+		if u.races == nil {
+			u.races = u.member.StartRetry()
+		}
+		return true, u.races.WaitAfterRace(ctx)
 	}
-	u.hasReadFeeds = true
+	u.hasReadFeeds, u.races = true, nil
 	return true, u.index.Add(ctx, cursor, accepted.End, entries)
 }
 
