@@ -125,7 +125,9 @@ func (a *Absent) HasSlice(address slice.Address) bool {
 func (a *Absent) IsReplaced(link slice.Link) bool { return a.has(listedSlice{Replaced, link.Address}) }
 
 // HasValue reports whether the loss of the object hash has been accepted.
-func (a *Absent) HasValue(hash object.Hash) bool { return a.has(lossKey{object: hash}) }
+func (a *Absent) HasValue(hash object.Hash) bool {
+	return a.has(lossKey{object: hash}) || a.has(lossKey{object: hash, isGap: true})
+}
 
 func (a *Absent) has(key any) bool {
 	a.mutex.Lock()

@@ -62,6 +62,8 @@ type task struct {
 	// mutex guards problems and totals.
 	mutex    sync.Mutex
 	problems []backend.Problem
+	// acceptedCount of the problems are accepted losses.
+	acceptedCount int
 	// broken has the addresses of the moves on each member that reach a lost slice.
 	broken map[*replica.Member]map[slice.Address]bool
 	totals map[*replica.Member]*backend.ServerRepair

@@ -410,6 +410,9 @@ func TestAcceptedLossOfAnOldUploadKeepsTheLaterCommits(t *testing.T) {
 			_, err := clone.Get(t.Context(), "origin/main", lostKey)
 			expectError(t, "Get of the lost value", err, bkv.ErrCorrupt)
 		}
+		if _, err := later.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); err == nil || !strings.Contains(err.Error(), "the only problems are accepted") {
+			t.Errorf("Verify returned %v, expected only accepted losses", err)
+		}
 		later.save(1)
 		expectRepair(t, author.Repository, bkv.RepairOptions{}, nil)
 		f.expectHealed()

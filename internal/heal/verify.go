@@ -47,6 +47,9 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 	h.CheckCorruptions(ctx, false)
 	t.reportUnusable()
 	result.Problems, err = t.finish(ctx, err, "checked")
+	if count := len(result.Problems); count > 0 && count == t.acceptedCount && errors.Is(err, failure.ErrCorrupt) {
+		err = failure.Errorf(failure.ErrCorrupt, "the only problems are accepted losses, %d in all; `bkv repair` in a clone that has those objects restores them", count)
+	}
 	if len(t.Members) == 1 && errors.Is(err, failure.ErrPartial) {
 		err = nil // The caller has named only this server.
 	}
@@ -349,13 +352,12 @@ func (c *serverCheck) Read(ctx context.Context, hash object.Hash) (object.Kind, 
 func (c *serverCheck) report() {
 	isReported := map[object.Hash]bool{}
 	reportObject := func(path string, hash object.Hash, message string) {
-		if c.absent.HasValue(hash) {
-			message = fmt.Sprintf("object %s is an accepted loss; `bkv repair` in a clone that has it restores it", hash)
+		if isReported[hash] {
+			return
+		} else if isReported[hash] = true; c.absent.HasValue(hash) {
+			message, c.acceptedCount = fmt.Sprintf("object %s is an accepted loss", hash), c.acceptedCount+1
 		}
-		if !isReported[hash] {
-			isReported[hash] = true
-			c.addProblem(c.member, path, hash, "%s", message)
-		}
+		c.addProblem(c.member, path, hash, "%s", message)
 	}
 	var corruptions []replica.Corruption
 	defer func() { c.UpdateCorruptions(corruptions, nil) }()

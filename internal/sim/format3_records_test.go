@@ -157,7 +157,7 @@ func (v storeView) listAllEntries() (entries []acceptedEntry) {
 }
 
 func (v storeView) getHead(name string) (head object.Hash) {
-	if entries := v.listEntries(name); len(entries) > 0 {
+	if entries := v.listEntries(name); len(entries) > 0 && entries[len(entries)-1].update.GetLastMove().Kind != commitlog.MoveRemoval {
 		head = entries[len(entries)-1].update.GetLastMove().Head
 	}
 	return head

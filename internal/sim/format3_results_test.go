@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/slice"
 )
@@ -20,7 +21,9 @@ func (a *storeAuditor) getDurableHead(name string) object.Hash { return a.getDur
 func (a *storeAuditor) getDurableHeads() map[string]object.Hash {
 	heads := map[string]object.Hash{}
 	for _, entry := range a.getDurable().listAllEntries() {
-		heads[entry.update.Name] = entry.update.GetLastMove().Head
+		if heads[entry.update.Name] = entry.update.GetLastMove().Head; entry.update.GetLastMove().Kind == commitlog.MoveRemoval {
+			delete(heads, entry.update.Name)
+		}
 	}
 	return heads
 }
