@@ -151,8 +151,12 @@ func (m *Member) UseReserve(ctx context.Context, write func() error) error {
 // ProbeStorage checks that the server's storage is safe for appends, unless this clone has done so. It must precede the first
 // write. The methods of this package call it themselves.
 func (m *Member) ProbeStorage(ctx context.Context) error {
-	m.probeMutex.Lock()
-	defer m.probeMutex.Unlock()
+	select {
+	case m.probeTurn <- struct{}{}:
+		defer func() { <-m.probeTurn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 	getProbe := m.session.Config.Environment.GetProbe
 	if m.isProbed || getProbe == nil || getProbe(m.URL) == nil {
 		return nil

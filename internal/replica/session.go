@@ -72,8 +72,9 @@ type Member struct {
 	// Random is separate for each member, so that a simulation does not depend on the order of their goroutines.
 	*Random
 
-	session      *Session
-	probeMutex   sync.Mutex
+	session *Session
+	// probeTurn is held during the probe. Unlike a mutex, it lets a cancelled step stop waiting.
+	probeTurn    chan struct{}
 	witnessCount atomic.Int64
 	serverState
 	// failure excludes the server from the rest of the operation, and staleness says why the snapshots exclude it.
@@ -129,7 +130,8 @@ func (s *Session) Fork() *Session {
 	fork.Config.IsExclusive = false
 	for _, m := range s.Members {
 		fork.Members = append(fork.Members, &Member{
-			URL: m.URL, Client: m.Client, Random: m.Random, session: fork,
+			probeTurn: make(chan struct{}, 1),
+			URL:       m.URL, Client: m.Client, Random: m.Random, session: fork,
 			serverState: m.clone(), failure: m.failure, staleness: m.staleness, finding: m.finding,
 		})
 	}
