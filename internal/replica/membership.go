@@ -195,6 +195,15 @@ func (m *Member) newStateRead() logRead {
 	return logRead{path: path.Join(m.directory, StatePath), known: m.state}
 }
 
+// CheckSnapshot returns ErrChanged if the snapshot or the store directory of m has changed during the attempt.
+func (m *Member) CheckSnapshot(ctx context.Context) error {
+	err := m.readSnapshot(ctx)
+	if err == nil && m.hasNewSnapshot() {
+		return ErrChanged
+	}
+	return err
+}
+
 func (m *Member) readSnapshot(ctx context.Context) error {
 	read := m.newStateRead()
 	replies, err := m.RunBatch(ctx, 0, read.listRequests()...)

@@ -72,7 +72,8 @@ func (a *attempt) checkSlices(ctx context.Context, s *server) error {
 		if !errors.Is(err, packstore.ErrAbsent) {
 			return err
 		}
-		if err := s.CheckDirectory(ctx); err != nil {
+		// `remote gc` may have deleted an upload that no move reaches.
+		if err := s.CheckSnapshot(ctx); err != nil {
 			return err
 		}
 		// A repair that has accepted a loss leaves such slices.

@@ -94,6 +94,7 @@ func (p *Pusher) Run(ctx context.Context, request Request) (Result, error) {
 	}
 	var last *attempt
 	runAttempt := func(ctx context.Context) (err error) {
+		current.restartCause = nil
 		if last, err = newAttempt(ctx, current); err != nil {
 			return err
 		}
