@@ -396,6 +396,38 @@ func TestUploadThatVanishesBeforeItsEntryIsNotSaved(t *testing.T) {
 	}
 }
 
+func TestReadableButUnacknowledgedUploadIsWrittenAgain(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		writer, volatile := f.newLab(), &disk{root: f.Servers[1].Root}
+		request := newRequest(writer.commit("first"))
+		request.IsUploadOnly = true
+		f.failOnce(1, isDataAppend, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			_, _ = volatile.applyUnsynced(request, apply)
+			f.Servers[1].IsDown.Store(true)
+			return transport.Reply{}, errReset
+		})
+		result, _, _ := writer.run(t.Context(), request)
+		expectEqual(t, "the servers of the upload", result.Uploads[0].Servers, [2]bool{true, false})
+		f.Servers[1].IsDown.Store(false)
+		head := writer.save("second")
+		volatile.evict(false)
+		f.expectHeads(head)
+	})
+}
+
+func TestSecondServerGetsNoEntryThatTheFirstHasRefused(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		writer, rival := f.newLab(), f.newLab()
+		rival.config.URLs = f.URLs[:1]
+		f.failOnce(0, isEntry, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			rival.expectPush(backend.Partial, rival.commit("rival"))
+			return apply(request)
+		})
+		writer.expectPush(backend.Refused, writer.commit("writer"))
+		expectEqual(t, "the moves of the second server", len(f.listMoves(1, mainRef)), 0)
+	})
+}
+
 func TestFullDiskIsRolledBack(t *testing.T) {
 	runOnServers(t, 2, func(t *testing.T, f *fixture) {
 		writer := f.newLab()

@@ -122,7 +122,8 @@ func TestLargeUploadHasPartsInPacksOfTheirOwn(t *testing.T) {
 		head := writer.commit("last")
 		counters := writer.expectPush(backend.Saved, head)
 		f.expectHeads(head)
-		expectEqual(t, "the progress", [2]int64{transferredBytes.Load(), plannedBytes.Load()}, [2]int64{counters.DataBytes, counters.DataBytes})
+		expectEqual(t, "the final progress", transferredBytes.Load(), plannedBytes.Load())
+		expectAtMost(t, "the size of the records", counters.DataBytes, transferredBytes.Load())
 		address := f.listMoves(0, mainRef)[0].Slice
 		expectAtMost(t, "the links of the last slice", len(MustReturn(slice.DecodeHeader(address, f.readSlice(0, address))).Links), 20)
 		expectEqual(t, "the number of locks", len(MustReturn(os.ReadDir(f.Servers[0].GetPath("locks")))), 1)

@@ -81,13 +81,14 @@ func (u *Uploader) completeSlice(ctx context.Context, t *target, next *WrittenSl
 	} else if err != nil {
 		return err
 	}
-	if err := t.Packs.WriteSideFile(ctx, next.Address, data); err != nil {
+	header, entries, _, _ := slice.Decode(next.Address, data) // readSlice has verified it
+	if err := t.Packs.WriteSideFileWithSizer(ctx, next.Address, data, u.sizer.WriteSizer); err != nil {
 		return err
 	}
 	u.mutex.Lock()
 	next.Acknowledged[t.index] = true
 	u.announceBytes(next.Address.Length)
-	u.reportSent(0, next.Address.Length)
+	u.reportSent(next.Address, header.TableLength, len(entries))
 	u.mutex.Unlock()
 	u.recordReadBack(next.Address.Digest, t.index)
 	return nil

@@ -53,7 +53,7 @@ type Config struct {
 	Now     func() time.Time
 	// GenerateID returns a random ID.
 	GenerateID func() codec.ID
-	// OnProgress is backend.Environment.OnProgress. OnSent receives each slice that a server has acknowledged.
+	// OnProgress is backend.Environment.OnProgress. OnSent receives the records of each slice that a server has acknowledged.
 	OnProgress func(transferredBytes, plannedBytes int64)
 	OnSent     func(objectCount int, byteCount int64)
 	// OnRead receives the length of each slice that has been read back.
@@ -349,8 +349,8 @@ func (u *Uploader) announceBytes(byteCount int64) {
 }
 
 // reportSent reports an acknowledged slice. The caller holds u.mutex.
-func (u *Uploader) reportSent(objectCount int, byteCount int64) {
-	u.sentBytes += byteCount
-	u.OnProgress(byteCount, 0)
-	u.OnSent(objectCount, byteCount)
+func (u *Uploader) reportSent(address slice.Address, tableLength int64, recordCount int) {
+	u.sentBytes += address.Length
+	u.OnProgress(address.Length, 0)
+	u.OnSent(recordCount, address.Length-address.GetRecordsOffset()-tableLength-slice.TrailerSize)
 }

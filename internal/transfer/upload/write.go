@@ -84,7 +84,7 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 			if t.isStalled = false; err == nil {
 				w.written.Acknowledged[t.index] = true
 				u.verified[w.written.Address.Digest] = addServer(u.verified[w.written.Address.Digest], t.index)
-				u.reportSent(w.recordCount, w.written.Address.Length)
+				u.reportSent(w.written.Address, w.slice.TableLength, w.recordCount)
 			} else {
 				t.fail(err)
 			}
