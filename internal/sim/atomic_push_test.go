@@ -45,17 +45,6 @@ func (w *world) pushBranchGroup() step {
 	}
 }
 
-// recordExposedGroups follows a loss, and updates branchGroup.isExposedToLoss.
-func (w *world) recordExposedGroups() {
-	for _, group := range w.history.groups {
-		hasIntactCopy := func(s *server) bool {
-			isAbsent := func(name string) bool { return s.getDurableHead(backend.BranchPrefix + name).IsZero() }
-			return !s.hasLostData && !slices.ContainsFunc(group.names[:], isAbsent)
-		}
-		group.isExposedToLoss = group.isExposedToLoss || !slices.ContainsFunc(w.servers, hasIntactCopy)
-	}
-}
-
 // findHalfGroup returns a branch for which hasRef is true while it is false for the other one of its group, or "".
 func (w *world) findHalfGroup(hasRef func(name string) bool) string {
 	if w.initialFormat >= format3 {
@@ -80,21 +69,4 @@ func (w *world) checkAtomicRead(p *process, heads []savedHead) {
 		return slices.ContainsFunc(heads, func(head savedHead) bool { return head.name == name })
 	})
 	w.require(half == "", "promise 2: %s read %s without the other branch of its push", p.name, half)
-}
-
-// checkAtomicEntries checks every state that a reader of s may have seen: each prefix of the length record in
-// which s is in service.
-func (w *world) checkAtomicEntries(s *server) {
-	if len(w.history.groups) == 0 || s.hasHadCorruptRecord {
-		return
-	}
-	state := newLogState()
-	for _, record := range state.extendTo(s.disk.getData(lengthsPath)) {
-		state.tables.Apply(&record)
-		if record.After.IsStale() {
-			continue
-		}
-		half := w.findHalfGroup(func(name string) bool { return !state.tables.Refs[name].Head.IsZero() })
-		w.require(half == "", "promise 2: at offset %d, server%d has %s without the other branch of its push", record.End, s.index, half)
-	}
 }

@@ -91,6 +91,7 @@ func TestSchedules(t *testing.T) {
 }
 
 func runSchedules(t *testing.T, first, end uint64) {
+	skipIfUnported(t)
 	var (
 		workers        errgroup.Group
 		mutex          sync.Mutex

@@ -103,6 +103,7 @@ type violation string
 
 // runWorld runs script in a new world. traceOutput, if not nil, receives every event.
 func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*world)) (result outcome) {
+	skipIfUnported(t)
 	synctest.Test(t, func(t *testing.T) {
 		cryptotest.SetGlobalRandom(t, seed) // the probe draws its file names from crypto/rand
 		if seedRuntime != nil {

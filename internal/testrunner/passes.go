@@ -22,7 +22,14 @@ var allPasses = []pass{
 		name:             "format-1",
 		environment:      []string{"BKV_TEST_FORMAT=1"},
 		includedPackages: matchTrees("branchsync fetch lazy maintenance mergequeue mirror push remote repair sim timeline tracking verify"),
-		excludedTests:    regexp.MustCompile(`Test(FailedSync|Report)?Schedules|TestReplay$|TestChecksCatch`),
+		excludedTests:    regexp.MustCompile(`Test(FailedSync|Report|Format3\w*)?Schedules|TestReplay|TestChecksCatch`),
+	},
+	{
+		// The directed tests of the simulation. Its seeds select their format themselves.
+		name:             "format-3",
+		environment:      []string{"BKV_TEST_FORMAT=3"},
+		includedPackages: matchTrees("sim"),
+		excludedTests:    regexp.MustCompile(`Schedules|TestReplay|TestChecksCatch`),
 	},
 	{
 		// The excluded packages and tests are slow under the race detector, and their code is sequential, or other
