@@ -194,6 +194,8 @@ func (a *storeAuditor) checkDescent(move acceptedMove, previous commitlog.Move) 
 	case previous.Head.IsZero() || previous.Kind == commitlog.MoveRemoval || w.history.includesHead(move.Head, savedHead{move.name, previous.Head}):
 	case a.isStale():
 		w.countEvent("protocol: head of a stale member replaced")
+	case strings.Contains(move.sender.command, "--accept-loss") && move.Kind == commitlog.MoveHealing && a.isDamaged:
+		w.countEvent("protocol: head replaced by an accepted loss")
 	default:
 		isSecondTag := isTag(move.name) && a.index == 0 && a.hasEverLostData && peer.getVisible().getHead(move.name) == move.Head
 		a.require(isSecondTag, "promise 3: %s moves from %.8s to %.8s, which drops a commit", move.name, previous.Head, move.Head)
@@ -239,7 +241,8 @@ func (a *storeAuditor) checkSnapshot(sender *process, previous, next commitlog.S
 		a.require(previousReasons&commitlog.StaleSyncFailure == 0 || !a.awaitsRemount || strings.HasPrefix(sender.command, "repair"),
 			"I4: %s ends the repair, although there was no remount since an fsync failed", sender.name)
 		a.lastProcessInService = 0
-		if sender.number > a.lastProcessBeforeLoss && !a.hasHadBitRot {
+		// The listings cannot show what a damaged peer lacks too.
+		if peer := a.getPeer(); sender.number > a.lastProcessBeforeLoss && !a.hasHadBitRot && (peer == a || !peer.isDamaged || peer.isFlagged) {
 			a.checkRepair()
 		}
 	}

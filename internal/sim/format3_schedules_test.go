@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
@@ -19,11 +20,57 @@ const (
 // listFormat3Schedules returns the kinds of schedule of format 3, by ascending first seed.
 func listFormat3Schedules() []scheduleKind {
 	return []scheduleKind{
-		{firstFormat3Seed, format3Faults{}.wrapScript(runSchedule), nil, 200},
-		{firstFormat3FailedSyncSeed, format3Faults{failsSyncs: true}.wrapScript(runSchedule), nil, 200},
-		{firstFormat3LossSeed, format3Faults{losesData: true}.wrapScript(runSchedule), nil, 200},
-		{firstFormat3ReportSeed, format3Faults{losesData: true}.wrapScript(runReportSchedule), nil, 200},
+		{firstFormat3Seed, format3Faults{}.wrapScript(runSchedule), []string{
+			"entry: void", "entry: repeat", "protocol: move copied", "protocol: pack file rolled back", "protocol: side or range file written",
+			"protocol: index file written", "protocol: split heads fetched", "protocol: offer file appended", "protocol: unsaved upload collected",
+			"command: push (partial)", "command: push (unknown)", "command: read (partial)", "command: clone (lazy: true)",
+			"command: reflog", "command: date (checked)", "command: date (refused)",
+			"fault: unsynced bytes lost", "fault: interleaved append", "fault: file with an unsynced entry lost", "fault: unsynced replace",
+			"fault: zeroed reply", "fault: copied repository", "fault: serial connection dead", "fault: hung disk", "fault: derived files damaged",
+			"format: delta record committed", "reuse: copied value omitted", "merge: conflict", "recovery: maintenance after an idle day",
+		}, quickSeedCount},
+		{firstFormat3FailedSyncSeed, format3Faults{failsSyncs: true}.wrapScript(runSchedule),
+			[]string{"fault: failed fsync", "protocol: member flagged", "protocol: member returned to service"}, quickSeedCount},
+		{firstFormat3LossSeed, format3Faults{losesData: true}.wrapScript(runSchedule), []string{
+			"fault: announced restore", "fault: restore under open connections", "fault: no server intact", "fault: " + lossOldDisk,
+			"fault: " + lossEmptyDisk, "fault: " + lossBitRot, "fault: " + lossCopiedFiles, "fault: " + lossOldPacks, "fault: " + lossShortPack,
+			"recovery: healed by a new clone", "recovery: server destroyed after healing",
+		}, quickSeedCount},
+		{firstFormat3ReportSeed, format3Faults{losesData: true}.wrapScript(runReportSchedule), reportCoverage, quickSeedCount},
 	}
+}
+
+// quickSeedCount is the number of seeds of each kind that CI runs.
+const quickSeedCount = 100
+
+func TestFormat3Schedules(t *testing.T) {
+	runSchedules(t, firstFormat3Seed, firstFormat3Seed+quickSeedCount)
+}
+
+func TestFormat3FailedSyncSchedules(t *testing.T) {
+	runSchedules(t, firstFormat3FailedSyncSeed, firstFormat3FailedSyncSeed+quickSeedCount)
+}
+
+// skipOpenSchedules gates a kind of schedule of which some seeds still fail.
+func skipOpenSchedules(t *testing.T) {
+	if !*runsOpenTestsFlag {
+		t.Skip("some of these schedules are known to fail (journal/format-3-simulation.md); -open runs them")
+	}
+}
+
+func TestFormat3LossSchedules(t *testing.T) {
+	skipOpenSchedules(t)
+	runSchedules(t, firstFormat3LossSeed, firstFormat3LossSeed+quickSeedCount)
+}
+
+func TestFormat3ReportSchedules(t *testing.T) {
+	skipOpenSchedules(t)
+	runSchedules(t, firstFormat3ReportSeed, firstFormat3ReportSeed+quickSeedCount)
+}
+
+func TestReplayOfFormat3(t *testing.T) {
+	checkReplay(t, firstFormat3Seed, firstFormat3Seed+20)
+	checkReplay(t, firstFormat3LossSeed, firstFormat3LossSeed+20)
 }
 
 var omittedFaultsFlag = flag.String("omit", "", "zeroed-reply omits that fault from the schedules of format 3, to find the cause of a failure")

@@ -27,7 +27,7 @@ var openOnFormat3 = []string{
 	"TestZeroedPackIsReportedWithFileAndObject",
 }
 
-var runsOpenTestsFlag = flag.Bool("open", false, "with BKV_TEST_FORMAT=3, also run the tests that are known to fail on that format")
+var runsOpenTestsFlag = flag.Bool("open", false, "also run the tests that are known to fail on format 3")
 
 // skipIfUnported makes a run with BKV_TEST_FORMAT=3 omit openOnFormat3, and the tests in the files of formats 1 and 2.
 func skipIfUnported(t *testing.T) {

@@ -192,6 +192,9 @@ func (w *world) repairManually() {
 	if err != nil {
 		w.countEvent("recovery: loss accepted")
 		w.waitForExit(w.startCommand(clones[0], "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
+		if w.initialFormat >= format3 {
+			_ = w.repairInClones(clones) // an admission beside a stale member needs that option before any clone can restore its objects
+		}
 	}
 	err = w.findDefect(clones[0])
 	w.require(err == nil, "liveness: the manual repair has not restored the remote: %v", err)

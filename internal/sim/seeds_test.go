@@ -161,7 +161,10 @@ func TestTrace(t *testing.T) {
 // TestReplay checks that a seed gives the same trace in two processes, whatever ran before it.
 func TestReplay(t *testing.T) {
 	first, end := parseSeedRange(t)
-	end = first + max((end-first)/8, 2)
+	checkReplay(t, first, first+max((end-first)/8, 2))
+}
+
+func checkReplay(t *testing.T, first, end uint64) {
 	executable, hashes := mustGetSimulator(t), map[uint32]bool{}
 	expected := runWorker(executable, nil, first, end)[1:]
 	for index, result := range runWorker(executable, nil, first+1, end) {

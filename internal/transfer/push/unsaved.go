@@ -86,7 +86,9 @@ func (a *attempt) readBackUnsaved(ctx context.Context, s *server) error {
 		}
 	}
 	for _, u := range unsaved {
-		s.unchecked = append(s.unchecked, a.uploader.ListAddresses(u)...)
+		if !u.IsExpired { // `remote gc` may delete an expired upload at any time
+			s.unchecked = append(s.unchecked, a.uploader.ListAddresses(u)...)
+		}
 	}
 	return err
 }
