@@ -33,8 +33,8 @@ cache read whole runs: 82 MB a day for both servers. With a list of links that a
 
 | decision | alternative | measured |
 |---|---|---|
-| Records give their own hashes, so a large slice's table is not read | tables are 40 bytes an object, 80 KB for 2,000 | 3.6 KB of index for one push of 2,000 values. Ten pushes take 13 KB, and 20 KB through `pull`; 24 KB before the seen sequence sized the read of the record |
-| Read a ref's record once a slice links to the same ref | one round trip for each push | 16 round trips for 810 pushes on three branches |
+| Records give their own hashes, so a large slice's table is not read | tables are 40 bytes an object, 80 KB for 2,000 | 3.6 KB of index for one push of 2,000 values. Ten pushes take 13 to 15 KB, and 20 KB through `pull`; 24 KB before the seen sequence sized the read of the record |
+| Read a ref's record once a slice links to the same ref | one round trip for each push | 17 round trips for 810 pushes on three branches |
 | That read passes slices that the walk already has | my first version stopped there, at each merge | 131 round trips before; 126 and 20 for a deferred history |
 | No progress file: commits are stored last, and four table entries sample a part | a file of 400,000 digests at 1.5 TB | an interrupted fetch and its resumption read 0.7% more than the records |
 | One second of the link in flight, and a flush every 2 s | 16 MiB and no flush: concurrent requests end together, and a kill at 90% of 5 MB lost everything | 1.3 MB is read again. A fast link pays one round trip |
@@ -66,21 +66,29 @@ With the first round of a deferred history kept, `log -n 10` read 627 KB: the pa
 
 ## Measurements
 
-One run each, on a shared machine, through two `bkv-fileserver`s with 40 ms and 100 Mbit/s. The remote has 100 labs with 24 pushes a day, two daily merges of 50 labs into `main`, which each lab
+A few runs each, on a machine whose load reached 80 on 32 cores, through two `bkv-fileserver`s with 40 ms and 100 Mbit/s. The remote has 100 labs with 24 pushes a day, two daily merges of 50 labs into `main`, which each lab
 merges, a branch with pushes of 35 values of 16 bytes, and one push of a million such values. A test fixture wrote it, so `main`'s trees are smaller than real merges make them.
 
 | in a new lazy clone | 5,100 pushes | 24,500 pushes |
 |---|---|---|
-| the clone of `main`; an idle fetch | 36; 1.7 KB | 21; 1.7 KB |
-| `log -n 10` | 33 KB, 0.5 s | 34 KB, 0.5 s |
-| the whole `log` | 8.3 MB, 1.4 s | 35 MB, 3.4 s |
+| the clone of `main`; an idle fetch | 36; 1.8 KB | 21; 1.8 KB |
+| `log -n 10` | 33 KB, 0.5 s | 34 KB, 0.5 to 1.0 s |
+| `log -n 100` | 536 KB, 0.9 s | 537 KB, 0.8 to 1.6 s |
+| the whole `log` | 8.4 MB, 1.4 s | 36 MB, 3.4 to 3.9 s |
 | a cold `get` among a million keys | 24 KB, 0.8 s | 29 KB, 0.8 s |
-| an export of the 11,760 and 16,800 values of the small pushes | 1.3 MB, 1.5 s | 2.1 MB, 2.1 s |
-| an export of 10,000 of the million | | 6.5 MB, 2.3 s |
+| an export of the 11,760 and 16,800 values of the small pushes | 1.3 MB, 1.5 to 6.5 s | 2.1 MB, 2.0 to 6.7 s |
+| an export of 10,000 of the million | 10.4 MB, 3.9 s | 6.5 MB, 2.3 to 3.3 s |
 | an update of both indexes with nothing to do | 65 KB | 60 KB |
+
+With 3,000 branches on local servers, an idle fetch of all reads 1.8 KB, and one after a push 3.7 KB of index. Indexing a burst reads 4.1 KB for each push, for both servers together.
+
+A full clone of a million small and 6,000 large values from local paths took 1.7 to 2.7 s and 333 to 450 MB of memory, against 1.9 to 2.0 s and 293 to 312 MB in format 2. A lazy clone's
+`fetch --prefix ''` of it read 66 MB of index instead of 370, and took 15 s against 14. Half of that CPU time is the local store's `Has`, which stats its manifest after each miss.
 
 ## Open
 
+- An idle poll of one branch reads 1.7 KB, which is 72 MB a month at one a minute, before SFTP's overhead. The target is 50. Half is the two `state` entries, and the rest the two last entries.
+- A fetch that finds a slice absent on one server, and reads it from the other, reports nothing, since that server may only be behind. The scrub finds a real loss.
 - A whole history costs one request and about 750 bytes for each push, or more where small neighbours are coalesced. Format 2 embedded the commits of 64 pushes in a header. Only an ancestry index avoids that.
 - The export from one large push misses its target of 4 MB, because a part's table has 3 MB. Reading the records beside the first hit would avoid it.
 - One extent of up to 4 MiB stays on a slow server if the other has served nothing yet, since only a completed request shows a rate.
