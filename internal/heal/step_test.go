@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/backend/format3"
 	"github.com/cuvela/bkv/internal/heal"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
@@ -393,6 +394,84 @@ func TestMaintenanceRemovesAnUnsavedHeadWhoseOnlyCopyIsLost(t *testing.T) {
 		f.runSteps()
 		f.expectHealed()
 		main.push(nil)
+		f.expectHealed()
+	})
+}
+
+// A client fetches an entry whose fsync has failed, the entry vanishes before the first fence, and the client then links to its slice.
+func TestSecondPassOfACollectionFindsALinkToAVanishedEntry(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		reader, record := f.newLab("main"), f.listFiles(0, "/heads/")[0]
+		saved, before := f.expected["main"], MustReturn(os.ReadFile(record))
+		f.newLab("main").save(1)
+		after := MustReturn(os.ReadFile(record))
+		MustSucceed(os.Remove(f.listFiles(0, "/witness-")[0]))
+		MustSucceed(os.WriteFile(record, before, 0o666))
+		var fetch, push sync.Once
+		var hasFetched atomic.Bool
+		MustReturn(f.collectGarbage(f.withWriteHook(func(_ int, path string, _ []byte) error {
+			if strings.Contains(path, "/heads/") {
+				fetch.Do(func() {
+					MustSucceed(os.WriteFile(record, after, 0o666))
+					MustReturn(reader.Pull(t.Context(), bkv.PullOptions{}))
+					MustSucceed(os.WriteFile(record, before, 0o666))
+					hasFetched.Store(true)
+				})
+			} else if hasFetched.Load() && (strings.HasSuffix(path, "/state") || strings.Contains(path, "/packs/")) {
+				push.Do(func() {
+					MustSucceed(SwitchTo(t.Context(), reader.Repository, "other"))
+					reader.branch = "other"
+					reader.save(1)
+				})
+			}
+			return nil
+		}), backend.CollectRequest{}))
+		f.expected["main"] = saved
+		f.expectHealed()
+	})
+}
+
+func TestStatusShowsTheProgressAndTheTimeLeftOfAFill(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(300)
+		f.ReplaceDisk(1, "")
+		f.repair(bkv.RepairOptions{Start: true}, nil)
+		var progress backend.RepairProgress
+		session := MustReturn(format3.Protocol{}.Open(GetBackendConfig(newOperator(f.withWriteHook(func(_ int, path string, _ []byte) error {
+			if strings.Contains(path, "/packs/") {
+				time.Sleep(10 * time.Second)
+			}
+			return nil
+		})), bkv.DefaultRemote)))
+		defer session.Close()
+		for hasMore := true; hasMore && progress.ReplicatedPercent == 0; progress = f.readProgress(1) {
+			hasMore = MustReturn(session.RunStep(t.Context(), backend.Step{Duration: time.Millisecond}))
+		}
+		if progress.ReplicatedPercent != 100*256/300 || progress.RemainingSeconds == 0 {
+			t.Errorf("the progress after one window is %+v, expected 256 of 300 moves and a time", progress)
+		}
+	})
+}
+
+func TestFailedSyncKeepsAMemberOutOfServiceUntilARepairHasHashedIt(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		value := main.getValue(main.save(1))
+		main.save(1)
+		unlucky := f.newLabOn(f.withWriteHook(func(index int, path string, _ []byte) error {
+			if index == 1 && strings.Contains(path, "/heads/") {
+				return transport.ErrSyncFailed
+			}
+			return nil
+		}), "main")
+		unlucky.commit(1, valueSize)
+		unlucky.push(bkv.ErrPartial)
+		f.corruptValue(1, value) // after the remount
+		if f.runSteps(); f.isInService(1) {
+			t.Fatal("maintenance has returned the server to service")
+		}
+		f.repair(bkv.RepairOptions{Quick: true}, nil)
 		f.expectHealed()
 	})
 }
