@@ -11,7 +11,7 @@ const (
 	maxActiveBytes = 40 << 20
 	minRunWeight   = 128 << 10
 	// targetRunDuration is about how long a run may be in transit.
-	targetRunDuration = 3 * time.Second
+	targetRunDuration = 1500 * time.Millisecond
 )
 
 // Pacer keeps as many runs in transit as the link moves in targetRunDuration. More would only delay the client's pushes, and be

@@ -54,7 +54,7 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 					return err
 				}
 			}
-			for _, lacking := range append(other.ListRangesBeyond(own), listRivalRanges(other)...) {
+			for _, lacking := range append(other.ListRangesBeyond(own), listRivalRanges(other, own, selectPack == nil)...) {
 				addresses, err := source.ListSlices(ctx, packID, other, lacking)
 				if err != nil {
 					return catchup.WrapSourceError(err)
@@ -87,12 +87,17 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 	return result, err
 }
 
-// listRivalRanges returns the ranges of the files of p that another one covers too. A copied clone can put two slices at one offset.
-func listRivalRanges(p packstore.Pack) (ranges []packstore.Range) {
-	for _, file := range p.Files {
-		if slices.ContainsFunc(p.Files, func(other packstore.File) bool {
+// listRivalRanges returns the ranges of the source's side files and range files where the target may have other bytes, since a copied
+// clone can put two slices at one offset. Those are the ranges that the source has twice, and with isThorough the ranges that the target
+// has only in its data file. That costs some requests for each append that has ever failed on the source.
+func listRivalRanges(source, target packstore.Pack, isThorough bool) (ranges []packstore.Range) {
+	for _, file := range source.Files {
+		covers := func(other packstore.File) bool {
 			return other != file && other.From <= file.From && file.To <= other.To
-		}) && !file.IsData() {
+		}
+		coversOutsideData := func(other packstore.File) bool { return covers(other) && !other.IsData() }
+		isOnlyInData := file.From < target.DataSize && !slices.ContainsFunc(target.Files, coversOutsideData)
+		if file.IsSide() && isThorough && isOnlyInData || !file.IsData() && slices.ContainsFunc(source.Files, covers) {
 			ranges = append(ranges, file.Range)
 		}
 	}

@@ -14,7 +14,9 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -538,5 +540,23 @@ func TestRepairStartsANewEpochForALostEntryWithoutAWitness(t *testing.T) {
 		f.repair(bkv.RepairOptions{Quick: true}, nil)
 		main.save(1)
 		f.expectHealed()
+	})
+}
+
+func TestSliceOfACopiedCloneAtTheSameOffsetDoesNotHideALostOne(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		value := main.getValue(main.pushWithout(0))
+		f.runSteps()
+		f.newLab("main").save(1)
+		// Only the first server has the slice, as a side file. The data file of the second has another slice there.
+		path, _ := f.findValue(1, value)
+		address, _ := slice.DecodeMarker(MustReturn(os.ReadFile(path)))
+		rival := MustReturn(slice.Encode(slice.Header{}, []slice.Record{{Kind: object.KindBlob, Data: make([]byte, address.Length)}}))
+		rival.SetLocation(address.Pack, 0)
+		editFile(path, func([]byte) []byte { return rival.Data })
+		f.restore(1, f.BackUp(1))
+		f.repair(bkv.RepairOptions{Quick: true, Admit: true}, nil)
+		f.expectAlone(1)
 	})
 }
