@@ -1,12 +1,16 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	build "github.com/cuvela/bkv/internal/version"
 )
 
 // RemoteGCOptions configures CollectRemoteGarbage.
@@ -38,6 +42,52 @@ func (r *Repository) ConfigureRemote(ctx context.Context, remoteName, name, valu
 		return err
 	})
 	return settings, err
+}
+
+// BranchStatus is the last push of a remote's branch, and the last heartbeat of a watcher on it. No server authenticates its texts.
+type BranchStatus struct {
+	Name   string    `json:"name"`
+	Commit Hash      `json:"commit"`
+	Author string    `json:"author"`
+	Time   time.Time `json:"time"`
+	// HeartbeatTime is on a server's clock. It and the fields after it are zero if no watcher has sent a heartbeat.
+	HeartbeatTime   time.Time `json:"heartbeat_time,omitzero"`
+	HeartbeatAuthor string    `json:"heartbeat_author,omitempty"`
+	Release         string    `json:"release,omitempty"`
+	// Error is that of the watcher's last sync.
+	Error string `json:"error,omitempty"`
+}
+
+// ListBranchStatuses returns the status of each branch of a remote, in name order. If it reads only one server of a pair, it returns
+// the statuses with ErrPartial.
+func (r *Repository) ListBranchStatuses(ctx context.Context, remoteName string) (converted []BranchStatus, _ error) {
+	var partialErr error
+	err := r.administer(ctx, remoteName, func(ctx context.Context, remote backend.Administrator) error {
+		statuses, err := remote.ListBranchStatuses(ctx)
+		converted, partialErr = sliceutil.Map(statuses, func(status backend.BranchStatus) BranchStatus {
+			return BranchStatus{
+				Name: strings.TrimPrefix(status.Name, branchNamespace), Commit: status.Commit, Author: status.Author, Time: status.Time.UTC(),
+				HeartbeatTime: status.HeartbeatTime.UTC(), HeartbeatAuthor: status.Heartbeat.Author, Release: status.Heartbeat.Release, Error: status.Heartbeat.Error,
+			}
+		}), remote.(backend.Session).CheckReadComplete()
+		return err
+	})
+	return converted, cmp.Or(err, partialErr)
+}
+
+// SendHeartbeat tells the remote that a watcher of branch is running, and the error of its last sync, which may be nil. On a remote
+// of format 1 or 2 it does nothing.
+func (r *Repository) SendHeartbeat(ctx context.Context, remoteName, branch string, syncErr error) error {
+	heartbeat := backend.Heartbeat{Author: r.getAuthor(), Release: build.Describe()}
+	if syncErr != nil {
+		heartbeat.Error = syncErr.Error()
+	}
+	return r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, session backend.Session) error {
+		if remote, isSupported := session.(backend.Administrator); isSupported {
+			return remote.SendHeartbeat(ctx, branchNamespace+branch, heartbeat)
+		}
+		return nil
+	})
 }
 
 func (r *Repository) administer(ctx context.Context, remoteName string, run func(context.Context, backend.Administrator) error) error {

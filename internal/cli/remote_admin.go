@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -64,10 +65,26 @@ func newRemoteConfigCommand(a *app) *cobra.Command {
 		Long: `Show or change the settings that a remote of format 3 stores for all clients. Each is a size, such as 500M.
 
   max-push-size        the largest push without --allow-large; 0 is no limit
+  min-free-space       what a push above 1M must leave free on each server; it may be a percentage
   scrub-bytes-per-day  what each clone's background maintenance may read in a day to find bit rot`,
 		Example:           "  bkv remote config origin max-push-size 20G",
 		Args:              acceptArguments(1, 3),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
 		RunE:              a.withSignals(a.withRepository(configure)),
 	}
+}
+
+func (a *app) printBranchStatuses(ctx context.Context, repository *bkv.Repository, remoteName string, minAge time.Duration) error {
+	statuses, err := repository.ListBranchStatuses(ctx, remoteName)
+	statuses = slices.DeleteFunc(statuses, func(status bkv.BranchStatus) bool { return minAge > 0 && time.Since(status.Time) < minAge })
+	return printList(a, iterateSlice(statuses, err), func(status bkv.BranchStatus) {
+		watcher := "no watcher"
+		if !status.HeartbeatTime.IsZero() {
+			watcher = fmt.Sprintf("heartbeat %s from %s, %s", status.HeartbeatTime.Local().Format(time.DateTime), status.HeartbeatAuthor, status.Release)
+		}
+		if status.Error != "" {
+			watcher += ", failing: " + status.Error
+		}
+		a.printf("%s  %s  %s\n", status.Time.Local().Format(time.DateTime), status.Name, formatLine(watcher))
+	})
 }

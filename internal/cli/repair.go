@@ -102,22 +102,38 @@ func newRemoteStatusCommand(a *app) *cobra.Command {
 		}
 		return a.printResult(map[string]any{"servers": servers}, cmp.Or(checkServerHealth(servers), err), nil)
 	}
-	return &cobra.Command{
-		Use:   "status [REMOTE | URL [URL]]",
+	var listsBranches bool
+	var minAge time.Duration
+	command := &cobra.Command{
+		Use:   "status [REMOTE | URL [URL]] [--branches [--older-than DURATION]]",
 		Short: "Show each server's health, lag, stale locks and uncommitted bytes",
 		Long: `Show each server's health, lag, stale locks and uncommitted bytes.
 
 The exit code is 8 if a server has lost data, 6 if no server is reachable, and 5 if one of a pair is unreachable
-or was not named.`,
-		Example:           "  bkv remote status origin",
+or was not named.
+
+With --branches, show instead each branch's last push, and the last heartbeat, release and error of its
+watcher. That needs a named remote of format 3.`,
+		Example:           "  bkv remote status origin\n  bkv remote status origin --branches --older-than 48h",
 		Args:              acceptArguments(0, 2),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
 		RunE: a.withRemoteOrURLs(func(ctx context.Context, urls []string, options bkv.RemoteOptions) error {
+			if listsBranches || minAge != 0 {
+				return newUsageError("--branches and --older-than need the name of a remote, not a URL")
+			}
 			return printStatus(bkv.GetRemoteStatus(ctx, urls, options))
 		}, func(ctx context.Context, repository *bkv.Repository, name string) error {
+			if minAge < 0 || (minAge > 0 && !listsBranches) {
+				return newUsageError("--older-than is %s; it needs --branches, and must not be negative", minAge)
+			} else if listsBranches {
+				return a.printBranchStatuses(ctx, repository, name, minAge)
+			}
 			return printStatus(repository.GetRemoteStatus(ctx, name))
 		}),
 	}
+	command.Flags().BoolVar(&listsBranches, "branches", false, "list the branches and their watchers")
+	command.Flags().DurationVar(&minAge, "older-than", 0, "list only the branches whose last push was more than `DURATION` ago")
+	return command
 }
 
 // checkServerHealth returns the error that sets the exit code of `remote status`, or nil.
@@ -160,6 +176,9 @@ func (a *app) printServerStatus(server bkv.ServerStatus) {
 	a.printf("  %s, %s in %s, epoch %d, format %d\n", formatCount(server.RefCount, "ref"),
 		formatBytes(server.CommittedBytes), formatCount(server.PackCount, "pack"), server.Epoch, server.Format)
 	a.printf("  %s (%d stale), %s uncommitted\n", formatCount(server.LockCount, "lock"), server.StaleLockCount, formatBytes(server.UncommittedBytes))
+	if server.FreeBytes > 0 {
+		a.printf("  %s free\n", formatBytes(server.FreeBytes))
+	}
 	a.printRepairProgress(server)
 	a.printf("  the checkpoint is %s behind the length record, and the object index %s\n",
 		formatBytes(server.CheckpointLagBytes), formatBytes(server.IndexLagBytes))

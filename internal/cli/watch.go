@@ -62,6 +62,9 @@ type watcher struct {
 	savedCommits map[string]bkv.Hash
 	// partialHeads are the earlier branches whose push was partial. A partial sync retries only the first.
 	partialHeads []bkv.Ref
+	// lastHeartbeat is the last one that was sent, at heartbeatTime.
+	lastHeartbeat heartbeat
+	heartbeatTime time.Time
 }
 
 func (a *app) newLogger(isVerbose bool) *slog.Logger {
@@ -237,6 +240,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 		w.partialHeads = w.partialHeads[1:]
 	}
 	w.pushEarlierBranches(ctx, branch)
+	w.sendHeartbeat(ctx, branch, err)
 	// Jitter keeps machines that started together, or came out of one outage, from staying in step.
 	return delay - delay/4 + rand.N(delay/2+1)
 }

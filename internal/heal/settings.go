@@ -5,22 +5,25 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/docker/go-units"
+	"strings"
 
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transfer/push"
 )
 
-// defaultSettings has every setting of a remote. Each is a number of bytes.
-var defaultSettings = map[string]int64{push.MaxSizeSetting: push.DefaultMaxSize, ScrubLimitSetting: defaultScrubLimit}
+// defaultSettings has every setting of a remote. Each is a number of bytes, and the free space may be a percentage.
+var defaultSettings = map[string]string{
+	push.MaxSizeSetting: fmt.Sprintf("%dM", push.DefaultMaxSize>>20), push.MinFreeSetting: push.DefaultMinFree,
+	ScrubLimitSetting: fmt.Sprintf("%dM", defaultScrubLimit>>20),
+}
 
 // Configure implements backend.Administrator.
 func (h *Healer) Configure(ctx context.Context, name, value string) (settings map[string]string, _ error) {
 	if _, isKnown := defaultSettings[name]; name != "" && !isKnown {
 		return nil, failure.Errorf(failure.ErrInvalid, "a remote has no setting %q; expected one of %q", name, slices.Sorted(maps.Keys(defaultSettings)))
-	} else if size, err := units.RAMInBytes(value); value != "" && (err != nil || size < 0 || len(value) > 32) {
+	} else if _, isValid := push.ParseMinFree(value, 0); value != "" &&
+		(!isValid || len(value) > 32 || (strings.HasSuffix(value, "%") && name != push.MinFreeSetting)) {
 		return nil, failure.Errorf(failure.ErrInvalid, "%s is %.40q; expected a number of bytes, such as 500M", name, value)
 	}
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
@@ -32,10 +35,7 @@ func (h *Healer) Configure(ctx context.Context, name, value string) (settings ma
 			return nil
 		})
 	})
-	settings = map[string]string{}
-	for name, size := range defaultSettings {
-		settings[name] = fmt.Sprintf("%dM", size>>20)
-	}
+	settings = maps.Clone(defaultSettings)
 	maps.Copy(settings, t.GetSnapshot().Settings)
 	_, err = t.finish(ctx, err, "reached")
 	return settings, err

@@ -200,7 +200,7 @@ func (l *leader) mergeBatch(ctx context.Context) (merged object.Hash, err error)
 				required, targets = append(required, move.Head), slices.Insert(targets, 0, download.NewTarget(ref, move))
 			}
 		}
-		d := download.NewDownloader(l.fork, l.overlay, download.Options{Heads: targets, IsQuiet: true})
+		d := download.NewDownloader(l.fork, l.overlay, download.Options{Members: l.fork.ListUsable(), Heads: targets, IsQuiet: true})
 		if _, err := d.FetchCommits(ctx, slices.DeleteFunc(slices.Clone(targets), func(t download.Target) bool { return !d.NeedsDownload(t.Head) }),
 			download.CommitLimits{}); err != nil {
 			return err

@@ -33,6 +33,8 @@ type queue struct {
 	parsedLength int
 	// initialSize is that of the file when the sync began.
 	initialSize int64
+	// newOfferCount counts the offers after that.
+	newOfferCount int
 
 	offers []*offer
 	byID   map[codec.ID]*offer
@@ -69,7 +71,7 @@ func openQueue(ctx context.Context, m *replica.Member, name string) (*queue, err
 }
 
 func (q *queue) reset(offset int64) {
-	q.extent, q.parsedLength, q.offers = commitlog.Extent{Offset: offset}, 0, nil
+	q.extent, q.parsedLength, q.offers, q.newOfferCount = commitlog.Extent{Offset: offset}, 0, nil, 0
 	q.byID, q.leaders, q.claims = map[codec.ID]*offer{}, map[codec.ID]bool{}, map[codec.ID]bool{}
 }
 
@@ -120,7 +122,11 @@ func (q *queue) update(ctx context.Context, item *commitlog.Item, now time.Time)
 			}
 			q.parsedLength = start + end
 			// An offer that arrives during the sync is recent, whatever its author's clock shows.
-			q.addItem(next, q.extent.Offset+int64(q.parsedLength) <= q.initialSize && now.Sub(time.Unix(next.UnixTime, 0)) > maxOfferAge)
+			isNew := q.extent.Offset+int64(q.parsedLength) > q.initialSize
+			if isNew && next.Kind == commitlog.ItemOffer {
+				q.newOfferCount++
+			}
+			q.addItem(next, !isNew && now.Sub(time.Unix(next.UnixTime, 0)) > maxOfferAge)
 		}
 		if int64(len(data)) < length {
 			return nil

@@ -8,12 +8,12 @@ package offers
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"path"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,8 +57,8 @@ type Sync struct {
 	fileName string
 
 	queues map[*replica.Member]*queue
-	// knownSize is that of the offers file after this clone's last sync.
-	knownSize int64
+	// previous is what this clone's last sync of the branch has stored.
+	previous storedState
 	// hasFetched is set by Fetch. isShared is set once the branch has shown another writer, and isCrowded once a race is likely.
 	hasFetched, isShared, isCrowded bool
 
@@ -76,6 +76,14 @@ type Sync struct {
 
 var _ backend.BranchSync = (*Sync)(nil)
 
+// storedState is a clone's hint about the other syncs of a branch.
+type storedState struct {
+	// Size is that of the offers file on the first server.
+	Size int64
+	// WasCrowded is set if the last sync that made an offer has met several others.
+	WasCrowded bool
+}
+
 type sentOffer struct {
 	queue *queue
 	id    codec.ID
@@ -92,8 +100,9 @@ func New(session *replica.Session, pusher *push.Pusher, name string, mergeRules 
 		s.rulesDigest = codec.ComputeDigest(digest[:])
 	}
 	if stored, err := session.Config.Files.ReadFile(s.getStateName()); err == nil {
-		s.knownSize, _ = strconv.ParseInt(string(stored), 10, 64) // any wrong size only costs a fetch
+		_ = json.Unmarshal(stored, &s.previous) // a wrong state only costs time
 	}
+	s.isCrowded = s.previous.WasCrowded
 	return s
 }
 
@@ -117,7 +126,7 @@ func (s *Sync) hasCachedRecord(members []*replica.Member, isSelected func(replic
 
 // IsOnlyWriter implements backend.BranchSync.
 func (s *Sync) IsOnlyWriter(commit object.Hash) bool {
-	return !s.hasCachedRecord(s.session.Members, func(record replica.Record) bool {
+	return !s.isCrowded && !s.hasCachedRecord(s.session.Members, func(record replica.Record) bool {
 		return !record.IsOwn || record.IsRepeat || record.GetMove().Head == commit
 	})
 }
@@ -137,7 +146,7 @@ func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) err
 	if index := slices.IndexFunc(s.session.Members, func(m *replica.Member) bool { return m.GetIndex() == 0 }); index >= 0 && !s.hasFetched {
 		host = s.session.Members[index]
 		reads.Go(func() {
-			if q, err := openQueue(readContext, host, s.fileName); err == nil && (q.initialSize == s.knownSize || s.updateQueue(readContext, q, nil) == nil) {
+			if q, err := openQueue(readContext, host, s.fileName); err == nil && (q.initialSize == s.previous.Size || s.updateQueue(readContext, q, nil) == nil) {
 				opened = q
 			}
 		})
@@ -147,7 +156,7 @@ func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) err
 	cancel()
 	if reads.Wait(); opened != nil && opened.path == host.GetPath(s.fileName) {
 		s.queues[host] = opened
-		s.isCrowded = opened.initialSize > s.knownSize+crowdedGrowth || len(opened.listPending(getScope(s.session.GetSnapshot()))) > 0
+		s.isCrowded = s.isCrowded || opened.initialSize > s.previous.Size+crowdedGrowth || len(opened.listPending(getScope(s.session.GetSnapshot()))) > 0
 	}
 	s.hasFetched = true
 	s.isShared = s.isShared || s.isCrowded || s.hasCachedRecord(s.session.ListUsable(), func(record replica.Record) bool { return record.Name != "" && !record.IsOwn })
@@ -240,7 +249,7 @@ func (s *Sync) newOfferCheck() (replica.Step, func() bool) {
 			return nil
 		}
 		q, err := openQueue(ctx, m, s.fileName)
-		hasNewItems.Store(q.initialSize != s.knownSize)
+		hasNewItems.Store(q.initialSize != s.previous.Size)
 		return err
 	}, func() bool { return !hasNewItems.Load() }
 }
@@ -418,11 +427,18 @@ func (s *Sync) Close() {
 		s.stopProbe()
 	}
 	s.tasks.Wait()
+	next := s.previous
 	for m, q := range s.queues {
 		// While an offer is pending, the next sync must look at the file again.
-		size := max(q.initialSize, q.extent.GetEnd())
-		if m.GetIndex() == 0 && size != s.knownSize && len(q.listPending(getScope(s.session.GetSnapshot()))) == 0 {
-			_ = s.session.Config.Files.WriteFile(s.getStateName(), strconv.AppendInt(nil, size, 10), false) // a wrong size only costs a fetch
+		if m.GetIndex() == 0 && len(q.listPending(getScope(s.session.GetSnapshot()))) == 0 {
+			next.Size = max(q.initialSize, q.extent.GetEnd())
 		}
+	}
+	if len(s.sent) > 0 {
+		const minCrowdCount = 3
+		next.WasCrowded = s.sent[len(s.sent)-1].queue.newOfferCount >= minCrowdCount
+	}
+	if encoded, _ := json.Marshal(next); next != s.previous {
+		_ = s.session.Config.Files.WriteFile(s.getStateName(), encoded, false) // a wrong state only costs time
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/upload"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // sending is the upload of one plan to all servers.
@@ -107,16 +108,20 @@ func (a *attempt) startUpload(ctx context.Context, servers []*server) error {
 		return err
 	}
 	maxSize := a.getMaxSize()
-	if maxSize == math.MaxInt64 && !a.session.Config.Environment.NeedsEarlyTotal {
+	room, fullURL := a.measureRoom(ctx, plan, servers)
+	if min(maxSize, room) == math.MaxInt64 && !a.session.Config.Environment.NeedsEarlyTotal {
 		a.startSending(plan, 0)
 		return nil
 	}
-	byteCount, err := plan.CountBytes(ctx, a.local, maxSize)
+	byteCount, err := plan.CountBytes(ctx, a.local, min(maxSize, room))
 	if err != nil {
 		return err
 	} else if byteCount > maxSize {
 		return failure.Errorf(failure.ErrInvalid, "the push has more than %d bytes, which is the remote's %s; nothing can delete saved data, "+
 			"so check what the commits add, and then use `bkv push --allow-large`", maxSize, MaxSizeSetting)
+	} else if byteCount > room {
+		return failure.Errorf(transport.ErrNoSpace, "%s: the push would leave less than the remote's %s for the small pushes of others; "+
+			"free space there, or lower that setting with `bkv remote config`", fullURL, MinFreeSetting)
 	}
 	a.startSending(plan, byteCount)
 	return nil
