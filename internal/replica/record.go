@@ -145,9 +145,19 @@ func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock b
 	defer m.lock()()
 	if cached, isCached := m.records[ref]; isCached && err == nil {
 		cached.isShared = !record.IsOwn && record.Name != "" && read.known.own.Offset > 0
+		cached.isContended = record.view.extent.GetEnd()-record.End > contendedSize
 		m.records[ref] = cached
 	}
 	return record, err
+}
+
+// contendedSize exceeds a receipt, a confirmation and three barriers.
+const contendedSize = 100
+
+// IsContended reports whether the last barrier of TakeBase has met the appends of several other writers after the head of ref.
+func (m *Member) IsContended(ref commitlog.RefID) bool {
+	defer m.lock()()
+	return m.records[ref].isContended
 }
 
 // Fence makes every entry for ref that is in transit void, and returns the record after that. Its Base may be zero.

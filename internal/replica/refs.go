@@ -27,6 +27,8 @@ type cachedRecord struct {
 	isOutdated bool
 	// isShared is set if another writer had moved the ref between this clone's last two pushes.
 	isShared bool
+	// isContended is the result of Member.IsContended. It is not stored.
+	isContended bool
 	// checkedTail is the digest of invalid bytes after the entry, which are known to hide no saved one.
 	checkedTail codec.ID
 }

@@ -89,7 +89,7 @@ func (m *Member) SearchEntries(ctx context.Context, ref commitlog.RefID, last En
 	}
 	// The result is found, or starts in [low, high). slowCount counts the recent steps that have not halved that range.
 	low, high, next, slowCount := int64(0), last.Start, last, 0
-	for low < high {
+	for size := int64(probeSize); low < high; {
 		start, length := (low+high)/2, high-low
 		if next.Start == last.Start && found.Name == "" && slowCount < 3 {
 			start = high
@@ -98,15 +98,20 @@ func (m *Member) SearchEntries(ctx context.Context, ref commitlog.RefID, last En
 		} else if slowCount < 3 {
 			start = interpolate(found, next)
 		}
-		start = max(low, min(start-probeSize/2, high-probeSize))
+		start = max(low, min(start-size/2, high-size))
 		var entries []Entry
 		end := start
-		for size := int64(probeSize); len(entries) == 0 && end < high; size = min(4*size, maxScanSize) {
+		for len(entries) == 0 && end < high {
 			var err error
 			if entries, err = m.readEntries(ctx, ref, end, min(high, end+size)); err != nil {
 				return Entry{}, Entry{}, err
 			}
-			end = min(high, end+size)
+			// The void entries of a race come in long runs.
+			if end = min(high, end+size); len(entries) == 0 {
+				size = min(8*size, maxScanSize)
+			} else if len(entries) > 4 {
+				size = probeSize
+			}
 		}
 		lateIndex := slices.IndexFunc(entries, func(entry Entry) bool { return getKey(entry) > limit })
 		switch {

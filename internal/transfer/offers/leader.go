@@ -180,14 +180,17 @@ func (l *leader) startWatch(ctx context.Context) (_ context.Context, stop func()
 
 // mergeBatch returns a merge of the servers' heads, the leader's commit, and those other offers that cause no conflict.
 func (l *leader) mergeBatch(ctx context.Context) (merged object.Hash, err error) {
-	ref, clone := commitlog.GetRefID(l.name), l.session.Config.Local
+	clone := l.session.Config.Local
 	err = l.fork.ContinueOperation(ctx, func(ctx context.Context) error {
-		targets := sliceutil.Map(l.batch, func(o *offer) download.Target {
-			return download.Target{Link: slice.Link{Address: o.Address, Commit: slice.Abbreviate(o.Head)}, Head: o.Head}
-		})
-		// The offers' commits are read while the records are.
+		// The head may have nodes of any offer that another leader has merged since the clone's fetch.
+		var targets []download.Target
+		for _, o := range l.queue.offers {
+			if isStored, _ := clone.Store.Has(o.Head); !isStored && (o.receipt != nil || slices.Contains(l.batch, o)) {
+				targets = append(targets, download.Target{Link: slice.Link{Address: o.Address, Commit: slice.Abbreviate(o.Head)}, Head: o.Head})
+			}
+		}
 		var downloads sync.WaitGroup
-		downloads.Go(func() { l.downloadOffers(ctx, targets[1:]) })
+		downloads.Go(func() { l.downloadSmallSlices(ctx, targets) })
 		refs, err := l.fork.ReadRefs(ctx, backend.Patterns{l.name})
 		if downloads.Wait(); err != nil {
 			return err
@@ -195,11 +198,14 @@ func (l *leader) mergeBatch(ctx context.Context) (merged object.Hash, err error)
 			return errNotMerged
 		}
 		required := []object.Hash{l.own.Head}
+		var moves []download.Target
 		for _, m := range l.fork.ListUsable() {
-			if move := refs[m][l.name].GetMove(); !move.Head.IsZero() && !slices.Contains(required, move.Head) {
-				required, targets = append(required, move.Head), slices.Insert(targets, 0, download.NewTarget(ref, move))
+			if record := refs[m][l.name]; record.Name != "" && !slices.Contains(required, record.GetMove().Head) {
+				required, moves = append(required, record.GetMove().Head), append(moves, l.listNewMoves(ctx, m, record)...)
 			}
 		}
+		l.downloadSmallSlices(ctx, moves)
+		targets = append(moves, targets...)
 		d := download.NewDownloader(l.fork, l.overlay, download.Options{Members: l.fork.ListUsable(), Heads: targets, IsQuiet: true})
 		if _, err := d.FetchCommits(ctx, slices.DeleteFunc(slices.Clone(targets), func(t download.Target) bool { return !d.NeedsDownload(t.Head) }),
 			download.CommitLimits{}); err != nil {
@@ -217,9 +223,26 @@ func (l *leader) mergeBatch(ctx context.Context) (merged object.Hash, err error)
 	return merged, err
 }
 
-// downloadOffers stores the objects of small offers with one read of each, which saves their lookups. Those remain after a failure.
-func (l *leader) downloadOffers(ctx context.Context, targets []download.Target) {
-	const maxSliceSize, maxTotalSize = 64 << 10, 4 << 20
+// listNewMoves returns the last few moves of record whose heads the clone lacks. After a failure, lookups find their objects.
+func (l *leader) listNewMoves(ctx context.Context, m *replica.Member, record replica.Record) (targets []download.Target) {
+	const maxMoveCount = 16
+	_ = m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error {
+		history := l.session.Config.Local.Graph
+		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
+			if err != nil || history.Contains(move.Head) {
+				break
+			} else if targets = append(targets, download.NewTarget(record.Ref, move)); len(targets) == maxMoveCount || history.ContainsPrefix(move.Previous[:]) {
+				break
+			}
+		}
+		return nil
+	})
+	return targets
+}
+
+// downloadSmallSlices stores all objects of the small ones of targets with one read of each, which saves their lookups.
+func (l *leader) downloadSmallSlices(ctx context.Context, targets []download.Target) {
+	const maxSliceSize, maxTotalSize = 256 << 10, 8 << 20
 	var extents []*download.Extent
 	for _, target := range targets {
 		if isStored, _ := l.overlay.Has(target.Head); isStored || target.Address.Length > min(maxSliceSize, maxTotalSize/int64(len(targets))) {

@@ -42,6 +42,8 @@ const (
 	crowdedGrowth = 1 << 10
 	// probePath is a derived file, which each measurement of the server's clock empties.
 	probePath = replica.BucketDirectory + "/clock"
+	// maxGatherCount bounds the polls for which a leader waits for further offers.
+	maxGatherCount = 3
 	// maxOfferCount bounds the offers that one wait sends, if they keep vanishing.
 	maxOfferCount = 4
 )
@@ -213,6 +215,10 @@ func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (backend.P
 	if !isOffered {
 		if !s.hasFetched {
 			plain.FirstStep, plain.MayCommit = s.newOfferCheck()
+		} else if mayOffer && isNew {
+			plain.MayCommit = func() bool {
+				return !slices.ContainsFunc(s.session.ListUsable(), func(m *replica.Member) bool { return m.IsContended(commitlog.GetRefID(s.name)) })
+			}
 		}
 		result, err := s.pusher.Run(ctx, plain)
 		if s.isShared = s.isShared || result.WasRefused; !mayOffer || !result.WasRefused || ctx.Err() != nil {
@@ -222,7 +228,7 @@ func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (backend.P
 			return result.PushResult, err
 		}
 	}
-	plain.IsUploadOnly, plain.SkipsFailed = true, true
+	plain.IsUploadOnly, plain.SkipsFailed, plain.FirstStep, plain.MayCommit = true, true, nil, nil
 	result, err := s.pusher.Run(ctx, plain)
 	if err != nil {
 		return result.PushResult, err
@@ -307,7 +313,7 @@ func (s *Sync) WaitForMerge(ctx context.Context, commit object.Hash) (isMerged b
 	if commit != s.upload.Head {
 		return false, nil
 	}
-	var activityCount, receiptCount int
+	var activityCount, receiptCount, offerCount, gatherCount int
 	lastActivity, lastReceipt := time.Now(), time.Now()
 	for sentCount, wasMissing := len(s.sent), false; ; {
 		q := s.sent[len(s.sent)-1].queue
@@ -341,6 +347,9 @@ func (s *Sync) WaitForMerge(ctx context.Context, commit object.Hash) (isMerged b
 			wasMissing = true
 		case rank < 0:
 			return false, nil // a leader has found a conflict
+		case s.isCrowded && gatherCount < maxGatherCount && q.newOfferCount != offerCount:
+			// Offers are still arriving. A leader of their own would take several more round trips.
+			gatherCount, offerCount = gatherCount+1, q.newOfferCount
 		case time.Since(lastActivity) >= delay || time.Since(lastReceipt) >= slowLeaderFactor*delay:
 			if isDone, err := s.lead(ctx, q, own); isDone || err != nil {
 				return s.merged != nil, err
