@@ -49,20 +49,36 @@ func newCellModel(t *testing.T, repository *Repository) *cellModel {
 	return m
 }
 
+// listLatest returns those of changes that are ancestors of commit, and of no other such change.
+func (m *cellModel) listLatest(changes []Hash, commit Hash) []Hash {
+	return slices.DeleteFunc(slices.Clone(changes), func(change Hash) bool {
+		return !m.ancestors[commit][change] || slices.ContainsFunc(changes, func(other Hash) bool { return m.ancestors[commit][other] && m.ancestors[other][change] })
+	})
+}
+
 // listChanges returns the commits whose cell differs from that of a latest change among their ancestors, newest first.
 func (m *cellModel) listChanges(cell string) (changes []Hash) {
 	for _, commit := range m.order {
-		earlier := slices.DeleteFunc(slices.Clone(changes), func(change Hash) bool { return !m.ancestors[commit.Hash][change] })
-		isChange := len(earlier) == 0 && m.cells[commit.Hash][cell] != ""
-		for _, change := range earlier {
-			isLatest := !slices.ContainsFunc(earlier, func(other Hash) bool { return m.ancestors[other][change] })
-			isChange = isChange || isLatest && m.cells[change][cell] != m.cells[commit.Hash][cell]
-		}
-		if isChange {
+		latest, text := m.listLatest(changes, commit.Hash), m.cells[commit.Hash][cell]
+		if len(latest) == 0 && text != "" || slices.ContainsFunc(latest, func(change Hash) bool { return m.cells[change][cell] != text }) {
 			changes = slices.Insert(changes, 0, commit.Hash)
 		}
 	}
 	return changes
+}
+
+// findSource returns the newest commit that has written the value which cell has in commit, and from which commit has kept it.
+func (m *cellModel) findSource(changes []Hash, cell string, commit Hash) Hash {
+	var sources []Hash
+	for _, change := range m.listLatest(changes, commit) {
+		if m.cells[change][cell] == m.cells[commit][cell] {
+			sources = append(sources, m.findSource(changes, cell, change))
+		}
+	}
+	if index := slices.IndexFunc(changes, func(change Hash) bool { return slices.Contains(sources, change) }); index >= 0 {
+		return changes[index]
+	}
+	return commit
 }
 
 // editTable commits a random edit of t.csv, and returns the name of the cell that it gave text, if any.
@@ -125,16 +141,17 @@ func TestBlameAndCellLogAgreeWithTheModel(t *testing.T) {
 		for _, next := range attributions {
 			cell := next.Row[0] + " " + next.Column
 			changes := model.listChanges(cell)
-			if *next.Value != model.cells[head][cell] || model.cells[next.Commit][cell] != *next.Value || !slices.Contains(changes, next.Commit) {
-				t.Errorf("seed %d: cell %q has %q from %s, which is no change to its value", seed, cell, *next.Value, next.Commit)
+			expected := model.findSource(changes, cell, head)
+			// Blame keeps no record of deleted cells, so a row that a merge has restored may keep an earlier change to its value.
+			wasDeleted := slices.ContainsFunc(changes, func(change Hash) bool { return model.cells[change][cell] == "" })
+			if wasDeleted && slices.Contains(changes, next.Commit) && model.cells[next.Commit][cell] == *next.Value {
+				expected = next.Commit
 			}
-			// Only a merge that undoes a later change, by a resolution of the whole table, takes the place of the one writer.
-			if writer := writers[cell+" "+*next.Value]; hasUniqueValues && !writer.IsZero() && next.Commit != writer && (next.Author != "" || changes[0] == writer) {
-				t.Errorf("seed %d: cell %q is from %s, expected its writer %s", seed, cell, next.Commit, writer)
+			if *next.Value != model.cells[head][cell] || next.Commit != expected {
+				t.Errorf("seed %d: cell %q has %q from %s, expected %q from %s", seed, cell, *next.Value, next.Commit, model.cells[head][cell], expected)
 			}
-			if isLatest := model.ancestors[next.Commit][changes[0]] || changes[0] == next.Commit; !isLatest && len(model.ancestors[changes[0]]) > 0 &&
-				model.ancestors[changes[0]][next.Commit] && len(mustReturn(repository.ReadCommit(ctx, changes[0].String())).Parents) == 1 {
-				t.Errorf("seed %d: cell %q is from %s, although %s has written it later", seed, cell, next.Commit, changes[0])
+			if writer := writers[cell+" "+*next.Value]; hasUniqueValues && !writer.IsZero() && next.Commit != writer && next.Author != "" {
+				t.Errorf("seed %d: cell %q is from %s, expected its only writer %s", seed, cell, next.Commit, writer)
 			}
 		}
 		for _, cell := range []string{"x a", "x b", "y a", "y b", "z a", "z b"} {

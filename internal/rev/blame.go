@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // Attribution is the value of an element, and the commit that gave it. Value is nil after a deletion.
@@ -68,7 +69,7 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules
 		return nil, failure.Errorf(failure.ErrInvalid, "cannot divide key %q into cells, fields or lines (%v); `bkv log --key` lists its changes", key, err)
 	}
 	elementCounts, err := mapContents(ctx, history, func(data []byte) (int, error) {
-		matches, err := rule.MatchElements(data, data)
+		matches, err := rule.MatchElements(nil, data)
 		return len(matches), err
 	})
 	if err != nil {
@@ -79,9 +80,26 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules
 		_, found := elementCounts[v.stored]
 		return found
 	}
+	// A version is usually compared with the one before it.
+	var lastStored value.Ref
+	var lastData []byte
+	readContent := func(v version) (_ []byte, err error) {
+		if v.stored != lastStored {
+			lastStored = v.stored
+			lastData, err = history.readContent(ctx, v)
+		}
+		return lastData, err
+	}
 	trace.matchElements = func(older, current version) ([]rules.ElementMatch, error) {
-		oldData, oldErr := history.readContent(ctx, older)
-		newData, newErr := history.readContent(ctx, current)
+		if older.stored == current.stored {
+			matches := make([]rules.ElementMatch, elementCounts[current.stored])
+			for index := range matches {
+				matches[index] = rules.ElementMatch{OldIndex: int32(index), IsEqual: true}
+			}
+			return matches, nil
+		}
+		oldData, oldErr := readContent(older)
+		newData, newErr := readContent(current)
 		if oldErr != nil || newErr != nil {
 			return nil, errors.Join(oldErr, newErr)
 		}
@@ -106,7 +124,8 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules
 		}
 	}
 	if len(attributions) == 0 && !selector.IsZero() {
-		return nil, failure.Errorf(failure.ErrKeyNotFound, "key %q has no such row, column or field in commit %.12s; `bkv blame` without them lists all", key, head)
+		return nil, failure.Errorf(failure.ErrKeyNotFound, "key %q has no such row, column or field in commit %.12s; `bkv blame` without them lists all. "+
+			"Without a rule, the first column names the rows", key, head)
 	}
 	return attributions, nil
 }

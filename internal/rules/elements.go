@@ -106,8 +106,18 @@ func (r *Rule) MatchElements(oldData, newData []byte) (matches []ElementMatch, _
 		})
 		return matches, cmp.Or(oldErr, err)
 	}
-	oldLines, newLines, err := diffTexts(oldText, newText)
+	return matchLines(oldText, newText)
+}
+
+func matchLines(oldText, newText string) (matches []ElementMatch, _ error) {
+	oldLines, newLines, err := parsePair(oldText, newText, parseLines)
 	if err != nil {
+		return nil, err
+	}
+	// A diff could take an earlier, equal line for an appended one.
+	if oldCount := len(oldLines.texts); slices.Equal(oldLines.texts, newLines.texts[:min(oldCount, len(newLines.texts))]) {
+		newLines.hunks = []hunk{{oldCount, oldCount, oldCount, len(newLines.texts)}}
+	} else if newLines.hunks, err = diffSequences(oldLines.texts, newLines.texts); err != nil {
 		return nil, err
 	}
 	matches = slices.Repeat([]ElementMatch{{OldIndex: -1}}, len(newLines.texts))

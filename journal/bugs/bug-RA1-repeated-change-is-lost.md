@@ -31,3 +31,5 @@ One merge for all bases of a step would be cheaper, but needs a tree operation o
 for the keys under a rule in which a base differs from the base tree. It only adds conflicts, so a clean merge keeps its hash. It reads values only if the two sides differ in that key,
 and commits only for an element that has returned to a base's value. `TestFieldThatIsChangedAgainAfterItsRevertIsNotLost` was an expected failure, and now also has tables,
 edits on both sides, three heads, and a control that must merge.
+
+Its cost is within the noise of a machine with a load of 90. `BenchmarkDailyMerge` on the shared table, three alternating runs: analysts 393-547 ms without it and 424-538 with it; labs 213-270 and 236-312.
