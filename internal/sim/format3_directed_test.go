@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cuvela/bkv"
 )
 
 // forEachRequestOfFormat3 is forEachRequest on format 3, whatever the default is.
@@ -109,4 +113,110 @@ func TestSyncsEndAfterALostReplyToAnyItemOfTheOffers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBitRotInOneByteOfAnEntryLosesNothing(t *testing.T) {
+	t.Setenv("BKV_TEST_FORMAT", "3")
+	for offset := 0; offset < 2*(windowSize+anchorSize); offset += 13 {
+		runDirected(t, 1, func(w *world, _ *client) {
+			s := w.servers[0]
+			s.replaceDisk(s.disk, 0)
+			s.disk.getData(s.disk.findStore() + "/" + getRecordPath(sharedRef))[offset] ^= 1
+			reader := w.addClient()
+			reader.forbidsPartial = true
+			w.runCommand(reader, "clone, read", readValues(1))
+			w.requireStatus(w.startPush(reader, 1), bkv.PushSaved)
+			w.checkRedundancy()
+		})
+	}
+}
+
+func TestBitRotInBothFramesOfAnEntryStopsEveryWriter(t *testing.T) {
+	t.Setenv("BKV_TEST_FORMAT", "3")
+	runDirected(t, 1, func(w *world, lab *client) {
+		s, outdated := w.servers[0], w.addClone(false)
+		recordPath := s.disk.findStore() + "/" + getRecordPath(sharedRef)
+		start := len(s.disk.getData(recordPath))
+		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+		w.runUntilIdle()
+		s.replaceDisk(s.disk, 0)
+		clear(s.disk.getData(recordPath)[start+anchorSize:][:2*windowSize-anchorSize])
+		w.requireCorruption(w.startPush(outdated, 1))
+		w.requireCorruption(w.startCommand(w.addClient(), "clone"))
+	})
+}
+
+// The restore removes the seal, and a copy of the clone could append where the late truncate cuts.
+func TestLateTruncateAfterAnAnnouncedRestoreLosesNoSavedPush(t *testing.T) {
+	t.Setenv("BKV_TEST_FORMAT", "3")
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.runUntilIdle()
+		s, copied := w.servers[1], w.copyClient(lab)
+		backup := s.disk.copyFiles()
+		p := w.startPush(lab, 3)
+		w.deliverRequest(w.holdRequest(p, func(r *request) bool { return r.server == s && matchRequest(operationAppend, ".data")(r) }), delivery{isTorn: true})
+		late := w.holdRequest(p, matchRequest(operationTruncate, ".data"))
+		w.killProcess(p)
+		w.runUntilIdle()
+		s.replaceDisk(renameStore(backup, storePrefix+"restored"), 0)
+		w.runCommand(copied, "commit, repair, sync", w.commitKeys(3), repairRemote(false), syncBranch)
+		w.deliverRequest(late, delivery{})
+		w.runUntilIdle()
+		w.checkRepairedServer(s)
+	})
+}
+
+// The auditor requires that a server which the repeated push counts has the whole upload.
+func TestRepeatedPushIsNotSavedWithoutAnyPartOfTheInterruptedOne(t *testing.T) {
+	t.Setenv("BKV_TEST_FORMAT", "3")
+	for fileIndex, isDone := 0, false; !isDone; fileIndex++ {
+		for _, hasEntry := range []bool{false, true} {
+			runDirected(t, 1, func(w *world, lab *client) {
+				s, earlier := w.servers[0], w.servers[0].disk.copyFiles()
+				w.sizes.Part = 300
+				p := w.startPush(lab, 12)
+				entry := w.holdRequest(p, isCommitAppend)
+				if w.killProcess(p); hasEntry {
+					w.deliverRequest(entry, delivery{})
+				}
+				w.runUntilIdle()
+				names := slices.DeleteFunc(s.disk.listNonemptyFiles("packs/"), func(name string) bool { return path.Ext(name) != ".data" || earlier[name] != nil })
+				isDone = fileIndex == len(names)-1
+				s.replaceDisk(s.disk, 0)
+				delete(s.disk, names[fileIndex])
+				if w.waitForExit(w.startCommand(lab, "push", pushBranch)).err != nil {
+					w.runCommand(lab, "repair, push", repairRemote(false), pushBranch)
+				}
+				w.runCommand(w.addClient(), "clone, read", readValues(1))
+			})
+		}
+	}
+}
+
+func TestVerifyAcceptsAPowerLossThatRemovesAProvisionalEntry(t *testing.T) {
+	forEachRequestOfFormat3(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+		verifier := w.addClone(false)
+		entry := w.abandonUnsyncedEntry(lab, 3)
+		p := w.startCommand(verifier, "verify", verifyRemote)
+		if held := hold(p); held != nil {
+			entry.server.losePower(nil, 0)
+			w.deliverRequest(held, delivery{})
+		}
+		w.requireSuccess(p)
+	})
+}
+
+func TestLateWriteOfMaintenanceChangesNoValue(t *testing.T) {
+	forEachRequestOfFormat3(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
+		p := w.startCommand(w.addClone(true), "maintain", runCompleteUpkeep)
+		late := hold(p)
+		if late == nil {
+			return
+		}
+		w.killProcess(p)
+		w.runCommand(lab, "commit, push, maintain", w.commitKeys(5), pushBranch, runCompleteUpkeep)
+		w.deliverRequest(late, delivery{})
+		w.runUntilIdle()
+		w.runCommand(w.addClone(true), "read, verify", readValues(1), verifyRemote)
+	})
 }

@@ -62,27 +62,32 @@ func (a *storeAuditor) hasCompletedPush(p *process, head savedHead) bool {
 	})
 }
 
-// hasOwnUploads reports whether the disk that has got the last move of p to head, or a later one, has the slices that p must check.
+// hasOwnUploads reports whether the disk that has got the last move of p to head, or a later one, has each object of the slices that
+// p must check. A push that finds a slice missing may send its objects again.
 func (a *storeAuditor) hasOwnUploads(p *process, head savedHead) bool {
-	w, isComplete := a.world, true
+	w, required, present := a.world, new(objectSet), new(objectSet)
 	for _, move := range slices.Backward(w.history.moves) {
 		if move.sender != p || move.server != a.server || move.getHead() != head {
 			continue
 		}
 		w.walkSlices(move.Slice, map[slice.Address]bool{}, func(address slice.Address) bool {
-			if !p.mustCheckUploadOf(w.getSlice(address).sender) {
+			sent, objects := w.getSlice(address), present
+			if !p.mustCheckUploadOf(sent.sender) {
 				return false
 			}
 			wasPresent := func(lost lostDisk) bool { return w.newStoreView(lost.disk, false).hasSlice(address) }
 			if !a.getDurable().hasSlice(address) && !slices.ContainsFunc(a.earlierDisks[move.lossCount:], wasPresent) {
 				w.printTrace("server%d lacks %s", a.index, address)
-				isComplete = false
+				objects = required
+			}
+			for _, entry := range sent.entries {
+				objects.SetBit(objects, w.history.getIndex(entry.Hash), 1)
 			}
 			return true
 		})
 		break
 	}
-	return isComplete
+	return isSubset(required, present)
 }
 
 // checkNote checks that a durable note follows a saved head, so that every later pattern fetch reads its record.
