@@ -95,6 +95,9 @@ func (w *world) drawDelivery(r *request) (plan delivery) {
 		if drawFault("slow sync", rates.slowSync) {
 			plan.syncDelay = drawLongDelay()
 		}
+		if r.isBulk && plan.pieceCount > 1 {
+			rates.failedSync *= 20 // few appends have several handles
+		}
 		plan.failsSync = !r.isUnsynced && w.drawBool(rates.failedSync)
 	}
 	if r.operation == operationReplace {

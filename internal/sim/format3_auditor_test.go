@@ -190,6 +190,8 @@ func (a *storeAuditor) checkDescent(move acceptedMove, previous commitlog.Move) 
 	if isTag(move.name) && a.index == 1 && !peer.hasEverLostData {
 		a.require(peer.getDurableHead(move.name) == move.Head, "promise 3: %s at %.8s, which server0 lacks, is created", move.name, move.Head)
 	}
+	a.require(move.Kind != commitlog.MoveRemoval || a.hasEverLostData || previous.Head.IsZero() || previous.Kind == commitlog.MoveRemoval,
+		"promise 3: %s removes %s from an intact server", move.sender.name, move.name)
 	switch {
 	case previous.Head.IsZero() || previous.Kind == commitlog.MoveRemoval || w.history.includesHead(move.Head, savedHead{move.name, previous.Head}):
 	case a.isStale():

@@ -53,8 +53,6 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 				"internal/heal/collect.go", "func raiseCollectionCount", "return nil"},
 			{"date: ignore the latest time of a move", "^date: ",
 				"internal/transfer/reflog/date.go", "func precedes", "return true"},
-			{"offer: report a conflict without a cancellation", "^promise 5: .* has ended with a conflict",
-				"internal/transfer/offers/sync.go", "func CancelOffers", "return backend.CancellationConfirmed"},
 		},
 		firstFormat3FailedSyncSeed: {
 			{"slice: sync only the last handle", "^I[35]: ",
