@@ -100,5 +100,5 @@ Many small values are a regression in elapsed time, at less CPU time. One walk s
 
 ## Open
 
-- After an accepted loss, format 2 sends a value again that the clone has found, and restores the commit of a lost tree node that a push replaces. This push does neither.
+- After an accepted loss, format 2 restores the commit of a lost tree node that a push replaces, or refuses that push. This push does neither. It does send a lost value again that the clone has found.
 - A fragmented slice is not resumed within itself after a kill. Parts are.

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	absentPath    = "absent"
+	// AbsentPath is that of the list in the store directory.
+	AbsentPath    = "absent"
 	maxAbsentSize = 256 << 20
 )
 
@@ -53,7 +54,7 @@ type lossKey struct {
 
 // ReadAbsent returns the list of m.
 func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
-	extent, err := m.ReadExtent(ctx, m.GetPath(absentPath), 0, maxAbsentSize)
+	extent, err := m.ReadExtent(ctx, m.GetPath(AbsentPath), 0, maxAbsentSize)
 	a := &Absent{isListed: map[any]bool{}}
 	a.add(loss.DecodeEntries(extent.Data), "", nil)
 	for line := range bytes.SplitSeq(extent.Data, []byte("\n")) {
@@ -70,7 +71,7 @@ func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
 func (a *Absent) Append(ctx context.Context, m *replica.Member, entries []loss.Entry, listing Listing, addresses []slice.Address) error {
 	data := a.add(entries, listing, addresses)
 	for retry := m.StartRetry(); len(data) > 0; {
-		request := transport.Request{Operation: transport.OperationAppend, Path: m.GetPath(absentPath), Data: data}
+		request := transport.Request{Operation: transport.OperationAppend, Path: m.GetPath(AbsentPath), Data: data}
 		if _, err := m.Client.RunBatch(ctx, 0, request); err == nil {
 			break
 		} else if err = retry.WaitAfterFailure(ctx, err); err != nil {

@@ -48,6 +48,8 @@ type ref struct {
 	isFinal bool
 	// resent are commits of the head whose upload has lost bytes. The ref then needs a new move, even if it has the head.
 	resent []object.Hash
+	// found are values whose loss has been accepted. They need a new move too.
+	found []object.Reference
 }
 
 // server is the progress of an attempt on one member. Only one step uses it at a time.
@@ -56,6 +58,8 @@ type server struct {
 	index int
 	// refs has an element for each of attempt.refs.
 	refs []serverRef
+	// absentSize is that of the list of accepted losses. Only the first server has it.
+	absentSize int64
 	// hasClosures is set once the server has all that its entries will reach. unchecked are the slices that checkSlices must then find.
 	hasClosures bool
 	unchecked   []slice.Address
@@ -71,6 +75,9 @@ func (a *attempt) run(ctx context.Context) error {
 		return err
 	}
 	a.hasComparedPair = a.session.IsEveryServerUsable()
+	if err := a.assignFoundValues(ctx); err != nil {
+		return err
+	}
 	if err := a.moveRefs(ctx, a.servers); err != nil {
 		return err
 	} else if a.IsUploadOnly {

@@ -67,6 +67,9 @@ func (a *attempt) beginOn(ctx context.Context, s *server) error {
 		})
 	}
 	group.Go(func() error { return a.findTracked(groupContext, s) })
+	if s.index == 0 && !a.IsUploadOnly {
+		group.Go(func() error { return s.statAbsent(groupContext) })
+	}
 	if a.FirstStep != nil {
 		group.Go(func() error { return a.FirstStep(groupContext, s.Member) })
 	}
@@ -105,7 +108,7 @@ func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
 // compareHead returns the relation of the ref whose last move on s is move.
 func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commitlog.Move) (_ relation, err error) {
 	result, isRelated := hasDiverged, false
-	switch needsMove := len(r.resent) > 0; {
+	switch needsMove := len(r.resent)+len(r.found) > 0; {
 	case move.Head.IsZero(), move.Kind == commitlog.MoveRemoval, move.Head == r.Commit && needsMove:
 		return isBehind, nil
 	case move.Head == r.Commit:

@@ -138,7 +138,7 @@ func listCommits(refs []*ref) []object.Hash {
 // newPlanRequest lists the slices that an upload of refs may link to. Those that a move names come first, and the pushed refs first among
 // them: a reader finds the earlier slices of one ref with one read of its record.
 func (a *attempt) newPlanRequest(servers []*server, refs []*ref) upload.PlanRequest {
-	request := upload.PlanRequest{Current: map[string]object.Hash{}, Resent: map[string][]object.Hash{}}
+	request := upload.PlanRequest{Current: map[string]object.Hash{}, Resent: map[string][]object.Hash{}, Found: map[string][]object.Reference{}}
 	if len(refs) == 0 {
 		return request
 	}
@@ -148,7 +148,7 @@ func (a *attempt) newPlanRequest(servers []*server, refs []*ref) upload.PlanRequ
 		}
 	}
 	for _, r := range refs {
-		request.Heads, request.Resent[r.Name] = append(request.Heads, r.Head), r.resent
+		request.Heads, request.Resent[r.Name], request.Found[r.Name] = append(request.Heads, r.Head), r.resent, r.found
 		for _, s := range servers {
 			move := s.refs[r.index].record.GetMove()
 			if move.Head.IsZero() || move.Head != r.Commit && s.refs[r.index].relation != isBehind {

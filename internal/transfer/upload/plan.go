@@ -25,6 +25,7 @@ type step struct {
 	backend.Head
 	// commits are in topological order, parents first. They begin with PlanRequest.Resent, which is also in resent.
 	commits, resent []object.Hash
+	found           []object.Reference
 	// parents are the older commits that the step needs, and bases has the source of each.
 	parents []object.Hash
 	bases   []*Source
@@ -40,6 +41,8 @@ type PlanRequest struct {
 	Current map[string]object.Hash
 	// Resent has, by ref name, ancestors of that head to send although Known include them.
 	Resent map[string][]object.Hash
+	// Found has, by ref name, further objects to send.
+	Found map[string][]object.Reference
 }
 
 // ListKnownHeads returns the head of each of r.Known.
@@ -78,7 +81,7 @@ func NewPlan(ctx context.Context, local backend.Local, request PlanRequest) (*Pl
 	plan := &Plan{sources: map[string]*Source{}}
 	// Branches go first, since their uploads usually include the tags' commits.
 	for _, head := range slices.SortedStableFunc(slices.Values(request.Heads), func(a, b backend.Head) int { return cmp.Compare(a.Name, b.Name) }) {
-		next := &step{Head: head, resent: request.Resent[head.Name], result: Source{Head: head.Commit}}
+		next := &step{Head: head, resent: request.Resent[head.Name], found: request.Found[head.Name], result: Source{Head: head.Commit}}
 		boundary := []graph.Boundary{{Commit: head.Commit, Known: head.Commit}}
 		if holders[head.Commit] == nil || hasLosses {
 			var err error
@@ -90,7 +93,7 @@ func NewPlan(ctx context.Context, local backend.Local, request PlanRequest) (*Pl
 				return nil, err
 			}
 		}
-		if next.commits = sliceutil.RemoveDuplicates(slices.Concat(next.resent, next.commits)); len(next.commits) == 0 {
+		if next.commits = sliceutil.RemoveDuplicates(slices.Concat(next.resent, next.commits)); len(next.commits)+len(next.found) == 0 {
 			plan.sources[head.Name] = holders[boundary[0].Known]
 			continue
 		}

@@ -119,6 +119,7 @@ func (u *Uploader) ListCommits(ctx context.Context, upload *Upload) ([]object.Ha
 	return sliceutil.RemoveDuplicates(slices.Concat(upload.Resent, commits)), err
 }
 
+// selectRoots returns those of commits, which are in topological order, that have no parent among them.
 func (u *Uploader) selectRoots(ctx context.Context, commits []object.Hash) (roots []object.Hash, _ error) {
 	isListed := make(map[object.Hash]bool, len(commits))
 	for _, hash := range commits {

@@ -194,6 +194,8 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePa
 	var err error
 	if upload.Roots, err = u.selectRoots(ctx, next.commits); err != nil {
 		return err
+	} else if len(next.commits) == 0 {
+		upload.Roots = []object.Hash{next.Commit}
 	}
 	builder := &sliceBuilder{Uploader: u, upload: upload}
 	selector := &objectSelector{Uploader: u, builder: builder, paths: map[codec.ID]reuse.Path{}, sent: objectSet{}, covered: objectSet{}}
@@ -212,7 +214,13 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePa
 		header.Links = append(header.Links, link)
 	}
 	var last *WrittenSlice
-	if err = selector.addCommits(ctx, next.commits); err == nil {
+	for index := 0; err == nil && index < len(next.found); index++ {
+		err = selector.send(ctx, unsentObject{Record: slice.Record{Hash: next.found[index].Hash, Kind: next.found[index].Kind}})
+	}
+	if err == nil {
+		err = selector.addCommits(ctx, next.commits)
+	}
+	if err == nil {
 		last, err = builder.finish(ctx, header)
 	}
 	u.UpdateState(func(state *State) {
