@@ -33,7 +33,19 @@ an import cost only the change, but would miss an edit within the file, which is
 The import is slower because it reads the file twice, to show that no truncation fell between the segments and the manifest. With 86,400 segments of 600 bytes, a
 month at the default interval, an import takes 0.26 s and a `get` 0.86 s (`BenchmarkAppendToManySegments`). Both grow with the log, as does `ls`, which scans past the segments.
 
+## Merges
+
+The table above says that merges work on the manifest unchanged. That was wrong: the segments merged as independent keys. A revert of any append but the last
+deleted its segment without a conflict, so even `"take": "ours"` committed a key that `get` refused, and a `set` rule merged the lines of two manifests with exit code 0.
+Now the manifest decides, and the merge copies the segments from a commit that has it. A cherry-pick or revert checks every manifest that it changes, and a merge only the
+contended ones, because a diff of each head would read the subtrees that the merge skips. `revert --author` puts all segments of a key into its scratch commits.
+
+`rm --prefix KEY/`, which the refusal of `--prefix KEY` beside `KEY.1` advises, deleted only the segments. A prefix now selects a segment only together with its manifest.
+
 ## Limits
+
+If one side of a merge has stored the same content in other segments, and the other has only cut the file back to the end of an earlier segment, nothing is contended.
+`get` can then exit 8 until the next import of the file, or a `restore` of the key from that side.
 
 A `put` over a segmented key leaves its segments in the tree, where nothing lists them. A stale segmented file is read at each scan of the watcher.
 `diff`, `log --key` and merge reports show the manifest, and no lines.

@@ -13,7 +13,9 @@ import (
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // CommitSelection has the fields of bkv.CommitSelection, which documents them.
@@ -71,10 +73,19 @@ func (m *Merger) selectCommits(ctx context.Context, selection CommitSelection) (
 	return commits, err
 }
 
+// storedValue is a value, with a tree that has it and its segments.
+type storedValue struct {
+	value.Ref
+	root Hash
+}
+
+// valueChange is a change of one key.
+type valueChange struct{ old, new storedValue }
+
 // combineChanges returns the changes that commits, which lists children first, make to each key under prefix, newest first. Consecutive
 // changes of a key are combined, so a key has several only if another commit has changed it in between. changing has the commits with a change.
-func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, prefix string) (changes map[string][]tree.Change, changing []repo.Commit, _ error) {
-	changes = map[string][]tree.Change{}
+func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, prefix string) (changes map[string][]valueChange, changing []repo.Commit, _ error) {
+	changes = map[string][]valueChange{}
 	for _, commit := range commits {
 		parentTree, err := m.ReadTree(ctx, cmp.Or(commit.Parents...))
 		if err != nil {
@@ -84,12 +95,14 @@ func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, pref
 		for change, err := range tree.Diff(ctx, m.Objects, parentTree, commit.Tree, []byte(prefix)) {
 			if err != nil {
 				return nil, nil, err
+			} else if segment.IsKey(change.Key) {
+				continue
 			}
-			key := string(change.Key)
-			if later := changes[key]; len(later) > 0 && later[len(later)-1].Old == change.New {
-				later[len(later)-1].Old = change.Old
+			key, old := string(change.Key), storedValue{change.Old, parentTree}
+			if later := changes[key]; len(later) > 0 && later[len(later)-1].old.Ref == change.New {
+				later[len(later)-1].old = old
 			} else {
-				changes[key] = append(later, tree.Change{Old: change.Old, New: change.New})
+				changes[key] = append(later, valueChange{old, storedValue{change.New, commit.Tree}})
 			}
 			hasChange = true
 		}
@@ -102,17 +115,12 @@ func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, pref
 
 // undoChanges merges the inverse of changes into head, in rounds that each take the newest remaining change of every key. Each
 // value that it takes is in the history of the current branch, so a lazy clone has it, or the remote has saved it.
-func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[string][]tree.Change, options merge.Options) (result merge.Result, _ error) {
+func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[string][]valueChange, options merge.Options) (result merge.Result, _ error) {
 	options.DryRun = false // a round reads the tree of the previous one
 	ours, unusedKeys := head.Commit, slices.Sorted(maps.Keys(options.Resolutions))
 	for keys, round := slices.Sorted(maps.Keys(changes)), 0; len(keys) > 0; round++ {
-		var newEntries, oldEntries []tree.Entry
-		for _, key := range keys {
-			newEntries = append(newEntries, tree.Entry{Key: []byte(key), Value: changes[key][round].New})
-			oldEntries = append(oldEntries, tree.Entry{Key: []byte(key), Value: changes[key][round].Old})
-		}
-		base, baseErr := m.writeScratchCommit(ctx, tree.EmptyRoot, newEntries)
-		target, targetErr := m.writeScratchCommit(ctx, tree.EmptyRoot, oldEntries)
+		base, baseErr := m.writeScratchCommit(ctx, keys, func(key string) storedValue { return changes[key][round].new })
+		target, targetErr := m.writeScratchCommit(ctx, keys, func(key string) storedValue { return changes[key][round].old })
 		err := cmp.Or(baseErr, targetErr)
 		if err == nil {
 			result, err = merge.ApplyChange(ctx, m.Objects, ours, base, merge.Head{Name: "before the commits", Commit: target}, options)
@@ -127,7 +135,7 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[st
 			return len(changes[key]) == round+1 || isResolved && resolution.Partial == nil && !isUnused(key) // a whole value is final
 		})
 		if len(keys) > 0 {
-			if ours, err = m.writeScratchCommit(ctx, result.Tree, nil); err != nil {
+			if ours, err = m.WriteCommit(ctx, result.Tree, Hash{}, ""); err != nil {
 				return result, err
 			}
 		}
@@ -138,9 +146,20 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[st
 	return result, nil
 }
 
-// writeScratchCommit stores a commit without parents of the tree root with edits, as an input of merge.ApplyChange. No ref reaches it.
-func (m *Merger) writeScratchCommit(ctx context.Context, root Hash, edits []tree.Entry) (Hash, error) {
-	root, err := tree.Apply(ctx, m.Objects, root, pipeline.IterateSlice(edits))
+// writeScratchCommit stores a commit without parents that has only keys and their segments, as an input of merge.ApplyChange. No ref reaches it.
+func (m *Merger) writeScratchCommit(ctx context.Context, keys []string, getValue func(key string) storedValue) (Hash, error) {
+	var edits []tree.Entry
+	addEdit := func(edit tree.Entry) error { edits = append(edits, edit); return nil }
+	for _, key := range keys {
+		stored := getValue(key)
+		if edits = append(edits, tree.Entry{Key: []byte(key), Value: stored.Ref}); stored.Size == segment.ManifestSize {
+			if err := segment.Replace(ctx, m.Objects, tree.EmptyRoot, stored.root, key, addEdit); err != nil {
+				return Hash{}, err
+			}
+		}
+	}
+	slices.SortFunc(edits, func(a, b tree.Entry) int { return slices.Compare(a.Key, b.Key) })
+	root, err := tree.Apply(ctx, m.Objects, tree.EmptyRoot, pipeline.IterateSlice(edits))
 	if err != nil {
 		return Hash{}, err
 	}

@@ -10,9 +10,11 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"strconv"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -66,6 +68,24 @@ func GetKey(key string, offset int64) []byte {
 func IsKey(key []byte) bool {
 	start := len(key) - numberWidth
 	return start > len(keyInfix) && bytes.HasSuffix(key[:start], []byte(keyInfix)) && len(bytes.TrimLeft(key[start:], "0123456789")) == 0
+}
+
+// CutKey returns the key to which the segment with the key segmentKey belongs.
+func CutKey(segmentKey string) (key string, isSegment bool) {
+	if !IsKey([]byte(segmentKey)) {
+		return "", false
+	}
+	return segmentKey[:len(segmentKey)-numberWidth-len(keyInfix)], true
+}
+
+// IsSelected reports whether prefix, with which key starts, selects key. A segment is selected only together with its manifest.
+func IsSelected(key []byte, prefix string) bool {
+	return !IsKey(key) || len(key)-numberWidth-len(keyInfix) >= len(prefix)
+}
+
+// Scan is tree.Scan of the keys for which IsSelected is true.
+func Scan(ctx context.Context, reader object.Reader, root object.Hash, prefix string) iter.Seq2[tree.Entry, error] {
+	return pipeline.Filter(tree.Scan(ctx, reader, root, []byte(prefix)), func(entry tree.Entry) bool { return IsSelected(entry.Key, prefix) })
 }
 
 // Replace passes to addEdit the edits that give key the segments that it has in the tree source, in place of those in the tree current.

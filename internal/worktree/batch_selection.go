@@ -120,7 +120,7 @@ func (w *Worktree) StageDeletions(ctx context.Context, prefixes []string, report
 			return err
 		}
 		for _, prefix := range tree.ReducePrefixes(prefixes) {
-			entries := w.NewStagedSnapshot(batch.after).ScanEntries(ctx, prefix)
+			entries := segment.Scan(ctx, w.Objects, batch.after.StagedTree, prefix)
 			if err := batch.applyEdits(ctx, pipeline.Convert(entries, convertToDeletion)); err != nil {
 				return err
 			}
@@ -133,7 +133,7 @@ func (w *Worktree) StageDeletions(ctx context.Context, prefixes []string, report
 func (w *Worktree) checkPrefixesExist(ctx context.Context, head repo.Head, prefixes []string) error {
 	for _, prefix := range prefixes {
 		err := failure.Errorf(failure.ErrKeyNotFound, "no key starts with %q on branch %s", prefix, head.Branch)
-		for _, scanErr := range w.NewStagedSnapshot(head).ScanEntries(ctx, prefix) {
+		for _, scanErr := range segment.Scan(ctx, w.Objects, head.StagedTree, prefix) {
 			err = scanErr
 			break
 		}
@@ -179,7 +179,7 @@ func (w *Worktree) StageRestore(ctx context.Context, revision string, keys, pref
 		}
 		for _, prefix := range tree.ReducePrefixes(prefixes) {
 			for change, err := range tree.Diff(ctx, w.Objects, batch.after.StagedTree, source.Root, []byte(prefix)) {
-				if err == nil {
+				if err == nil && segment.IsSelected(change.Key, prefix) {
 					err = batch.AddEdit(tree.Entry{Key: change.Key, Value: change.New})
 				}
 				if err != nil {

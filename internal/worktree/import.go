@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/jsonl"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -166,7 +167,7 @@ func (i *importer) listEdits(ctx context.Context, isMissing func(key string) boo
 	}
 	edits := i.batch.sorter.Drain()
 	if i.options.DeleteMissing {
-		existing := tree.Scan(ctx, i.target.Objects, i.batch.after.StagedTree, []byte(i.options.Prefix))
+		existing := segment.Scan(ctx, i.target.Objects, i.batch.after.StagedTree, i.options.Prefix)
 		edits = staging.AddDeletions(edits, existing, isMissing)
 	}
 	return edits, nil

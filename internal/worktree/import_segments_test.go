@@ -187,3 +187,99 @@ func TestValueThatResemblesAManifestStaysAsItIs(t *testing.T) {
 	w.commitValue("copy", manifest)
 	w.expectValue("copy", manifest)
 }
+
+// commitLog imports and commits each of contents in turn, whatever the branch has.
+func (w *workingDirectory) commitLog(contents ...string) {
+	for _, content := range contents {
+		w.writeFile("run.log", content)
+		w.importFiles(ImportOptions{AppendOnly: appendOnlyLogs.AppendOnly, Force: true})
+		w.commitStaged()
+	}
+}
+
+func TestPrefixBelowASegmentedKeySelectsNoSegment(t *testing.T) {
+	t.Parallel()
+	w, ctx, prefixes := newLogDirectory(t), t.Context(), []string{"run.log/"}
+	if _, err := w.repository.DeletePrefixes(ctx, prefixes); !errors.Is(err, ErrKeyNotFound) {
+		t.Errorf("the deletion returned %v, expected ErrKeyNotFound", err)
+	}
+	mustReturn(w.repository.Restore(ctx, "HEAD~1", nil, prefixes))
+	mustReturn(w.repository.ImportJSONLines(ctx, strings.NewReader(`{"key":"a","value":"1"}`), ImportOptions{Prefix: prefixes[0], DeleteMissing: true}))
+	mustReturn(w.repository.DeletePrefixes(ctx, prefixes))
+	expectStaged(t, w.repository, map[string]string{"run.log": "1\n2\n"})
+}
+
+func TestRandomMergesAndPicksKeepSegmentsWithTheirManifest(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runInFuture(t, func(t *testing.T) {
+				w, random, ctx := newLogDirectory(t), rand.New(rand.NewPCG(seed, 9)), t.Context()
+				repository, branches := w.repository, []string{"main", "other"}
+				w.commitValue(RulesKey, "[[rule]]\npattern = \"*\"\nmerge = \"set\"\n")
+				mustReturn(repository.CreateBranch(ctx, "other", "HEAD"))
+				contents, commits := map[string]bool{"1\n2\n": true}, []string{}
+				for step := range 40 {
+					index := random.IntN(2)
+					mustReturn(repository.Switch(ctx, branches[index]))
+					content := string(mustReturn(repository.Get(ctx, Staged, "run.log")))
+					content = []string{content, content, content, ""}[random.IntN(4)] + fmt.Sprintln("line", step)
+					contents[content] = true
+					w.commitLog(content)
+					commits = append(commits, mustReturn(repository.Resolve(ctx, "HEAD")).String())
+					commit, side := commits[random.IntN(len(commits))], []string{"ours", "theirs"}[random.IntN(2)]
+					options := MergeOptions{Resolutions: []Resolution{{Key: "run.log", Take: side}}, DiscardCleanEdits: true}
+					switch random.IntN(5) {
+					case 0:
+						mustReturn(repository.Merge(ctx, []string{branches[1-index]}, options))
+					case 1:
+						mustReturn(repository.CherryPick(ctx, commit, PickOptions{MergeOptions: options}))
+					case 2:
+						mustReturn(repository.Revert(ctx, "HEAD", PickOptions{MergeOptions: options}))
+					case 3:
+						mustReturn(repository.Revert(ctx, commit, PickOptions{MergeOptions: options}))
+					}
+					if merged, err := repository.Get(ctx, "HEAD", "run.log"); err != nil || !contents[string(merged)] {
+						t.Fatalf("step %d: run.log is %q with the error %v, expected an imported content", step, merged, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestRuleDoesNotMergeManifests(t *testing.T) {
+	t.Parallel()
+	w := newLogDirectory(t)
+	w.commitLog("1\n2\n3\n")
+	w.commitValue(RulesKey, "[[rule]]\npattern = \"*.log\"\nmerge = \"set\"\n")
+	if _, err := w.repository.Revert(t.Context(), "HEAD~2", PickOptions{}); !errors.Is(err, ErrConflict) {
+		t.Errorf("the revert returned %v, expected ErrConflict", err)
+	}
+	w.expectValue("run.log", "1\n2\n3\n")
+}
+
+func TestRevertsOfAContentInOtherSegments(t *testing.T) {
+	t.Parallel()
+	w, ctx := newLogDirectory(t), t.Context()
+	appended := mustReturn(w.repository.Resolve(ctx, "HEAD")).String()
+	w.commitLog("rotated\n", "1\n2\n") // now one segment
+	mustReturn(w.repository.Revert(ctx, appended, PickOptions{}))
+	w.expectValue("run.log", "1\n")
+}
+
+func TestRevertByAuthorTakesAllSegments(t *testing.T) {
+	t.Parallel()
+	runInFuture(t, func(t *testing.T) {
+		w := newLogDirectory(t)
+		time.Sleep(time.Hour)
+		selection := CommitSelection{Author: "*", Since: time.Now().Add(-time.Minute)}
+		w.commitLog("1\n2\n3\n")
+		selection.Until = time.Now().Add(time.Minute)
+		time.Sleep(time.Hour)
+		w.commitLog("rotated\n")
+		options := MergeOptions{Resolutions: []Resolution{{Key: "run.log", Take: "theirs"}}}
+		mustReturn(w.repository.RevertSelection(t.Context(), selection, PickOptions{MergeOptions: options}))
+		w.expectValue("run.log", "1\n2\n")
+	})
+}

@@ -1,0 +1,98 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// A segmented key merges as one value: the manifest decides, and the segments are those of a commit that has that manifest.
+
+// settleSegments settles the contended segments of the batch, withholds manifests from the rules, and adds the keys of both to m.segmentedKeys.
+func (m *merger) settleSegments(ctx context.Context, folded *fold) error {
+	for _, entry := range folded.keys {
+		if owner, isSegment := segment.CutKey(entry.key); isSegment {
+			entry.isSettled, entry.result, m.segmentedKeys[owner] = true, value.Ref{}, true
+			continue
+		}
+		hasManifest, err := m.containsManifest(ctx, entry.listRuleInputs())
+		if err != nil {
+			return err
+		} else if !hasManifest {
+			continue
+		}
+		m.segmentedKeys[entry.key] = true
+		if !entry.isSettled || !entry.isResolved && !slices.Contains(entry.listValues(), entry.result) {
+			entry.isSettled, entry.reason = false, cmp.Or(entry.reason, entry.findObstacle(nil)+"; no rule merges an append-only file")
+		}
+	}
+	return nil
+}
+
+func (m *merger) containsManifest(ctx context.Context, refs []value.Ref) (bool, error) {
+	for _, ref := range refs {
+		if ref.Size == segment.ManifestSize {
+			data, err := value.ReadAll(ctx, m.objects, ref, ref.Size)
+			if _, isManifest := segment.DecodeManifest(data); isManifest || err != nil {
+				return isManifest, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// addChangedManifests adds to m.segmentedKeys each key that may have another manifest in target than in base. The current
+// branch can have the content of base in other segments, to which the change does not apply.
+func (m *merger) addChangedManifests(ctx context.Context, base, target object.Hash) error {
+	for change, err := range tree.Diff(ctx, m.objects, m.getTree(base), m.getTree(target), nil) {
+		if err != nil {
+			return err
+		} else if (change.Old.Size == segment.ManifestSize || change.New.Size == segment.ManifestSize) && !segment.IsKey(change.Key) {
+			m.segmentedKeys[string(change.Key)] = true
+		}
+	}
+	return nil
+}
+
+// replaceSegments gives each of m.segmentedKeys in the tree root the segments of the first head, or else base, that has its value.
+func (m *merger) replaceSegments(ctx context.Context, steps []step, root object.Hash) (object.Hash, error) {
+	commits := listHeads(steps)
+	for _, step := range steps {
+		commits = append(commits, step.bases...)
+	}
+	var edits []tree.Entry
+	addEdit := func(edit tree.Entry) error { edits = append(edits, edit); return nil }
+	for key := range m.segmentedKeys {
+		source, err := m.findSegmentSource(ctx, append(commits, m.ours), root, key)
+		if err == nil {
+			err = segment.Replace(ctx, m.objects, root, source, key, addEdit)
+		}
+		if err != nil {
+			return root, err
+		}
+	}
+	slices.SortFunc(edits, func(a, b tree.Entry) int { return slices.Compare(a.Key, b.Key) })
+	return applyEntries(ctx, m.objects, root, edits)
+}
+
+// findSegmentSource returns the tree of the first of commits in which key is as in the tree root, or else the empty tree.
+// An ordinary value keeps its unused segments too, because a later import on its branch can use them again.
+func (m *merger) findSegmentSource(ctx context.Context, commits []object.Hash, root object.Hash, key string) (object.Hash, error) {
+	result, _, err := tree.Get(ctx, m.objects, root, []byte(key))
+	if err != nil {
+		return tree.EmptyRoot, err
+	}
+	for _, commit := range commits {
+		if ref, err := m.readKey(ctx, commit, key); err != nil {
+			return tree.EmptyRoot, err
+		} else if ref == result {
+			return m.getTree(commit), nil
+		}
+	}
+	return tree.EmptyRoot, nil
+}
