@@ -41,11 +41,12 @@ Now the manifest decides, and the merge copies the segments from a commit that h
 contended ones, because a diff of each head would read the subtrees that the merge skips. `revert --author` puts all segments of a key into its scratch commits.
 
 `rm --prefix KEY/`, which the refusal of `--prefix KEY` beside `KEY.1` advises, deleted only the segments. A prefix now selects a segment only together with its manifest.
+`put`, JSON Lines and Python left the segments of a replaced manifest, which `ls --delimiter` showed as directories. Every batch now deletes them.
 
 ## Limits
 
 If one side of a merge has stored the same content in other segments, and the other has only cut the file back to the end of an earlier segment, nothing is contended.
 `get` can then exit 8 until the next import of the file, or a `restore` of the key from that side.
 
-A `put` over a segmented key leaves its segments in the tree, where nothing lists them. A stale segmented file is read at each scan of the watcher.
+A `put` of exactly the size of a manifest, or by release 0.4, leaves the segments in the tree. A stale segmented file is read at each scan of the watcher.
 `diff`, `log --key` and merge reports show the manifest, and no lines.

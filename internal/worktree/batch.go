@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -160,11 +161,34 @@ func (b *Batch) applyEdits(ctx context.Context, edits iter.Seq2[tree.Entry, erro
 // applyValues is applyEdits for values that may not replace a staged import.
 func (b *Batch) applyValues(ctx context.Context, edits iter.Seq2[tree.Entry, error]) error {
 	if b.LockHead(ctx) == nil {
-		if earlierTree := b.after.StagedTree; b.applyEdits(ctx, edits) == nil {
+		countReplaced := func() int64 { return b.changeCounts.Modified.Load() + b.changeCounts.Deleted.Load() }
+		earlierTree, earlierCount := b.after.StagedTree, countReplaced()
+		if b.applyEdits(ctx, edits) == nil {
 			b.err = b.checkImportsAreKept(ctx, earlierTree)
+		}
+		if b.err == nil && countReplaced() > earlierCount {
+			b.err = b.deleteUnusedSegments(ctx, earlierTree)
 		}
 	}
 	return b.err
+}
+
+// deleteUnusedSegments deletes the segments of each manifest of earlierTree that has been deleted, or replaced by an ordinary value.
+func (b *Batch) deleteUnusedSegments(ctx context.Context, earlierTree Hash) (err error) {
+	objects, staged := b.worktree.Objects, b.after.StagedTree
+	var edits []tree.Entry
+	addEdit := func(edit tree.Entry) error { edits = append(edits, edit); return nil }
+	for change, err := range tree.Diff(ctx, objects, earlierTree, staged, nil) {
+		if err == nil && change.Old.Size == segment.ManifestSize && change.New.Size != segment.ManifestSize {
+			err = segment.Replace(ctx, objects, staged, tree.EmptyRoot, string(change.Key), addEdit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(edits, func(a, b tree.Entry) int { return slices.Compare(a.Key, b.Key) })
+	b.after.StagedTree, err = tree.Apply(ctx, objects, staged, pipeline.IterateSlice(edits))
+	return err
 }
 
 // Delete stages the deletion of key. If key does not exist, it returns ErrKeyNotFound.
@@ -173,11 +197,7 @@ func (w *Worktree) Delete(ctx context.Context, key string) error {
 		if err := batch.LockHead(ctx); err != nil {
 			return err
 		}
-		ref, err := w.NewStagedSnapshot(batch.after).FindValue(ctx, key)
-		if err == nil && ref.Size == segment.ManifestSize {
-			err = segment.Replace(ctx, w.Objects, batch.after.StagedTree, tree.EmptyRoot, key, batch.AddEdit)
-		}
-		if err != nil {
+		if _, err := w.NewStagedSnapshot(batch.after).FindValue(ctx, key); err != nil {
 			return err
 		}
 		batch.discardImports(ctx)

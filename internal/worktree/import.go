@@ -167,7 +167,7 @@ func (i *importer) listEdits(ctx context.Context, isMissing func(key string) boo
 	}
 	edits := i.batch.sorter.Drain()
 	if i.options.DeleteMissing {
-		existing := segment.Scan(ctx, i.target.Objects, i.batch.after.StagedTree, i.options.Prefix)
+		existing := segment.OmitSegments(tree.Scan(ctx, i.target.Objects, i.batch.after.StagedTree, []byte(i.options.Prefix)))
 		edits = staging.AddDeletions(edits, existing, isMissing)
 	}
 	return edits, nil

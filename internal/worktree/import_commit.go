@@ -8,7 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-// stageSegments gives each key of d.segmentedFiles that has received its manifest, or was deleted, the matching segments.
+// stageSegments gives each key of d.segmentedFiles that has received its manifest the matching segments.
 func (d *directoryImporter) stageSegments(ctx context.Context) error {
 	staged, edits := d.batch.after.StagedTree, d.batch.newSorter()
 	for key, file := range d.segmentedFiles {
@@ -19,11 +19,8 @@ func (d *directoryImporter) stageSegments(ctx context.Context) error {
 		if current != file.Value {
 			continue
 		}
-		source := d.target.Root // file.SegmentEdits applies to it, and another command may have changed the staged tree since
-		if current.IsZero() {
-			source = tree.EmptyRoot
-		}
-		if err := segment.Replace(ctx, d.target.Objects, staged, source, key, edits.Add); err != nil {
+		// file.SegmentEdits applies to d.target.Root, and another command may have changed the staged tree since.
+		if err := segment.Replace(ctx, d.target.Objects, staged, d.target.Root, key, edits.Add); err != nil {
 			return err
 		}
 		for _, edit := range file.SegmentEdits {

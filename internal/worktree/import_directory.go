@@ -12,7 +12,6 @@ import (
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -31,7 +30,7 @@ type directoryImporter struct {
 	versionEdits, committedEdits, mergedEdits, mergeInputEdits, unknownEdits, observations *staging.Sorter
 	// statEdits collects the edits of Record.Stats.
 	statEdits *staging.Sorter
-	// segmentedFiles holds the append-only files that were read, and each deleted key that may have segments.
+	// segmentedFiles holds the append-only files that were read.
 	segmentedFiles map[string]filetree.File
 
 	// unreadMutex guards the results of selectUnchanged.
@@ -249,9 +248,6 @@ func (d *directoryImporter) addOutcome(outcome fileOutcome) error {
 			"`bkv restore` undoes that", outcome.file.Key))
 	}
 	version := tree.Entry{Key: outcome.file.Key, Value: cmp.Or(outcome.file.Value, baseline.Absent)}
-	if outcome.staged.IsZero() && outcome.current.Size == segment.ManifestSize {
-		d.segmentedFiles[string(version.Key)] = filetree.File{}
-	}
 	var err error
 	if outcome.staged != outcome.file.Value {
 		d.result.MergedCount++

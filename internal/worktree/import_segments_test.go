@@ -283,3 +283,19 @@ func TestRevertByAuthorTakesAllSegments(t *testing.T) {
 		w.expectValue("run.log", "1\n2\n")
 	})
 }
+
+func TestReplacedManifestLeavesNoSegment(t *testing.T) {
+	t.Parallel()
+	for name, record := range map[string]string{"delete": `{"key":"run.log","delete":true}`, "put": `{"key":"run.log","value":"x"}`, "omit": `{"key":"a","value":"x"}`} {
+		w, maxDeleteCount, options := newLogDirectory(t), int64(1), ImportOptions{}
+		if name == "omit" {
+			options = ImportOptions{DeleteMissing: true, MaxDeleteCount: &maxDeleteCount}
+		}
+		mustReturn(w.repository.ImportJSONLines(t.Context(), strings.NewReader(record), options))
+		for _, entry := range mustReturn(mustReturn(w.repository.OpenSnapshot(t.Context(), Staged)).ListLevel(t.Context(), "")) {
+			if strings.HasSuffix(entry.Key, "/") {
+				t.Errorf("%s: the directory %q is listed, and has no key", name, entry.Key)
+			}
+		}
+	}
+}
