@@ -12,7 +12,6 @@ import (
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/segment"
-	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -36,7 +35,7 @@ func (s *Snapshot) Scan(ctx context.Context, prefix string, patterns ...string) 
 	readGroup := func(ctx context.Context, entries []tree.Entry) ([]Item, error) {
 		return readSmallValues(ctx, reader, entries)
 	}
-	items := pipeline.Flatten(staging.MapValues(ctx, reader, reader.ResolveEach(ctx, s.core.ScanSelection(ctx, selection)), readGroup))
+	items := pipeline.Flatten(tree.MapValues(ctx, reader, reader.ResolveEach(ctx, s.core.ScanSelection(ctx, selection)), readGroup))
 	return func(yield func(Item, error) bool) {
 		items(func(item Item, err error) bool {
 			if err == nil && item.Value == nil {
@@ -71,10 +70,10 @@ func readSmallValues(ctx context.Context, reader *segment.Reader, entries []tree
 	items := make([]Item, len(entries))
 	for index, entry := range entries {
 		items[index].Entry = describeEntry(entry)
-		if entry.Value.Size > staging.GroupSize {
+		if entry.Value.Size > tree.GroupSize {
 			continue
 		}
-		content, err := reader.ReadAll(ctx, entry.Value, staging.GroupSize)
+		content, err := reader.ReadAll(ctx, entry.Value, tree.GroupSize)
 		if err != nil {
 			return nil, fmt.Errorf("read key %q: %w", entry.Key, err)
 		}

@@ -14,14 +14,14 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
 
 // commitValuesOfEverySize commits 1,000 small values under "k/", among which are some at each size limit.
 func commitValuesOfEverySize(t *testing.T, repository *Repository) map[string][]byte {
 	values, random := map[string][]byte{}, rand.NewChaCha8([32]byte{})
-	largeSizes := map[int]int{100: value.MaxBlobSize + 1, 200: staging.GroupSize, 300: staging.GroupSize + 1, 301: 8 << 20}
+	largeSizes := map[int]int{100: value.MaxBlobSize + 1, 200: tree.GroupSize, 300: tree.GroupSize + 1, 301: 8 << 20}
 	mustSucceed(repository.Update(t.Context(), func(batch *Batch) error {
 		for index := range 1000 {
 			key, content := fmt.Sprintf("k/%03d", index), make([]byte, max(index, largeSizes[index]))

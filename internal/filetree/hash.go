@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/segment"
-	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/value"
 )
 
@@ -28,7 +28,7 @@ func hashFile(ctx context.Context, open openFunction, name string) value.Ref {
 
 // hashContent returns the Ref that content has as a value, or zero if it cannot be read.
 func hashContent(ctx context.Context, content io.Reader) value.Ref {
-	ref, _ := value.Write(staging.Hasher{}, pipeline.NewContextReader(ctx, content))
+	ref, _ := value.Write(object.Hasher{}, pipeline.NewContextReader(ctx, content))
 	return ref
 }
 

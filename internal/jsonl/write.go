@@ -13,7 +13,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/cuvela/bkv/internal/segment"
-	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -32,8 +31,8 @@ type encodedGroup struct {
 // Write writes one line for each entry to output, and returns their number. It reports the size of
 // the values that it has written to addProgress. The line of an entry without a value has "error".
 func Write(ctx context.Context, output io.Writer, reader *segment.Reader, entries iter.Seq2[tree.Entry, error], addProgress func(byteCount int64)) (keyCount int64, err error) {
-	groups := staging.MapValues(ctx, reader, entries, func(ctx context.Context, group []tree.Entry) (encodedGroup, error) {
-		if group[0].Value.Size > staging.GroupSize {
+	groups := tree.MapValues(ctx, reader, entries, func(ctx context.Context, group []tree.Entry) (encodedGroup, error) {
+		if group[0].Value.Size > tree.GroupSize {
 			return encodedGroup{entries: group, isDeferred: true}, nil
 		}
 		text, err := encodeLines(ctx, reader, group)
@@ -108,7 +107,7 @@ func streamLine(ctx context.Context, output io.Writer, reader *segment.Reader, e
 		return err
 	}
 	// A bufio.Writer keeps its first error, which Flush returns.
-	buffered := bufio.NewWriterSize(output, staging.GroupSize)
+	buffered := bufio.NewWriterSize(output, tree.GroupSize)
 	_, _ = buffered.Write(append(start, `,"value_base64":"`...))
 	encoder := base64.NewEncoder(base64.StdEncoding, buffered)
 	copyErr := reader.Copy(ctx, encoder, entry.Value)

@@ -10,7 +10,6 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -28,7 +27,7 @@ func (s *Store) DownloadPrefix(ctx context.Context, root object.Hash, prefix str
 		if err != nil {
 			return err
 		}
-		if err := staging.PrefetchValues(ctx, s, batch); err != nil {
+		if err := tree.PrefetchValues(ctx, s, batch); err != nil {
 			return err
 		}
 		for _, entry := range batch {

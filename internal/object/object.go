@@ -118,3 +118,11 @@ func (h *Hash) UnmarshalText(text []byte) (err error) {
 	*h, err = ParseHash(string(text))
 	return err
 }
+
+// Hasher is the Writer that computes hashes and stores nothing.
+type Hasher struct{}
+
+// Write implements Writer.
+func (Hasher) Write(kind Kind, body []byte) (Hash, error) {
+	return ComputeHash(kind, body), nil
+}

@@ -13,7 +13,6 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -96,7 +95,7 @@ func (r *Reader) Copy(ctx context.Context, output io.Writer, ref value.Ref) erro
 		input.CloseWithError(err)
 		return err
 	})
-	actual, _ := value.Write(staging.Hasher{}, content) // it fails only with the error of copySegments
+	actual, _ := value.Write(object.Hasher{}, content) // it fails only with the error of copySegments
 	if err := copying.Wait(); err != nil || actual == ref {
 		return err
 	}
@@ -115,7 +114,7 @@ func (r *Reader) copySegments(ctx context.Context, output io.Writer, key string,
 		return isNext
 	})
 	keepGroup := func(_ context.Context, group []tree.Entry) ([]tree.Entry, error) { return group, nil }
-	for entry, err := range pipeline.Flatten(staging.MapValues(ctx, r.Reader, segments, keepGroup)) {
+	for entry, err := range pipeline.Flatten(tree.MapValues(ctx, r.Reader, segments, keepGroup)) {
 		if err == nil {
 			err = value.Copy(ctx, output, r.Reader, entry.Value)
 		}

@@ -93,11 +93,3 @@ func (d *lossDetector) Write(kind object.Kind, body []byte) (object.Hash, error)
 	}
 	return d.target.Objects.Write(kind, body)
 }
-
-// Hasher is the object.Writer that computes hashes and stores nothing.
-type Hasher struct{}
-
-// Write implements object.Writer.
-func (Hasher) Write(kind object.Kind, body []byte) (object.Hash, error) {
-	return object.ComputeHash(kind, body), nil
-}

@@ -1,4 +1,4 @@
-package staging
+package tree
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/tree"
 )
 
 // GroupSize bounds the bytes of keys and values in a group of MapValues. A larger value forms a
@@ -15,10 +14,10 @@ const GroupSize = 512 << 10
 
 // MapValues calls transform concurrently on groups of consecutive entries, after prefetching each
 // group's values in one batch, and yields the results in order.
-func MapValues[T any](ctx context.Context, reader object.Reader, entries iter.Seq2[tree.Entry, error], transform func(context.Context, []tree.Entry) (T, error)) iter.Seq2[T, error] {
+func MapValues[T any](ctx context.Context, reader object.Reader, entries iter.Seq2[Entry, error], transform func(context.Context, []Entry) (T, error)) iter.Seq2[T, error] {
 	const entryOverhead = 128
-	groups := pipeline.Group(entries, GroupSize, func(entry tree.Entry) int64 { return entryOverhead + int64(len(entry.Key)) + entry.Value.Size })
-	return pipeline.Map(ctx, groups, func(ctx context.Context, group []tree.Entry) (result T, err error) {
+	groups := pipeline.Group(entries, GroupSize, func(entry Entry) int64 { return entryOverhead + int64(len(entry.Key)) + entry.Value.Size })
+	return pipeline.Map(ctx, groups, func(ctx context.Context, group []Entry) (result T, err error) {
 		if err := PrefetchValues(ctx, reader, group); err != nil {
 			return result, err
 		}
@@ -27,7 +26,7 @@ func MapValues[T any](ctx context.Context, reader object.Reader, entries iter.Se
 }
 
 // PrefetchValues prefetches the values of entries in one batch. It ignores an entry without a value.
-func PrefetchValues(ctx context.Context, reader object.Reader, entries []tree.Entry) error {
+func PrefetchValues(ctx context.Context, reader object.Reader, entries []Entry) error {
 	hashes := make([]object.Hash, 0, len(entries))
 	for _, entry := range entries {
 		if !entry.Value.IsZero() {
