@@ -18,6 +18,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 )
 
 // ScrubLimitSetting names the setting of a remote with the bytes that each clone's bounded steps may read in a day for the scrub.
@@ -51,7 +52,11 @@ type scrubProgress struct {
 
 func readScrubProgress(ctx context.Context, m *replica.Member) (scrubProgress, error) {
 	progress, err := readDerivedFile[scrubProgress](ctx, m, scrubFileName)
-	if epoch := m.GetMembership().Epoch; progress.Epoch != epoch {
+	isMalformed := slices.ContainsFunc(slices.Concat(progress.Pending, progress.Lost), func(address slice.Address) bool {
+		decoded, isValid := slice.DecodeMarker(slice.EncodeMarker(address))
+		return !isValid || decoded != address
+	})
+	if epoch := m.GetMembership().Epoch; progress.Epoch != epoch || isMalformed {
 		progress = scrubProgress{Epoch: epoch}
 	}
 	return progress, err

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/backend/format3"
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/heal"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
@@ -473,5 +474,21 @@ func TestFailedSyncKeepsAMemberOutOfServiceUntilARepairHasHashedIt(t *testing.T)
 		}
 		f.repair(bkv.RepairOptions{Quick: true}, nil)
 		f.expectHealed()
+	})
+}
+
+func TestScrubStartsAgainIfItsFileNamesAnImpossibleSlice(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		f.runSteps()
+		editFile(f.listFiles(0, "/buckets/scrub")[0], func(data []byte) []byte {
+			body := strings.NewReplacer(`"IsHashing":false`, `"IsHashing":true`, `"Pending":[]`, `"Pending":[{"Length":-1}]`).Replace(string(data[2*codec.IDSize:]))
+			if !strings.Contains(body, "-1}]") {
+				t.Errorf("the file has another encoding: %s", body)
+			}
+			return []byte(codec.ComputeDigest([]byte(body)).String() + body)
+		})
+		f.runSteps()
+		expectAtMost(t, "MissingCommitCount", int64(f.readProgress(0).MissingCommitCount), 0)
 	})
 }
