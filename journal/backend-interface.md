@@ -24,6 +24,9 @@ knew epochs, tokens and slices. It could not run on a second format, and the old
   head only after `tracking` has stored that head, without showing what the evidence is.
 - **A format is selected by failure.** An operation runs in the format that the clone has stored, and a `FormatError` selects
   another. A request that only detected the format would add a round trip to every command without a repository.
+  An idle fetch from a local pair of format 3 took 52 requests without the stored format, and 44 with it. The first attempt is cancelled at
+  once, since it would otherwise wait for a server that is down. A download by hash reads no `format` file, so a remote that a lazy clone had
+  never contacted seemed to lack every object. It now reads that file before it reports an absence.
 - **Aliases instead of renames.** `remote.Head` and about 30 other names are aliases of the neutral declarations, so the packages that
   will be deleted did not change.
 

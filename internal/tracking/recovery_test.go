@@ -238,7 +238,8 @@ func TestFetchPushesBackWhatEveryServerHasLost(t *testing.T) {
 				restoreBackups()
 				switch variant {
 				case "not repaired":
-					if len(servers.Roots) == 2 && GetDefaultFormat() <= 2 { // each server's record has reported a position of the other
+					// Each record of a pair has reported a position of the other. In format 3, a single server's receipt does that too.
+					if len(servers.Roots) == 2 || GetDefaultFormat() > 2 {
 						if _, err := holder.Fetch(ctx, bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 							t.Fatalf("fetch gave %v, expected ErrCorrupt", err)
 						}
