@@ -14,6 +14,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3.md](format-3.md): The decisions behind format 3
 - [format-3-push.md](format-3-push.md): The push of format 3: one plan, parts, fragments and read-backs
 - [format-3-reads.md](format-3-reads.md): Reads of format 3, and an object index without a global order
+- [format-3-tests.md](format-3-tests.md): The existing tests on format 3
 - [format-3-healing.md](format-3-healing.md): Catch-up, return to service, the scrub and salvage of format 3
 - [format-3-upgrade.md](format-3-upgrade.md): The upgrade to format 3 converts the data
 - [format-3-simulation.md](format-3-simulation.md): The simulation of format 3: what is ported, and the bugs that it has found
