@@ -43,10 +43,10 @@ contended ones, because a diff of each head would read the subtrees that the mer
 `rm --prefix KEY/`, which the refusal of `--prefix KEY` beside `KEY.1` advises, deleted only the segments. A prefix now selects a segment only together with its manifest.
 `put`, JSON Lines and Python left the segments of a replaced manifest, which `ls --delimiter` showed as directories. Every batch now deletes them.
 
-## Limits
+If one side has stored the base's content in longer segments, and the other has truncated the file within one of those, nothing is contended. So a reader ends each
+segment at the next one, or at the manifest's size. A segment that starts inside a new one of the other side cannot survive, because it has shortened a segment that is then contended.
 
-If one side of a merge has stored the same content in other segments, and the other has only cut the file back to the end of an earlier segment, nothing is contended.
-`get` can then exit 8 until the next import of the file, or a `restore` of the key from that side.
+## Limits
 
 A `put` of exactly the size of a manifest, or by release 0.4, leaves the segments in the tree. A stale segmented file is read at each scan of the watcher.
 `diff`, `log --key` and merge reports show the manifest, and no lines.

@@ -103,26 +103,43 @@ func (r *Reader) Copy(ctx context.Context, output io.Writer, ref value.Ref) erro
 		"resolved them differently; read an earlier revision, or import the file again with --append-only", key)
 }
 
-// copySegments writes the consecutive segments of key that start before size.
+// copySegments writes the segments of key that start before size. Each ends at the next one, or at size: a merge can combine
+// a long segment of one side with a truncation within it by the other.
 func (r *Reader) copySegments(ctx context.Context, output io.Writer, key string, size int64) error {
-	var offset int64
-	segments := pipeline.Filter(tree.Scan(ctx, r.Reader, r.root, []byte(GetPrefix(key))), func(entry tree.Entry) bool {
-		isNext := offset < size && bytes.Equal(entry.Key, GetKey(key, offset))
-		if isNext {
-			offset += entry.Value.Size
+	var previous tree.Entry
+	copyPrevious := func(end int64) error {
+		if previous.Key == nil {
+			return nil
 		}
-		return isNext
+		return value.Copy(ctx, &prefixWriter{output, end - getOffset(previous.Key)}, r.Reader, previous.Value)
+	}
+	segments := pipeline.Filter(tree.Scan(ctx, r.Reader, r.root, []byte(GetPrefix(key))), func(entry tree.Entry) bool {
+		return bytes.Equal(entry.Key, GetKey(key, getOffset(entry.Key))) && getOffset(entry.Key) < size
 	})
 	keepGroup := func(_ context.Context, group []tree.Entry) ([]tree.Entry, error) { return group, nil }
 	for entry, err := range pipeline.Flatten(tree.MapValues(ctx, r.Reader, segments, keepGroup)) {
 		if err == nil {
-			err = value.Copy(ctx, output, r.Reader, entry.Value)
+			err = copyPrevious(getOffset(entry.Key))
 		}
 		if err != nil {
 			return err
 		}
+		previous = entry
 	}
-	return nil
+	return copyPrevious(size)
+}
+
+// prefixWriter passes the first remainingSize bytes to output, and discards the rest.
+type prefixWriter struct {
+	output        io.Writer
+	remainingSize int64
+}
+
+func (w *prefixWriter) Write(data []byte) (int, error) {
+	prefix := data[:min(int64(len(data)), w.remainingSize)]
+	w.remainingSize -= int64(len(prefix))
+	_, err := w.output.Write(prefix)
+	return len(data), err
 }
 
 // ReadAll is value.ReadAll for a result of Resolve.

@@ -64,6 +64,12 @@ func GetKey(key string, offset int64) []byte {
 	return fmt.Appendf(nil, "%s%0*d", GetPrefix(key), numberWidth, offset)
 }
 
+// getOffset is the inverse of GetKey. It is not negative, whatever segmentKey is.
+func getOffset(segmentKey []byte) int64 {
+	offset, _ := strconv.ParseInt(string(segmentKey[max(0, len(segmentKey)-numberWidth):]), 10, 64)
+	return max(0, offset)
+}
+
 // IsKey reports whether key has the form of a segment's.
 func IsKey(key []byte) bool {
 	start := len(key) - numberWidth

@@ -299,3 +299,17 @@ func TestReplacedManifestLeavesNoSegment(t *testing.T) {
 		}
 	}
 }
+
+func TestCleanMergeWithOtherSegmentsOfTheBase(t *testing.T) {
+	t.Parallel()
+	w, ctx := newLogDirectory(t), t.Context()
+	mustReturn(w.repository.CreateBranch(ctx, "other", "HEAD"))
+	w.commitLog("rotated\n", "1\n2\n") // now one segment
+	for _, content := range []string{"1\n", "1\n3\n4\n"} {
+		mustReturn(w.repository.Switch(ctx, "other"))
+		w.commitLog(content)
+		mustReturn(w.repository.Switch(ctx, "main"))
+		mustReturn(w.repository.Merge(ctx, []string{"other"}, MergeOptions{}))
+		w.expectValue("run.log", content)
+	}
+}
