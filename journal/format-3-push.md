@@ -24,6 +24,9 @@ corrupt uploads and a dead source. Its price is redundant copies on that rare pa
 
 Each part has a pack of its own, so parts need no order and no slots. That is two files for each 4 MiB. During an outage the healthy server keeps its open pack; a new one for each push would leave a catch-up no runs to copy.
 
+**Wrong guess:** that a push should stop a long catch-up after a minute, as format 2 stops its wait for other refs. All that this push copies is the closure of its own head, which format 2 sends without a limit. With the limit, a sync
+behind an outage of 7 MB on a link of 60 KB/s stayed partial.
+
 ## Bad links
 
 **My first design split an interrupted part in two, and sent the halves to both servers.** It met the limits on wasted bytes. Running the old tests on the new format showed what it lost: format 2 pushes a value of 250 KB over
@@ -90,13 +93,14 @@ A shared machine with a load of 35 to 100 on 32 cores, and 8 cores for each run,
 | with `--connection-fault-rate 0.05`, both rounds | 2.78 to 3.27 s | 1.46 to 2.95 s |
 | the slowest of those | 4.44 s | 4.27 s |
 | 900 MiB to a local pair, one run | 1.6 s | 1.6 s, 212 MiB |
-| 2 million values of 60 bytes, one run | 9.1 s, 420 MiB | 15.5 s, 299 MiB |
+| 2 million values of 60 bytes, two alternating runs | 14.4, 12.4 s; 428 MiB | 14.0, 12.3 s; 300 MiB |
 | `push --tags` with 10,000 saved, in process | over 120 s in 0.4 | 0.16 s |
 
 No push failed, was lost or was falsely partial, also with a dying server, with killed and paused writers, and over HTTP with aborts. The faults were those of the proxy, whose black holes still acknowledge: their detection
 dominates both formats. The machine lacks `nft`, so **target S0, with 300 pushers and packet faults, is not measured.** Neither is F1.
 
-Many small values are a regression in elapsed time, at less CPU time. One walk serves both servers, on one core, and the count for `max-push-size` is a second walk of 30%. `--allow-large` omits that, unless progress is shown.
+The small values first took 15.5 s against 9.1, at a lower load. The count for `max-push-size` was a second walk, of 30%. A clone whose whole store is below the limit now omits it. One walk serves both servers, so the push takes
+two thirds of the CPU time, but on one core: an idle machine may still favour format 2. Its heap stays below 170 MB, and the resident size exceeds 256 MiB, probably by the mapped index.
 
 ## Open
 

@@ -17,3 +17,15 @@ func (s *Store) MoveRecordToEnd(hash object.Hash) error {
 	}
 	return s.ReplaceRecord(hash, record)
 }
+
+// GetCommittedSize returns the total length of the packs, without the records that have not been flushed.
+func (s *Store) GetCommittedSize() (size int64, err error) {
+	defer s.manifestMutex.lockForReading(0).RUnlock()
+	if s.manifest == nil {
+		return 0, errClosed
+	}
+	for _, length := range s.manifest.packLengths {
+		size += length
+	}
+	return size, nil
+}

@@ -3,7 +3,6 @@ package push
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -105,24 +104,13 @@ func (a *attempt) listEvidence(s *server) map[slice.Address]bool {
 	return isProven
 }
 
-// newCopier returns a Copier to s. Unless the clone has a partial push to complete, it stops after maxCopyTime: the push is then partial,
-// and maintenance continues the copy.
-func (a *attempt) newCopier(source *replica.Member, s *server) *catchup.Copier {
-	const maxCopyTime = time.Minute
-	copier := catchup.New(a.session, source, s.Member)
-	if start := time.Now(); len(a.state.Partial) == 0 && source != nil {
-		copier.ShouldStop = func() bool { return time.Since(start) > maxCopyTime }
-	}
-	return copier
-}
-
 // copyClosures finds the moves on s that name links, or else copies their closures from the other server.
 func (a *attempt) copyClosures(ctx context.Context, s *server, links []slice.Link) error {
 	source := s.GetPeer()
 	if source != nil && source.GetError() != nil {
 		source = nil
 	}
-	err := a.newCopier(source, s).CopyClosure(ctx, links)
+	err := catchup.New(a.session, source, s.Member).CopyClosure(ctx, links)
 	if errors.Is(err, catchup.ErrSourceFailed) {
 		source.SetError(err)
 	} else if !errors.Is(err, catchup.ErrNoCopy) {

@@ -69,3 +69,12 @@ func (a *attempt) measureRoom(ctx context.Context, plan *upload.Plan, servers []
 	}
 	return room, url
 }
+
+// mayExceed reports whether the clone stores more than limit bytes. Otherwise a push needs no count, which is a second walk.
+func (a *attempt) mayExceed(limit int64) bool {
+	if store, hasSize := a.local.Store.(interface{ GetCommittedSize() (int64, error) }); hasSize {
+		size, err := store.GetCommittedSize()
+		return err != nil || size > limit
+	}
+	return limit < math.MaxInt64
+}

@@ -195,7 +195,7 @@ func (a *attempt) catchUp(ctx context.Context, s *server, refs []*ref) error {
 		ids[index] = commitlog.GetRefID(r.Name)
 	}
 	// The clone may still be able to send what the other server cannot supply.
-	if err := a.newCopier(s.GetPeer(), s).CatchUp(ctx, ids); errors.Is(err, catchup.ErrSourceFailed) {
+	if err := catchup.New(a.session, s.GetPeer(), s.Member).CatchUp(ctx, ids); errors.Is(err, catchup.ErrSourceFailed) {
 		s.GetPeer().SetError(err)
 	} else if err != nil && !errors.Is(err, catchup.ErrNoCopy) {
 		return err

@@ -3,7 +3,6 @@ package push
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
@@ -109,7 +108,7 @@ func (a *attempt) startUpload(ctx context.Context, servers []*server) error {
 	}
 	maxSize := a.getMaxSize()
 	room, fullURL := a.measureRoom(ctx, plan, servers)
-	if min(maxSize, room) == math.MaxInt64 && !a.session.Config.Environment.NeedsEarlyTotal {
+	if !a.mayExceed(min(maxSize, room)) && !a.session.Config.Environment.NeedsEarlyTotal {
 		a.startSending(plan, 0)
 		return nil
 	}

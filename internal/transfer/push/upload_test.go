@@ -352,7 +352,7 @@ func TestPushEndsAlthoughEveryProcessIsShorterThanItsReadBack(t *testing.T) {
 	}
 }
 
-func TestLongCatchUpDelaysNeitherTheOtherServerNorTheVerdictForLong(t *testing.T) {
+func TestLongCatchUpDoesNotDelayTheOtherServer(t *testing.T) {
 	runOnServers(t, 2, func(t *testing.T, f *fixture) {
 		author := f.newLab()
 		author.config.Environment.Sizes.Part = 10_000
@@ -375,8 +375,8 @@ func TestLongCatchUpDelaysNeitherTheOtherServerNorTheVerdictForLong(t *testing.T
 		})
 		var moveCount atomic.Int64
 		time.AfterFunc(10*time.Second, func() { moveCount.Store(int64(len(f.listMoves(1, mainRef)))) })
-		writer.expectPush(backend.Partial, head)
-		expectAtMost(t, "the time of the push", time.Since(start), 90*time.Second)
+		writer.expectPush(backend.Saved, head)
+		f.expectHeads(head)
 		expectEqual(t, "the moves of the healthy server after 10 s", moveCount.Load(), 3)
 	})
 }
