@@ -13,6 +13,8 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-2.md](format-2.md): Format 2 and its upgrade
 - [format-3.md](format-3.md): The decisions behind format 3
 - [format-3-push.md](format-3-push.md): The push of format 3: one plan, parts, fragments and read-backs
+- [format-3-session.md](format-3-session.md): Records, feeds, losses, membership and dates of format 3
+- [format-3-offers.md](format-3-offers.md): Offers and their leader in format 3
 - [format-3-reads.md](format-3-reads.md): Reads of format 3, and an object index without a global order
 - [format-3-tests.md](format-3-tests.md): The existing tests on format 3
 - [format-3-healing.md](format-3-healing.md): Catch-up, return to service, the scrub and salvage of format 3

@@ -264,13 +264,14 @@ func (s *Sync) newOfferCheck() (replica.Step, func() bool) {
 func (s *Sync) acceptReceipt(ctx context.Context, head backend.Head, receipt *commitlog.Item) (backend.PushResult, error) {
 	usable, snapshot := s.session.ListUsable(), s.session.GetSnapshot()
 	isSaved := !slices.Contains(receipt.Servers[:len(snapshot.Members)], false)
-	if receipt.Scope != getScope(snapshot) || (!isSaved && (len(usable) != 1 || !receipt.Servers[usable[0].GetIndex()])) {
+	if receipt.Scope != getScope(snapshot) || len(usable) == 0 || (!isSaved && (len(usable) != 1 || !receipt.Servers[usable[0].GetIndex()])) {
 		return backend.PushResult{}, nil
 	}
-	if s.pusher.RecordMerged(ctx, head, isSaved); isSaved {
+	// A sync that has read only one server is partial, wherever the leader has saved its commit.
+	if s.pusher.RecordMerged(ctx, head, isSaved); isSaved && s.session.IsEveryServerUsable() {
 		return backend.PushResult{Status: backend.UpToDate}, nil
 	}
-	partial := s.session.NewPartialError(usable[0], "saved on %s only", usable[0].URL)
+	partial := s.session.NewPartialError(usable[0], "synced with %s only", usable[0].URL)
 	partial.Message += "; sync again to complete it"
 	return backend.PushResult{Status: backend.Partial}, partial
 }

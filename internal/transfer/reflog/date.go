@@ -221,6 +221,9 @@ func (r Reader) combineEstimates(ctx context.Context, estimates []*estimate, dat
 		result.addCandidates(gapCause, current.Head)
 		result.candidates = append(result.candidates, candidate)
 	}
+	if current.Kind == commitlog.MoveRemoval {
+		return object.Hash{}, result, nil
+	}
 	return current.Head, result, nil
 }
 

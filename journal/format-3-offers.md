@@ -1,0 +1,51 @@
+# Offers in format 3
+
+## The problem
+
+When 300 labs sync one branch, one entry wins and 299 are void. A leader must merge the others, and a sync with a conflict must still be able to say that nothing has changed.
+The [model](format-3-ref-model.md#offers) decides the second part by claims. This note is about the first, and about what the model leaves out.
+
+## Measurements
+
+`TestBurstOfSyncsTakesFewEntries` runs the real client on a simulated clock: 40 ms round trips, no time for CPU or disks. The figures are the longest sync of two successive bursts.
+Each row includes those above it. The first rows are single runs, and vary by about a second.
+
+| change | labs | first; second burst | entries of the second |
+|---|---|---|---|
+| offer after a refusal, or if the file has grown since the last sync | 24 | 1.7; 1.9 s | 22 |
+| remember that the last sync has met other offers | 300 | 3.5; 4.2 s | 3 |
+| the leader reads recent merges and their offers whole, and waits up to three polls for more offers | 60 | 3.0; 1.6 s | |
+| a barrier that meets several others leads to an offer at once; a search crosses void entries in growing steps | 60 | 0.79; 0.63 s | |
+| the same | 300 | 0.88; 0.78 s | 1 |
+| the same, with one server refusing connections | 300 | second: 1.1 s | 1 |
+
+The second row surprised me: fewer entries, and twice the time. A late leader had to merge with the previous leader's commit, whose tree nodes are in 58 slices that no index covers yet.
+Its lookups took 45 round trips. The offers file already names those slices.
+
+Real processes over OpenSSH (`bkv-bench storm --shared-branch main --small --warm`, 30 labs, 40 ms), in two alternating runs of three rounds on a machine with a load above 80:
+
+| format | median, s | longest, s | requests | index MB |
+|---|---|---|---|---|
+| 2 | 1.12 to 1.30 | 1.21 to 1.96 | 2,650 to 4,760 | 1.9 to 3.3 |
+| 3 | 0.82 to 1.03 | 0.89 to 1.46 | 1,250 to 1,810 | 0.5 to 0.9 |
+
+In the first round, format 3's longest sync was the slower one (1.31 and 1.46 s against 1.21 and 1.24 s). 300 real processes have not been measured.
+
+A lone sync of a shared branch pushes directly. An offer would cost it three more round trips.
+
+## Decisions
+
+- **No low-water offset.** A sync starts 2 KiB before the end of the file. An earlier pending offer has an author who leads, and a second leader is safe.
+- **One file for all merge rules.** With a file for each set of rules, a slow lab with its own rules lost every race to a fast one. Now they take turns, and an offer states its author's round trip time.
+- **Heartbeats instead of a lease.** A leader with a large merge keeps its followers from taking over by one short append every 250 ms.
+  They also made the file grow, which a server without pipelines takes for the progress of a lost append, so that append needed a timeout of its own.
+- **A receipt without servers releases its claim.** Otherwise each race that a leader has lost would leave the outcome of a later conflict unknown.
+- **A receipt of one server is exit 5 for the followers** that have no other. The model sends none, and each follower would then push for itself during an outage.
+- **The leader watches for a rival's receipt.** On a slow link it otherwise tried for ever to repeat an entry on a branch that already had its commit.
+- **The leader works in a fork of the session,** on an overlay, and stores no merge. The clone's seen heads must have their closures.
+
+## Open
+
+- A sync that reaches only the second server uses that server's file, which the others do not read. It waits until they pause: 20 s in `TestSyncOutsideTheQueueDoesNotStarve`.
+- A plain `push` does not yield to a leader.
+- A sync does not cancel the offers of its clone's killed syncs. They expire after a minute.
