@@ -107,7 +107,9 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 		if info.Size > 0 {
 			offset, err = packs.FindTornSlice(ctx, packID, info.Size)
 		}
-		if err == nil && offset < info.Size {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // a power loss has removed the unsynced file
+		} else if err == nil && offset < info.Size {
 			mutex.Lock()
 			defer mutex.Unlock()
 			tornOffsets[packID] = offset

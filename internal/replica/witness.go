@@ -261,7 +261,10 @@ func (s *Session) SendWitness(records ...Record) {
 	arrivalTime := cmp.Or(records[len(records)-1].GetMove().LatestTime, max(now, 1))
 	for _, m := range s.ListUsable() {
 		m.AppendUnsynced(m.GetWitnessPath(), witness.Encode())
-		m.AppendUnsynced(m.GetRecordPath(witness.Ref), commitlog.EncodeConfirmation(m.GenerateID(), records[m.GetIndex()].view.entry.Nonce, arrivalTime))
+		// A push whose head the servers contain may have repeated a different descendant on each.
+		if records[0].GetMove().Head == records[len(records)-1].GetMove().Head {
+			m.AppendUnsynced(m.GetRecordPath(witness.Ref), commitlog.EncodeConfirmation(m.GenerateID(), records[m.GetIndex()].view.entry.Nonce, arrivalTime))
+		}
 	}
 }
 

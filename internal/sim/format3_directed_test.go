@@ -220,3 +220,25 @@ func TestLateWriteOfMaintenanceChangesNoValue(t *testing.T) {
 		w.runCommand(w.addClone(true), "read, verify", readValues(1), verifyRemote)
 	})
 }
+
+// The repeated push finds its head on one server, and a descendant on the other. It may not confirm that descendant.
+func TestRepeatedPushConfirmsNoDescendantThatOneServerLacks(t *testing.T) {
+	t.Setenv("BKV_TEST_FORMAT", "3")
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		reader, second := w.addClone(false), w.servers[1]
+		killAtSecondEntry := func(p *process) *request {
+			entry := w.holdRequest(p, func(r *request) bool { return r.server == second && isCommitAppend(r) })
+			w.killProcess(p)
+			return entry
+		}
+		w.deliverRequest(killAtSecondEntry(w.startPush(lab, 1)), delivery{})
+		w.runUntilIdle()
+		author := w.addClone(false)
+		killAtSecondEntry(w.startPush(author, 1))
+		w.runCommand(lab, "push", pushBranch)
+		w.runUntilIdle()
+		w.landUnsynced(killAtSecondEntry(w.startCommand(author, "push", pushBranch)))
+		w.runCommand(reader, "pull, push", pullBranches(sharedBranch), pushBranch)
+	})
+}

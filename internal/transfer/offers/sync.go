@@ -26,6 +26,7 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/transfer/push"
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -420,7 +421,7 @@ func (s *Sync) startProbe(ctx context.Context) {
 			s.tasks.Go(func() {
 				_, err := m.Client.Stat(ctx, replica.FormatPath)
 				if err == nil && m.GetDirectory() != "" {
-					err = m.Client.Append(ctx, m.GetPath(probePath), []byte{0})
+					_, err = m.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationAppend, Path: m.GetPath(probePath), Data: []byte{0}})
 				}
 				s.hasServerReturned.Store(err == nil)
 			})
