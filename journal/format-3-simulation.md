@@ -50,7 +50,26 @@ A failed fsync now combines with every fault but a loss. Its bytes stay readable
 
 ## Mutations
 
-MUTATIONS
+`TestChecksCatchEachMutationOfFormat3` has 28, and requires for each a seed that fails with it and not without it.
+
+| mutation of format 2 | on format 3 |
+|---|---|
+| I2: truncate without a seal; to the rollback copy | ported: without a seal; the whole pack |
+| I3: trust an acknowledged append; a size without an acknowledgement | ported: without its checks; an unacknowledged append. New: no fsync of a slice, and only of its last handle |
+| I4: report an unsynced head as saved; take every read as durable | ported: take a head in the record as saved; no fsync of an entry, or of a note |
+| I4: leave a failed fsync to the caller; do not repeat an append | not applicable: no entry depends on another's bytes |
+| I4: heal before the remount | ported |
+| I5: omit objects without a confirmation, or without a reuse path | ported: link without evidence; no reuse path. New: a catch-up without slices, and gc without a new collection count |
+| I5: a delta without its base; I6: a local ref without its trees | **to do** |
+| I6: do not push a lost head back | ported |
+| I7: trust a damaged checkpoint | not applicable. New: a fetch ignores the notes |
+| I8: one copy as saved; each head of a split on one server | ported |
+| I9: return to service without a closure check; keep a diverged head | ported as three: without the missed moves, the missing files, or the check of own heads. New: use a stale member. The diverged head is **to do** |
+| Promise 3: push a diverged head | ported. New: a catch-up does so, an entry behind its window, a tag on the second server alone, an unknown outcome as refused |
+| The two of the last copy, the one of the corrupt record, and the five of reports | **to do** |
+| none | New: a date ignores the latest time |
+
+A sync that reports a conflict without cancelling its offer passed 1,000 seeds: the leader's merge nearly always conflicts too. So that check has no mutation, and is unproven.
 
 ## Directed tests
 
@@ -78,7 +97,20 @@ on such a file. Eight tests that do were adapted by hand. The split between "not
 
 `BKV_TEST_FORMAT=3 go test ./internal/sim -open -run NAME` runs one.
 
-OPENTESTS
+| test | on format 3 |
+|---|---|
+| `FetchPushesBackAHeadThatAPowerLossHasRemoved` | On a single server, a fetch does not push back a provisional head that has vanished |
+| `SyncOutsideTheQueueDoesNotStarve` | The sync takes 21 s, until its rivals stop; the limit is 8 s |
+| `ReadsUseTheOtherServerIfAnUnsavedAncestorIsMissing` | A lazy clone takes the unreadable head, and fails |
+| `StatusReportsAPairWhoseHeadsCannotBeCompared` | The health is `ok` |
+| `SyncEndsIfTheRefusingHeadCannotBeFetched` | The sync ends, but as partial instead of refused |
+| `FetchedTagSurvivesAPowerLoss` | A fetch omits a provisional tag, where format 2 makes it durable. That is safe, and the test needs a decision |
+| `ZeroedPackIsReportedWithFileAndObject`, `ImmediateRestoreOfAPushsOwnPackIsNoticed` | The error names the pack, and not its file |
+| `OneSyncCopiesTheCommitsOfAnOutage` | 11 syncs copy a backlog below the lease's 4 MiB; at most 2 are expected |
+| `LazySyncDownloadsNothingForAServerThatFailedItsPull` | The sync reads from a data file, probably the trailer of a link |
+| `SyncCompletesOnTheIntactServerIfTheOtherIsEmptied` | It does not end within 70 s. The cause is unknown |
+
+Three tests that are counted as "to do" also show higher costs than their limits: `RoundTripCounts`, `LeaderMergesLateOffersAndStartsMaintenance` and `LazyFetchOfCombinedSyncsReadsFewHeaders`.
 
 ## Bugs found
 
@@ -102,8 +134,29 @@ Rates are of the schedules of that kind at the time.
 | A full disk, and a restore without a record's directory, were reported as a missing file | 1% | fixed |
 | A failed stat of a feed caused a read of negative length | 0.3% | fixed |
 | `verify` with one URL of a pair was partial; a zeroed read of `format` was a loss; a quick `verify` misreported an emptied disk | every loss schedule; 0.4%; directed | fixed |
-OPENBUGS
+| **Promise 1.** A repeated push confirmed a descendant that one server lacked, or had without a note | 3 of 2,500 | fixed |
+| A repair failed if a power loss removed a pack between its stat and its read | 1 of 2,500 | fixed |
+| A member returns to service while an unsaved older move that only it has lacks its slice, unlisted in `absent`; or while its data file holds another slice at the offset of the peer's side file | 0.5% of loss schedules | **open** |
+| A push that sends lost commits again links to the discarded upload, so its move reaches a missing slice, although it has every object | directed | **open** |
+| No maintenance clears a damaged unsaved slice that only one server has, so `verify` keeps failing | 1 seed | **open** |
+| A side file after a restore without `packs/` ends a command with a bare "file does not exist" | 1 seed | **open** |
+| After the recovery and a sync, `status` still lists a lost server | 1 seed | **open**, not diagnosed |
+| A lazy clone's push searched for the objects of its read-back for an hour, under persistent faults | 1 of 800 | **open**, not diagnosed |
+| `repair --admit` beside a stale survivor needs `--accept-loss`, which also gives up objects that other clones have | 1% of loss schedules | **open**: a question of design |
 
 ## Runs
 
-RUNS
+Seeds change with the protocol, so a count holds for its commit only. About 25,000 schedules ran during the port.
+
+FINALRUNS
+
+`bkv-bench history --format 3` ran with 6 clients for 40 to 60 s of load.
+
+| flags | operations | violations |
+|---|---|---|
+| `--sftp --disk-loss --bit-rot` | 1,013 | 6, all the recorder's: it did not know the warning for an admitted server |
+| the same, corrected | 1,478 | 0 |
+| `--sftp --agents --disk-loss` | 1,398 | 0 |
+| `--disk-loss --bit-rot --self-heal`, twice | 1,872 and 1,797 | 5 and 4: the leader's panic, and in the first run an unsaved corrupt slice that failed `verify` |
+| the same after the fix of the panic, with another seed | 1,882 | 0 |
+| `--sftp --agents --disk-loss --bit-rot` | 1,493 | 0 |
