@@ -74,7 +74,7 @@ A sync that reports a conflict without cancelling its offer passed 1,000 seeds: 
 ## Directed tests
 
 `make test PASSES=format-3` runs them. A test counts as ported only if it passes, and neither it nor its helpers name a file or type of the old layout, so that it cannot pass vacuously
-on such a file. Eight tests that do were adapted by hand. The split between "not applicable" and "to do" was made by each test's subject, and not by running a rewritten script.
+on such a file. Eight tests that do were adapted or read one by one. The split between "not applicable" and "to do" was made by each test's subject, and not by running a rewritten script.
 
 | status on format 3 | count | tests, without the prefix `Test` |
 |---|---|---|
@@ -91,7 +91,7 @@ on such a file. Eight tests that do were adapted by hand. The split between "not
 | not applicable: offers have no lease files | 2 | `TakeoverLeaseExpiresAfterTheServerClockHasStopped`, `TakeoverDoesNotWaitForAHungLeaseServer` |
 | not applicable: the upgrade from format 1 to format 2 | 9 | `UpgradeThatIsKilledAtAnyRequestCanBeRepeated`, `RepeatedUpgradeStartsNoEpoch`, `PushThatAnUpgradeOvertakesIsSaved`, `HalfUpgradedPairWorksAndMaintenanceFinishesIt`, `UpgradeChangesNothingWhileAServerIsUnreachable`, `RepairGivesAnOldOrEmptyDiskTheFormatOfItsPeer`, `RepairOfACorruptFormatFileKeepsAnUpgradeThatTheCloneHasNotSeen`, `EarlyUploadInFormat2IsNotCommittedOnFormat1`, `MaintenanceReplacesAFormat1FileThatFollowsAFormat2Fence` |
 | **to do:** the property applies, but the script reads or steers the old files | 72 | `RepairEndsIfATableIsCorruptedBehindTheScrub`, `LeadersMergeIsRestoredAfterALossOnEveryServer`, `LateDeleteRemovesNoSliceThatWasCommittedAfterARestore`, `RepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged`, `NoClientLinksToASliceThatRepairCouldNotReplace`, `AuditReadsProvisionalRecordsAgainBeforeItReportsALoss`, `PushToAHealedPackIsSaved`, `BitRotInOneCopyOfAnEntryLosesNothing`, `BitRotInBothCopiesStopsEveryWriter`, `RollbackWorksOnAFullDisk`, `WritersOfOneBranchNeedALinearNumberOfEntries`, `ConflictingSyncChangesNothing`, `LateReplacementOfADerivedFileChangesNoValue`, `LazyReadSurvivesTheDeletionOfItsIndexRun`, `HalfFinishedRollbackCausesNoWarningOfCorruption`, `LeaseOfAStalledStepExpires`, `StepThatYieldsDuringAnOutageDeletesItsLease`, `RepairAdmitsADirectoryThatAnotherRepairIsCreating`, `SyncUploadsAgainARefusedPushWhoseEntryIsLost`, `RepairAdmitsADiskThatWasEmptiedAfterItsListing`, `MaintenanceRestoresAMergeWhoseParentIsInAnotherClone`, `OneOfSeveralConcurrentStepsWritesTheIndex`, `LeaseOfAKilledClientExpires`, `MaintainIgnoresTheLease`, `PushesAloneRollBackIfFileTimesNeverAdvance`, `SyncMakesAStepDueOnlyIfAServerLacksData`, `KilledLeaderDoesNotReuseItsPack`, `LeaderRestoresAMergeThatOnlyOneServerHad`, `LeaderMergesLateOffersAndStartsMaintenance`, `ConflictWithAnOfferThatIsAlsoAHeadEndsTheSync`, `SlowMergeHasFewLeaders`, `LeaderStopsOnceAnotherHasMergedItsCommit`, `LazyFetchOfCombinedSyncsReadsFewHeaders`, `LazyCloneDetectsACorruptReplyForAProvisionalSlice`, `RepairDoesNotReuseAPartWithACorruptCommit`, `ResumedPushDoesNotFlagAServerForACorruptUnreferencedPart`, `RepeatedPushIsNotUpToDateIfARepairAndARollbackOverlapItsCheck`, `NewCommitIsNotSavedIfAPartOfTheInterruptedPushIsLost`, `RepeatedPushDetectsZerosInTheLastSliceOfTheInterruptedPush`, `SyncChecksItsMergedOfferAfterAFence`, `PowerLossOfTheOnlyReachableServerIsNoLossOfData`, `SyncSucceedsAfterManyRefusedPushesAndAFence`, `RepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost`, `OnlyTheFirstSyncAfterAnInterruptedPushReadsItsUpload`, `PushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhile`, `PushIsNotSavedAfterARestoreRemovesAProvedSlice`, `PushIsNotSavedIfItsFailedAttemptHidesAShortPack`, `PushIsNotSavedAfterARestoreRemovesACommittedPart`, `PushThatIsAbandonedAfterARepairIsRolledBack`, `LateTruncateAfterARestoreRemovesNoLaterPush`, `PackIsReusedOnlyAfterAPushThatEndedInTime`, `KilledPushResumesFromItsPartsInNewPacks`, `AbandonedPushIsRolledBackIfFileTimesNeverAdvance`, `SlowPushIsNotRolledBackIfFileTimesNeverAdvance`, `RoundTripCounts`, `RoundTripCountAfterAResetDuringAnAppend`, `ReadBackOfAPushDoesNotGrowWithItsParts`, `DeadClientsLockBlocksNobody`, `LostReplyOnALinkThatStaysDownIsUnknown`, `HealingRestoresTheCommitOfALostEntry`, `HealingRestoresMissingDirectories`, `MissingCommitStaysListedDuringTheNextScrub`, `PushOfSeveralBranchesIsNotRolledBackWhileItMakesProgress`, `PushChecksThePacksThatItLinksTo`, `ListingThatOmitsAPackFileIsNoLoss`, `SyncsUseTheOtherServerDuringALongCatchUp`, `CatchUpDoesNotWaitForAHungLeaseServer`, `OfferIsNotMergedUnderOtherRules`, `UnknownFeatureAsksForAnUpgradeAndChangesNothing`, `VerifyAcceptsAPowerLossThatShortensTheLastEntry`, `VerifyAcceptsAnEntryThatIsAppendedAgainAfterAPowerLoss`, `SearchForLostHeadsAcceptsAnEntryThatVanishes` |
-| new | 5 | `CollectionDuringAPushFlagsNoServer`, `PushAfterAFetchOfItsProvisionalHeadIsDurable`, `FailedSyncOfAnyAppendLosesNoSavedPush`, `MaintenanceEndsAfterALostReplyToAnyWrite`, `SyncsEndAfterALostReplyToAnyItemOfTheOffers` |
+| new | 12 | `CollectionDuringAPushFlagsNoServer`, `PushAfterAFetchOfItsProvisionalHeadIsDurable`, `FailedSyncOfAnyAppendLosesNoSavedPush`, `MaintenanceEndsAfterALostReplyToAnyWrite`, `SyncsEndAfterALostReplyToAnyItemOfTheOffers`, `BitRotInOneByteOfAnEntryLosesNothing`, `BitRotInBothFramesOfAnEntryStopsEveryWriter`, `LateTruncateAfterAnAnnouncedRestoreLosesNoSavedPush`, `RepeatedPushIsNotSavedWithoutAnyPartOfTheInterruptedOne`, `VerifyAcceptsAPowerLossThatRemovesAProvisionalEntry`, `LateWriteOfMaintenanceChangesNoValue`, `RepeatedPushConfirmsNoDescendantThatOneServerLacks` |
 
 ### Open
 
@@ -139,16 +139,28 @@ Rates are of the schedules of that kind at the time.
 | A member returns to service while an unsaved older move that only it has lacks its slice, unlisted in `absent`; or while its data file holds another slice at the offset of the peer's side file | 0.5% of loss schedules | **open** |
 | A push that sends lost commits again links to the discarded upload, so its move reaches a missing slice, although it has every object | directed | **open** |
 | No maintenance clears a damaged unsaved slice that only one server has, so `verify` keeps failing | 1 seed | **open** |
-| A side file after a restore without `packs/` ends a command with a bare "file does not exist" | 1 seed | **open** |
+| After a restore without a directory, a command ends with a bare "file does not exist" | 1% of report schedules | **open** |
+| A repair succeeds, and `verify` in the same clone then misses a saved commit | 1 seed | **open**, not diagnosed |
+| A fetch or read reports a missing object, a push stays refused, or a workload does not end, after losses | 4 of 900 | **open**, not diagnosed |
 | After the recovery and a sync, `status` still lists a lost server | 1 seed | **open**, not diagnosed |
 | A lazy clone's push searched for the objects of its read-back for an hour, under persistent faults | 1 of 800 | **open**, not diagnosed |
 | `repair --admit` beside a stale survivor needs `--accept-loss`, which also gives up objects that other clones have | 1% of loss schedules | **open**: a question of design |
 
 ## Runs
 
-Seeds change with the protocol, so a count holds for its commit only. About 25,000 schedules ran during the port.
+Seeds change with the protocol, so a count holds for its commit only.
 
-FINALRUNS
+| kind | program | new seeds | failed |
+|---|---|---|---|
+| transient | before the last two fixes above | 2,500 | 4 |
+| transient | after those fixes | 1,000 | 0 |
+| failed fsyncs | before those fixes | 800 | 1 |
+| losses | after them | 900 | 5 |
+| reports | after them | 100, not new | 2 |
+
+Two tests of format 2 have failed since a change to the object index omitted one read, which shifts every later draw:
+`TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart` (a rollback leaves uncommitted bytes behind corrupt ones) and seed 2000000000169
+(`status` lists a healed server as lost, after a sync). Restoring the read would only restore the old draws, so both are left failing.
 
 `bkv-bench history --format 3` ran with 6 clients for 40 to 60 s of load.
 
