@@ -55,6 +55,7 @@ A test counts the bytes that are read from a store of 11 MB: 91 KB for one short
   The check of the second costs some requests for each append that has ever failed on the peer, so that part of a return grows with the history.
 - **Equal heads are not durable heads.** A second healer saw the first one's unsynced entry, and ended the repair.
 - **A repair's backward move was copied to the intact server.**
+- **A position of the old epoch counted as a loss in the new one,** if its check ended just after the snapshot had been read. That flagged a repaired server in 5 of 1,500 runs of one test, and now in none of 1,800.
 - **A backward read of a record omitted its first entry** if a range ended in the first 192 bytes. Only some lengths of author names show it.
 - The first outage benchmark took 90 s. It deleted the files of *mirrored* moves, which makes the copy look for each slice on the target first.
 

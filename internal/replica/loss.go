@@ -38,7 +38,11 @@ func (f *finding) Unwrap() error { return failure.ErrServerLost }
 // operation flags it for all clients. The evidence must have been read in the current attempt at the operation.
 func (m *Member) ReportLoss(reason commitlog.StaleReasons, format string, args ...any) error {
 	defer m.lock()()
-	found := &finding{m.directory, m.getMembership().Epoch, reason, fmt.Sprintf(format, args...)}
+	return m.addFinding(reason, fmt.Sprintf(format, args...))
+}
+
+func (m *Member) addFinding(reason commitlog.StaleReasons, message string) error {
+	found := &finding{m.directory, m.getMembership().Epoch, reason, message}
 	if m.finding == nil || reason == commitlog.StaleSyncFailure {
 		m.finding = found
 	}
@@ -50,13 +54,12 @@ func (m *Member) ReportLoss(reason commitlog.StaleReasons, format string, args .
 
 // reportLostAppend is ReportLoss for acknowledged bytes. On a member that is out of service already, it only voids the repair.
 func (m *Member) reportLostAppend(subject string, offset int64) error {
-	unlock := m.lock()
+	defer m.lock()()
 	isStale := m.staleness != nil || m.getMembership().StaleReasons != 0
-	m.hasRolledBack = m.hasRolledBack || isStale
-	if unlock(); isStale {
+	if m.hasRolledBack = m.hasRolledBack || isStale; isStale || (m.check != nil && m.check == m.outdatedCheck) {
 		return nil
 	}
-	return m.ReportLoss(commitlog.StaleLoss, "%s lacks the acknowledged bytes before offset %d", subject, offset)
+	return m.addFinding(commitlog.StaleLoss, fmt.Sprintf("%s lacks the acknowledged bytes before offset %d", subject, offset))
 }
 
 // checkRecord reports the losses that one record shows.

@@ -316,6 +316,9 @@ func (m *Member) enterEpoch() {
 	if m.hasSeenEpoch(membership.Epoch) && m.epochs[len(m.epochs)-1] != membership.Epoch && membership.StaleReasons == 0 {
 		m.finding = &finding{m.directory, membership.Epoch, commitlog.StaleLoss, "it has returned to an earlier epoch"}
 	}
+	if len(m.epochs) > 0 && m.epochs[len(m.epochs)-1] != membership.Epoch {
+		m.outdatedCheck = m.check
+	}
 	m.setEpoch(membership.Epoch)
 }
 

@@ -87,6 +87,8 @@ type Member struct {
 	isCopy bool
 	// hasRolledBack is set if a stale member has lost an append of this session's repair.
 	hasRolledBack bool
+	// outdatedCheck was running when the epoch changed, so its positions may be those of the earlier one.
+	outdatedCheck *lossCheck
 	// packDirectory is the store directory that RunOnPacks has found.
 	packDirectory string
 	clock         *clockOffset
