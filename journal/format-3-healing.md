@@ -63,7 +63,7 @@ A test counts the bytes that are read from a store of 11 MB: 91 KB for one short
 
 - A failed mirrored lookup costs several requests for each slice, as in that benchmark.
 - A sync does not wait for the holder of the copy lease. It is partial.
-- Only `repair` clears a lost, unsaved slice that an earlier move names and no head reaches.
+- Only a full `repair` lists an earlier, unsaved move as broken if no head reaches its lost slice. A return to service does not look behind the last common move.
 - Admitting a server beside a stale one needs `--accept-loss`, which also gives up the objects that only other clones have. Those can still restore them later.
 - A branch that moves back gets no `recovered/` branch for the intact values of its lost head.
 - `verify` checks a delta's checksum and base, and does not decode it. It keeps about 20 bytes in memory for each push, and 80 for each delta.
