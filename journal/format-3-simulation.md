@@ -91,7 +91,7 @@ on such a file. Eight tests that do were adapted or read one by one. The split b
 | not applicable: offers have no lease files | 2 | `TakeoverLeaseExpiresAfterTheServerClockHasStopped`, `TakeoverDoesNotWaitForAHungLeaseServer` |
 | not applicable: the upgrade from format 1 to format 2 | 9 | `UpgradeThatIsKilledAtAnyRequestCanBeRepeated`, `RepeatedUpgradeStartsNoEpoch`, `PushThatAnUpgradeOvertakesIsSaved`, `HalfUpgradedPairWorksAndMaintenanceFinishesIt`, `UpgradeChangesNothingWhileAServerIsUnreachable`, `RepairGivesAnOldOrEmptyDiskTheFormatOfItsPeer`, `RepairOfACorruptFormatFileKeepsAnUpgradeThatTheCloneHasNotSeen`, `EarlyUploadInFormat2IsNotCommittedOnFormat1`, `MaintenanceReplacesAFormat1FileThatFollowsAFormat2Fence` |
 | **to do:** the property applies, but the script reads or steers the old files | 72 | `RepairEndsIfATableIsCorruptedBehindTheScrub`, `LeadersMergeIsRestoredAfterALossOnEveryServer`, `LateDeleteRemovesNoSliceThatWasCommittedAfterARestore`, `RepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged`, `NoClientLinksToASliceThatRepairCouldNotReplace`, `AuditReadsProvisionalRecordsAgainBeforeItReportsALoss`, `PushToAHealedPackIsSaved`, `BitRotInOneCopyOfAnEntryLosesNothing`, `BitRotInBothCopiesStopsEveryWriter`, `RollbackWorksOnAFullDisk`, `WritersOfOneBranchNeedALinearNumberOfEntries`, `ConflictingSyncChangesNothing`, `LateReplacementOfADerivedFileChangesNoValue`, `LazyReadSurvivesTheDeletionOfItsIndexRun`, `HalfFinishedRollbackCausesNoWarningOfCorruption`, `LeaseOfAStalledStepExpires`, `StepThatYieldsDuringAnOutageDeletesItsLease`, `RepairAdmitsADirectoryThatAnotherRepairIsCreating`, `SyncUploadsAgainARefusedPushWhoseEntryIsLost`, `RepairAdmitsADiskThatWasEmptiedAfterItsListing`, `MaintenanceRestoresAMergeWhoseParentIsInAnotherClone`, `OneOfSeveralConcurrentStepsWritesTheIndex`, `LeaseOfAKilledClientExpires`, `MaintainIgnoresTheLease`, `PushesAloneRollBackIfFileTimesNeverAdvance`, `SyncMakesAStepDueOnlyIfAServerLacksData`, `KilledLeaderDoesNotReuseItsPack`, `LeaderRestoresAMergeThatOnlyOneServerHad`, `LeaderMergesLateOffersAndStartsMaintenance`, `ConflictWithAnOfferThatIsAlsoAHeadEndsTheSync`, `SlowMergeHasFewLeaders`, `LeaderStopsOnceAnotherHasMergedItsCommit`, `LazyFetchOfCombinedSyncsReadsFewHeaders`, `LazyCloneDetectsACorruptReplyForAProvisionalSlice`, `RepairDoesNotReuseAPartWithACorruptCommit`, `ResumedPushDoesNotFlagAServerForACorruptUnreferencedPart`, `RepeatedPushIsNotUpToDateIfARepairAndARollbackOverlapItsCheck`, `NewCommitIsNotSavedIfAPartOfTheInterruptedPushIsLost`, `RepeatedPushDetectsZerosInTheLastSliceOfTheInterruptedPush`, `SyncChecksItsMergedOfferAfterAFence`, `PowerLossOfTheOnlyReachableServerIsNoLossOfData`, `SyncSucceedsAfterManyRefusedPushesAndAFence`, `RepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost`, `OnlyTheFirstSyncAfterAnInterruptedPushReadsItsUpload`, `PushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhile`, `PushIsNotSavedAfterARestoreRemovesAProvedSlice`, `PushIsNotSavedIfItsFailedAttemptHidesAShortPack`, `PushIsNotSavedAfterARestoreRemovesACommittedPart`, `PushThatIsAbandonedAfterARepairIsRolledBack`, `LateTruncateAfterARestoreRemovesNoLaterPush`, `PackIsReusedOnlyAfterAPushThatEndedInTime`, `KilledPushResumesFromItsPartsInNewPacks`, `AbandonedPushIsRolledBackIfFileTimesNeverAdvance`, `SlowPushIsNotRolledBackIfFileTimesNeverAdvance`, `RoundTripCounts`, `RoundTripCountAfterAResetDuringAnAppend`, `ReadBackOfAPushDoesNotGrowWithItsParts`, `DeadClientsLockBlocksNobody`, `LostReplyOnALinkThatStaysDownIsUnknown`, `HealingRestoresTheCommitOfALostEntry`, `HealingRestoresMissingDirectories`, `MissingCommitStaysListedDuringTheNextScrub`, `PushOfSeveralBranchesIsNotRolledBackWhileItMakesProgress`, `PushChecksThePacksThatItLinksTo`, `ListingThatOmitsAPackFileIsNoLoss`, `SyncsUseTheOtherServerDuringALongCatchUp`, `CatchUpDoesNotWaitForAHungLeaseServer`, `OfferIsNotMergedUnderOtherRules`, `UnknownFeatureAsksForAnUpgradeAndChangesNothing`, `VerifyAcceptsAPowerLossThatShortensTheLastEntry`, `VerifyAcceptsAnEntryThatIsAppendedAgainAfterAPowerLoss`, `SearchForLostHeadsAcceptsAnEntryThatVanishes` |
-| new | 12 | `CollectionDuringAPushFlagsNoServer`, `PushAfterAFetchOfItsProvisionalHeadIsDurable`, `FailedSyncOfAnyAppendLosesNoSavedPush`, `MaintenanceEndsAfterALostReplyToAnyWrite`, `SyncsEndAfterALostReplyToAnyItemOfTheOffers`, `BitRotInOneByteOfAnEntryLosesNothing`, `BitRotInBothFramesOfAnEntryStopsEveryWriter`, `LateTruncateAfterAnAnnouncedRestoreLosesNoSavedPush`, `RepeatedPushIsNotSavedWithoutAnyPartOfTheInterruptedOne`, `VerifyAcceptsAPowerLossThatRemovesAProvisionalEntry`, `LateWriteOfMaintenanceChangesNoValue`, `RepeatedPushConfirmsNoDescendantThatOneServerLacks` |
+| new | 13 | `CollectionDuringAPushFlagsNoServer`, `PushAfterAFetchOfItsProvisionalHeadIsDurable`, `FailedSyncOfAnyAppendLosesNoSavedPush`, `MaintenanceEndsAfterALostReplyToAnyWrite`, `SyncsEndAfterALostReplyToAnyItemOfTheOffers`, `BitRotInOneByteOfAnEntryLosesNothing`, `BitRotInBothFramesOfAnEntryStopsEveryWriter`, `LateTruncateAfterAnAnnouncedRestoreLosesNoSavedPush`, `RepeatedPushIsNotSavedWithoutAnyPartOfTheInterruptedOne`, `VerifyAcceptsAPowerLossThatRemovesAProvisionalEntry`, `LateWriteOfMaintenanceChangesNoValue`, `RepeatedPushConfirmsNoDescendantThatOneServerLacks`, `ListingAcceptsADirectoryThatAPowerLossRemoves` |
 
 ### Open
 
@@ -135,11 +135,12 @@ Rates are of the schedules of that kind at the time.
 | A failed stat of a feed caused a read of negative length | 0.3% | fixed |
 | `verify` with one URL of a pair was partial; a zeroed read of `format` was a loss; a quick `verify` misreported an emptied disk | every loss schedule; 0.4%; directed | fixed |
 | **Promise 1.** A repeated push confirmed a descendant that one server lacked, or had without a note | 3 of 2,500 | fixed |
+| A listing of the records failed if a directory vanished meanwhile | 1 seed | fixed |
 | A repair failed if a power loss removed a pack between its stat and its read | 1 of 2,500 | fixed |
 | A member returns to service while an unsaved older move that only it has lacks its slice, unlisted in `absent`; or while its data file holds another slice at the offset of the peer's side file | 0.5% of loss schedules | **open** |
 | A push that sends lost commits again links to the discarded upload, so its move reaches a missing slice, although it has every object | directed | **open** |
 | No maintenance clears a damaged unsaved slice that only one server has, so `verify` keeps failing | 1 seed | **open** |
-| After a restore without a directory, a command ends with a bare "file does not exist" | 1% of report schedules | **open** |
+| After a restore without `packs/`, the write of a side file ends with a bare "file does not exist" | 1 seed | **open** |
 | A repair succeeds, and `verify` in the same clone then misses a saved commit | 1 seed | **open**, not diagnosed |
 | A fetch or read reports a missing object, a push stays refused, or a workload does not end, after losses | 4 of 900 | **open**, not diagnosed |
 | After the recovery and a sync, `status` still lists a lost server | 1 seed | **open**, not diagnosed |

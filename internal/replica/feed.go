@@ -156,6 +156,9 @@ func (m *Member) ListRecords(ctx context.Context, isTag bool) (map[commitlog.Ref
 	directories = slices.DeleteFunc(directories, func(info transport.FileInfo) bool { return !info.IsDir || len(info.Name) != 2 })
 	return records, RunParallel(ctx, directories, func(ctx context.Context, directory transport.FileInfo) error {
 		files, err := m.Client.List(ctx, path.Join(root, directory.Name))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = m.CheckDirectory(ctx) // a power loss can remove an unsynced directory
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, file := range files {

@@ -242,3 +242,18 @@ func TestRepeatedPushConfirmsNoDescendantThatOneServerLacks(t *testing.T) {
 		w.runCommand(reader, "pull, push", pullBranches(sharedBranch), pushBranch)
 	})
 }
+
+// A push creates the directory of its record without an fsync, so a power loss can remove it between two listings.
+func TestListingAcceptsADirectoryThatAPowerLossRemoves(t *testing.T) {
+	t.Setenv("BKV_TEST_FORMAT", "3")
+	runDirected(t, 1, func(w *world, _ *client) {
+		s := w.servers[0]
+		directory := s.disk.findStore() + "/heads/00"
+		s.disk[directory] = &file{isDirectory: true, hasUnsyncedEntry: true}
+		p := w.startCommand(w.addClient(), "clone")
+		listing := w.holdRequest(p, matchRequest(operationList, directory))
+		s.losePower(nil, 0)
+		w.deliverRequest(listing, delivery{})
+		w.requireSuccess(p)
+	})
+}
