@@ -48,7 +48,7 @@ func checkRepaired(ctx context.Context, m *mirror.Member, findings *mirror.Findi
 		if isAccepted, err := m.HasLossMarker(ctx, remote.AcceptedLossMarker); isAccepted || err != nil {
 			return isAccepted, err
 		}
-	} else if findings.NeedsEpoch {
+	} else if findings.NeedsEpoch && findings.GetUndescribedEpoch() >= m.GetSummary().Position.Epoch {
 		return false, nil
 	}
 	if findings.NeedsEpoch { // an upgrade and a quick repair start an epoch too, but no pass of the scrub
@@ -58,7 +58,7 @@ func checkRepaired(ctx context.Context, m *mirror.Member, findings *mirror.Findi
 		}
 		// A restore can lower the epoch.
 		_, err := m.ReadCursor(ctx, remote.ScrubCursorName, &pass)
-		if err != nil || (pass.Epoch <= findings.Epoch && pass.PassTime.Before(time.Unix(0, findings.Time))) {
+		if err != nil || (pass.Epoch <= findings.GetUndescribedEpoch() && pass.PassTime.Before(time.Unix(0, findings.Time))) {
 			return false, err
 		}
 	}

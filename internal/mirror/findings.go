@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -28,7 +29,12 @@ type Findings struct {
 	Time int64 `json:",omitzero"`
 	// NeedsEpoch is set if Objects does not describe every problem.
 	NeedsEpoch bool `json:",omitzero"`
+	// UndescribedEpoch is the Epoch of the last problem that has set NeedsEpoch. Zero means Epoch.
+	UndescribedEpoch int64 `json:",omitzero"`
 }
+
+// GetUndescribedEpoch returns the epoch after which a repair must start to end NeedsEpoch.
+func (f *Findings) GetUndescribedEpoch() int64 { return cmp.Or(f.UndescribedEpoch, f.Epoch) }
 
 // readFindings returns nil if there are none. An unreadable file gives the zero Findings.
 func readFindings(files Files, stateFileName string) *Findings {
@@ -88,11 +94,14 @@ func (s *Session) addFindings(m *Member, hashes []object.Hash, needsEpoch bool) 
 	if stored := s.ReadFindings(m); stored != nil && stored.Server == findings.Server {
 		findings.Objects = append(findings.Objects, stored.Objects...)
 		findings.Epoch, findings.NeedsEpoch = max(findings.Epoch, stored.Epoch), needsEpoch || stored.NeedsEpoch
+		if stored.NeedsEpoch && !needsEpoch {
+			findings.UndescribedEpoch = stored.GetUndescribedEpoch()
+		}
 	}
 	findings.Time = time.Now().UnixNano()
 	slices.SortFunc(findings.Objects, object.Hash.Compare)
 	if findings.Objects = slices.Compact(findings.Objects); len(findings.Objects) > maxCorruptCount {
-		findings.Objects, findings.NeedsEpoch = findings.Objects[:maxCorruptCount], true
+		findings.Objects, findings.NeedsEpoch, findings.UndescribedEpoch = findings.Objects[:maxCorruptCount], true, 0
 	}
 	encoded, _ := json.Marshal(findings) // these types always encode
 	s.writeFindings(m, encoded)
