@@ -50,5 +50,7 @@ func TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart(t *testing.T) 
 		s.hasLostData = false
 		w.requireStatus(w.startCommand(lab, "push", pushBranch), bkv.PushSaved)
 		w.runCommand(lab, "verify", verifyRemote)
+		// If the kill has torn an append to a corrupt pack, a rollback keeps those bytes until a scrub has seen the corruption.
+		w.runCommand(lab, "maintenance step", runUpkeepStep)
 	})
 }
