@@ -51,3 +51,24 @@ The draft was written before the models had finished, and their authors then rev
 - *Seals must be on both servers.* Local seals suffice once a pack belongs to one epoch, and a rollback then works during an outage.
 - *`remote gc` needs a marker for each pack.* A counter in the snapshot does the same without a check for each part.
 - *The upgrade can skip a record that has an entry.* A history takes several entries, so a repeated upgrade would have lost saved commits.
+
+## The first comparison with release 0.4
+
+Format 3 at abadb3d9 against c9f5b82, alternately and three times each, on one idle 32-core machine with two OpenSSH servers. The flags were
+`storm --packet-link standard --warm --connection-fault-rate 0.05 --packet-faults busiest --rounds 2`, and for format 3 `--format 3`. Each figure is one round's p99 in seconds.
+
+| case | 0.4 | format 3 | floor |
+|---|---|---|---|
+| 300 standard pushes of sensor data (`--corpus`, 0.55 MB stored for each) | 1.15, 1.01, 1.11, 1.04 | 0.88, 1.04, 0.78, 0.74, 0.72, 0.81 | 0.43 to 0.48 |
+| the slowest of those pushes | 1.26 | 1.16 | |
+| index bytes that all 300 read | 44 to 51 MB | 0.9 MB | |
+| 1,000 small pushes at 200 Mbit/s (`--small --pushers 1000 --link-rate 200`) | 42.3, 29.2 | 1.86, 1.40, 1.67, 1.67, 1.76 | not run |
+| the slowest of those pushes | 46.5 | 2.95 | |
+| index bytes that all 1,000 read | 1,033 and 1,451 MB | 3.1 MB | |
+
+**These are timings only.** The time limits of 85 and 110 s were too short for the checks that follow the rounds, so no run finished its comparison of the values. The output of 0.4's first run was lost to
+a time limit too, and 0.4 finished one small round in each other run. The first small round of format 3's first run was not printed. In 0.4's round of 42 s, 20 pushes were falsely `partial`. No printed round of format 3 had a failed push.
+
+The standard storm is at 1.7 times the floor, against a target of 1.25. Without faults, the second rounds took 0.70 to 0.73 s, so most of the gap is not the faults. The floor has one round trip and
+one fsync on each server, and a push has three of each. In format 3's first run, a small round without faults had a p99 of 4.8 s, with 3.6 times the usual CPU time on the servers. That may be the collapse under many
+concurrent fsyncs that the prototype showed, and is not diagnosed. Nothing was measured with 3,000 pushers, or beside git.

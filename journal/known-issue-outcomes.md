@@ -109,3 +109,11 @@ The test of an open issue is an expected failure, unless the row says otherwise.
 | A truncated last line merges as an edit | fixed | A conflict. | `TestTextThatIsTruncatedInsideALineConflicts` |
 | `log` keeps a partial line beside its complete form | fixed | A conflict. | `TestPartialRecordIsNotKeptBesideItsCompleteForm` |
 | A text merge removes a line break | fixed | The line keeps it, and `union` conflicts. | `TestMergeRemovesNoLineBreakOfAnAddedLine` |
+
+## Two failures that a shifted schedule showed
+
+An omitted read of an empty index changed every later draw of format 2's simulation, and two tests failed. Restoring the read would have hidden both.
+
+- **Seed 2000000000169, fixed.** A failed `repair` stored a finding without a problem of its own. That raised the epoch of an earlier finding, which then needed one more epoch than the repair that had healed it.
+  A finding now keeps the epoch of its undescribed problem. The seed is in `TestReportSchedules`.
+- **`TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart`, a wrong test.** A rollback keeps a torn append to a corrupt pack until a scrub has run, as documented. The test now runs one maintenance step before its final check.
