@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -10,7 +11,22 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
+
+// mkdirRecorder stores each created path that starts with prefix. A lock can be too short-lived for a listing.
+type mkdirRecorder struct {
+	transport.Transport
+	prefix string
+	paths  *sync.Map
+}
+
+func (r mkdirRecorder) Mkdir(ctx context.Context, path string) error {
+	if strings.HasPrefix(path, r.prefix) {
+		r.paths.Store(path, true)
+	}
+	return r.Transport.Mkdir(ctx, path)
+}
 
 // A rollback confirms its truncation by a replay from the lock's lengths and record offset. That replay must include each
 // entry that has extended the pack, also that of another copy of the clone.
@@ -25,11 +41,8 @@ func TestLockOfACopiedClonePrecedesThePushesOfTheOtherCopy(t *testing.T) {
 	SaveNewCommit(t, original, "third")
 
 	var lockPaths sync.Map
-	hooked := servers.WithAppendHook(0, func(string, []byte) error {
-		for _, path := range servers.GlobFiles(0, "locks/"+packID+"-*") {
-			lockPaths.Store(path, true)
-		}
-		return nil
+	hooked := servers.WithTransport(0, func(inner transport.Transport) transport.Transport {
+		return mkdirRecorder{inner, "locks/" + packID + "-", &lockPaths}
 	})
 	copied := MustReturn(bkv.Open(directory, hooked.Options))
 	defer func() { MustSucceed(copied.Close()) }()
