@@ -328,3 +328,47 @@ A claim is accepted only if two histories that need different results cannot be 
 | UF5 | Not accepted | The export cannot see the write at that instant. But it can keep the replaced file until the next export, which can compare and report it. The note itself names an unused exchange on macOS. |
 | XV5 | Not accepted | No two histories are given. bkv's own retries can use up the reserve, and nobody has ruled out a fence that needs no space. |
 | KB27 | Not accepted | Its own note describes a fix, and format 3 writes fragments. |
+
+## Selected changes up to 9021c7f
+
+A model that wrote none of these changes reviewed them at 9021c7f.
+
+| test | change | evidence | verdict |
+|---|---|---|---|
+| `TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart` (9021c7f) | One maintenance step precedes the final check for uncommitted bytes. | The old test fails with 2,374 bytes in a corrupt pack, of which 2,035 are committed. The new one passes. | Needed, and as strict as the manual. Release 0.4 already documents that a rollback keeps those bytes until a scrub. The push and `verify` precede the step, so the step cannot hide a flagged server. The final check is unchanged, and shows that the step removes the bytes. |
+| `TestNewURLMustHaveWhatTheOldOneHasAcknowledged` (08b52ce) | Replaced by `TestWhatOneURLHasAcknowledgedIsNoLossAtAnother`. | The replacement passes. | Needed, and right. The old test contradicted docs/fetching.md of release 0.4. The replacement still expects `ErrServerLost`, for a rollback at the new URL, and checks that the new URL inherits no head. |
+| `TestCostsDoNotFollowTheFleet`, an idle update of the indexes (9ed68c7) | The limit was 16 KiB, and is 10 KiB plus 32 bytes for each branch. | 13,494 bytes with 200 branches, and 77,204 with 3,000. | **Weaker.** The old limit found a cost that follows the fleet, and the new one permits that cost. Only `maxSliceLimit` bounds it, at about 220 KB for each server by calculation. The default size did not need the change. |
+| The same test, a read in a clone that has fetched the burst (8bd131f) | The limit was twice the bytes of a read before the burst, about 41 KB, and is 64 KiB. | With the old limit, 10 of 10 runs pass, at 32,862 to 38,084 bytes. | **Weaker, and not needed at 9021c7f.** The commit does not mention the change. The margin of the old limit is small, but that limit should return. |
+| `TestEveryFaultAtEveryRequest` (4d718e5) | By default, one scenario on a pair and a fixed eighth of the other cases. | One run with `-all-faults` passes in 46 s on 2 cores. | **Weaker, and not needed for correctness.** Neither CI nor the Makefile passes the flag, and the sample depends only on names, so the same cases never run. One pass of CI should run all cases. |
+| `TestLongCatchUpDoesNotDelayTheOtherServer` (31419ad) | Expects `saved` and the head on both servers, instead of `partial` within 90 s. | It passes. | Right for the changed design, which has no limit on the copy. The result is checked more strictly, and the fault and the check after 10 s are unchanged. Nothing bounds the duration of the push now. |
+
+### Ending a finding (2faf5b0)
+
+By reading, the change adds no new way to end a finding that still holds. A later problem with an object, or an empty list of problems, no longer raises the epoch
+that an earlier problem without an object needs. That earlier problem ends under the condition that would apply had the later one not been stored.
+Each stored object is read again, the marker of an unrepaired loss still keeps the finding, and a new problem without an object or an overflow of the list resets the epoch.
+`TestReportSchedules` passes. The change has no directed test, so only a seed's draws cover it.
+
+One older gap remains, which was not reproduced: `checkRepaired` accepts a scrub pass that has begun in a later epoch, and does not read `IsComplete`.
+After a quick repair or an upgrade, a routine pass that has not reached the corruption could thus end a finding without an object.
+
+### Ports to format 3
+
+By reading the diffs of the tests and fixtures, 54bf831, 448807f, 08b52ce, e0da748, f816d7c, 2adcb13, de8d2e7, e0ceb52, a45775c and 751a661 weaken no expectation of formats 1 and 2.
+Each different expectation depends on format 3. Three setups differ in the older formats too:
+
+- 751a661: two tests corrupt the pack of the head's upload, instead of the first file in `packs`.
+- de8d2e7: one test empties a disk by `ReplaceDisk`.
+- 08b52ce: `AppendDanglingHead` builds the same entry by `AppendUpdate`.
+
+In format 3, `ExpectRepair` always admits, and so does a directed simulation after a loss. Those tests cannot notice a needless demand for `--admit`.
+
+### Not reviewed
+
+- Every change of a test after 066d768 that this section does not name, and every commit after 9021c7f.
+- The product code of the ten ports, including `ChangeURLs` and `ReadSavedState` in 08b52ce.
+- Whether the ports' expectations of format 3 are right, including the changed mutation in 751a661.
+- The ported tests were not run, and traces of the simulation were not compared.
+- `isDistinctFault` (3b546c1), which also omits cases of `TestEveryFaultAtEveryRequest`.
+- Whether the limit of 8bd131f was needed at that commit, and whether `TestReportSchedules` fails without 2faf5b0.
+- No mutation of the product was run against any of these tests.
