@@ -72,3 +72,7 @@ a time limit too, and 0.4 finished one small round in each other run. The first 
 The standard storm is at 1.7 times the floor, against a target of 1.25. Without faults, the second rounds took 0.70 to 0.73 s, so most of the gap is not the faults. The floor has one round trip and
 one fsync on each server, and a push has three of each. In format 3's first run, a small round without faults had a p99 of 4.8 s, with 3.6 times the usual CPU time on the servers. That may be the collapse under many
 concurrent fsyncs that the prototype showed, and is not diagnosed. Nothing was measured with 3,000 pushers, or beside git.
+
+Two later single rounds of the standard storm, at afbc4afe and beside another load, did finish their checks: 30,000 values were on both servers, with a p99 of 1.05 s in format 2 and 0.83 s in format 3.
+
+An update of the index with nothing to do still follows the fleet: it reads 13 KB among 200 branches, and 77 KB among 3,000. Its test's limit permits that.

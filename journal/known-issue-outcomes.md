@@ -117,3 +117,8 @@ An omitted read of an empty index changed every later draw of format 2's simulat
 - **Seed 2000000000169, fixed.** A failed `repair` stored a finding without a problem of its own. That raised the epoch of an earlier finding, which then needed one more epoch than the repair that had healed it.
   A finding now keeps the epoch of its undescribed problem. The seed is in `TestReportSchedules`.
 - **`TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart`, a wrong test.** A rollback keeps a torn append to a corrupt pack until a scrub has run, as documented. The test now runs one maintenance step before its final check.
+
+## The check on real sensor data
+
+At afbc4afe, on format 2 over OpenSSH: a storm of 300 warm pushes with connection faults lost none of 30,000 values. `history --sftp --agents --disk-loss --bit-rot --corpus` (seed 5999687)
+had 2,912 operations and no violation.

@@ -71,7 +71,7 @@ func TestCostsDoNotFollowTheFleet(t *testing.T) {
 	expectAtMost(t, "the same after a burst of other pushes", lab.getReceivedBytes(), quietBytes)
 	analyst.mustFetch("*")
 	analyst.export(head, "calibration")
-	expectAtMost(t, "the same in a clone that has fetched the burst", analyst.getReceivedBytes(), 64<<10)
+	expectAtMost(t, "the same in a clone that has fetched the burst", analyst.getReceivedBytes(), 2*quietBytes)
 	counters, _ = f.updateIndexes(indexer.Options{})
 	expectAtMost(t, "bytes for each push to index the burst on both servers", counters.IndexBytes/int64(getFleetSize()), 16<<10)
 }
