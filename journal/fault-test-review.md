@@ -372,3 +372,6 @@ In format 3, `ExpectRepair` always admits, and so does a directed simulation aft
 - `isDistinctFault` (3b546c1), which also omits cases of `TestEveryFaultAtEveryRequest`.
 - Whether the limit of 8bd131f was needed at that commit, and whether `TestReportSchedules` fails without 2faf5b0.
 - No mutation of the product was run against any of these tests.
+
+The change of `TestLockOfACopiedClonePrecedesThePushesOfTheOtherCopy` was reviewed by reading, and accepted: a lock is created beside the appends, so a listing could miss it. As that review asked, only a lock whose creation succeeds counts.
+The limit of `TestCostsDoNotFollowTheFleet` is restored, and CI runs every case of `TestEveryFaultAtEveryRequest`.

@@ -22,10 +22,11 @@ type mkdirRecorder struct {
 }
 
 func (r mkdirRecorder) Mkdir(ctx context.Context, path string) error {
-	if strings.HasPrefix(path, r.prefix) {
+	err := r.Transport.Mkdir(ctx, path)
+	if err == nil && strings.HasPrefix(path, r.prefix) {
 		r.paths.Store(path, true)
 	}
-	return r.Transport.Mkdir(ctx, path)
+	return err
 }
 
 // A rollback confirms its truncation by a replay from the lock's lengths and record offset. That replay must include each
