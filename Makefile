@@ -53,6 +53,7 @@ lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	go vet ./...
 	golangci-lint run ./...
+	promtool test rules deploy/bkv-alerts_test.yml
 
 demo: build
 	bin/bkv-bench demo

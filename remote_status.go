@@ -47,8 +47,9 @@ type Usage struct {
 	// and after the end of the object index. Maintenance keeps both at a few KiB.
 	CheckpointLagBytes int64 `json:"checkpoint_lag_bytes"`
 	IndexLagBytes      int64 `json:"index_lag_bytes"`
-	// FreeBytes is the space that the server's file system has left. Only a remote of format 3 on SFTP or a local disk reports it.
-	FreeBytes int64 `json:"free_bytes,omitempty"`
+	// FreeBytes is the space that the server's file system has left of TotalBytes. It is nil for an HTTP server.
+	FreeBytes  *int64 `json:"free_bytes,omitempty"`
+	TotalBytes int64  `json:"total_bytes,omitempty"`
 }
 
 // RepairProgress is the progress of replication and scrubbing on one server.

@@ -64,8 +64,9 @@ type Usage struct {
 	// CheckpointLagBytes and IndexLagBytes are the bytes of the log of pushes that no checkpoint, and no object index, covers yet.
 	CheckpointLagBytes int64
 	IndexLagBytes      int64
-	// FreeBytes is the space that the server's file system has left, or 0 if the server does not say.
-	FreeBytes int64
+	// FreeBytes is the space that the server's file system has left of TotalBytes, or nil if the server does not say.
+	FreeBytes  *int64
+	TotalBytes int64
 }
 
 // RepairProgress says how far the maintenance that keeps two verified copies has come on one server.

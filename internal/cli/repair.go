@@ -176,8 +176,8 @@ func (a *app) printServerStatus(server bkv.ServerStatus) {
 	a.printf("  %s, %s in %s, epoch %d, format %d\n", formatCount(server.RefCount, "ref"),
 		formatBytes(server.CommittedBytes), formatCount(server.PackCount, "pack"), server.Epoch, server.Format)
 	a.printf("  %s (%d stale), %s uncommitted\n", formatCount(server.LockCount, "lock"), server.StaleLockCount, formatBytes(server.UncommittedBytes))
-	if server.FreeBytes > 0 {
-		a.printf("  %s free\n", formatBytes(server.FreeBytes))
+	if server.FreeBytes != nil {
+		a.printf("  %s free\n", formatBytes(*server.FreeBytes))
 	}
 	a.printRepairProgress(server)
 	a.printf("  the checkpoint is %s behind the length record, and the object index %s\n",

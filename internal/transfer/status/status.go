@@ -212,7 +212,9 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 		return usage, err
 	}
 	space, err := m.Client.ReadSpace(ctx)
-	usage.FreeBytes = space.FreeBytes
+	if space.TotalBytes > 0 {
+		usage.FreeBytes, usage.TotalBytes = &space.FreeBytes, space.TotalBytes
+	}
 	return usage, err
 }
 
