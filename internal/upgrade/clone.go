@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
@@ -9,67 +10,115 @@ import (
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/backend/format3"
-	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
 // Protocol is format 3 for a clone that may have known the remote in an earlier format. What the clone has stored about that
 // stays valid until ConvertClone has carried it over.
 type Protocol struct{ format3.Protocol }
 
+// cloneMarker is the JSON of a file in the clone.
+type cloneMarker struct {
+	// IsConverted is set once the old state has been carried over, or its remote has been removed.
+	IsConverted bool `json:",omitzero"`
+	// URLs are those under which the old state is stored, if the remote's URLs have changed since.
+	URLs []string `json:",omitempty"`
+}
+
 // ReadSeenState implements backend.Protocol.
 func (p Protocol) ReadSeenState(config backend.Config) (backend.SeenState, error) {
-	return p.selectState(config).ReadSeenState(config)
+	if state, err := readOldState(config); state != nil || err != nil {
+		return state.GetSeenState(), err
+	}
+	return p.Protocol.ReadSeenState(config)
 }
 
 // ReadSavedState implements backend.Protocol.
 func (p Protocol) ReadSavedState(ctx context.Context, config backend.Config) (backend.SavedState, error) {
-	return p.selectState(config).ReadSavedState(ctx, config)
+	if state, err := readOldState(config); err != nil {
+		return backend.SavedState{}, err
+	} else if state != nil {
+		return state.GetSavedState(ctx, config.Local, config.URLs)
+	}
+	return p.Protocol.ReadSavedState(ctx, config)
 }
 
 // ChangeURLs implements backend.Protocol.
-func (p Protocol) ChangeURLs(ctx context.Context, config backend.Config, next []string) (backend.URLChange, error) {
-	change, err := p.Protocol.ChangeURLs(ctx, config, next)
-	if err == nil && !readOldRepository(config).IsZero() {
-		change, err = legacy.Protocol{}.ChangeURLs(ctx, config, next)
+func (p Protocol) ChangeURLs(ctx context.Context, config backend.Config, next []string) (change backend.URLChange, _ error) {
+	state, err := readOldState(config)
+	if err != nil {
+		return change, err
+	} else if state == nil {
+		return p.Protocol.ChangeURLs(ctx, config, next)
 	}
-	if err == nil && len(next) == 0 { // the name may be used for a remote of an earlier format
-		err = config.Files.WriteFile(getMarkerName(config), nil, true)
+	previous := state.GetSeenState()
+	if previous.ServerCount == 1 && len(next) == 2 {
+		return change, backend.NewSingleServerError(config.URLs[0])
+	}
+	marker := readMarker(config)
+	if marker.IsConverted = len(next) == 0; marker.URLs == nil {
+		marker.URLs = config.URLs
+	}
+	if err := writeMarker(config, marker); err != nil {
+		return change, err
+	}
+	if change, err = p.Protocol.ChangeURLs(ctx, config, next); err == nil {
+		config.URLs, change.Previous = next, previous
+		change.Next, err = p.ReadSeenState(config)
 	}
 	return change, err
 }
 
-func (p Protocol) selectState(config backend.Config) backend.Protocol {
-	if readOldRepository(config).IsZero() {
-		return p.Protocol
-	}
-	return legacy.Protocol{}
-}
-
-// getMarkerName returns the name of a file that is not empty once ConvertClone has ended.
 func getMarkerName(config backend.Config) string {
 	return fmt.Sprintf("upgraded-%s", codec.ComputeDigest([]byte(config.Name)))
 }
 
-// readOldRepository returns the ID of the remote in the state of an earlier format, or zero if there is none to carry over.
-func readOldRepository(config backend.Config) codec.ID {
-	if config.Files == nil {
-		return codec.ID{}
-	} else if marker, _ := config.Files.ReadFile(getMarkerName(config)); len(marker) > 0 {
-		return codec.ID{}
+func readMarker(config backend.Config) (marker cloneMarker) {
+	data, _ := config.Files.ReadFile(getMarkerName(config))
+	_ = json.Unmarshal(data, &marker) // an outdated or lost state makes no result wrong
+	return marker
+}
+
+func writeMarker(config backend.Config, marker cloneMarker) error {
+	data, _ := json.Marshal(marker) // no field can fail
+	return config.Files.WriteFile(getMarkerName(config), data, true)
+}
+
+// readOldState returns the state for each of config.URLs, or nil if there is none to carry over. A new URL has the seen heads of the
+// one that it replaces only if the other URL has stayed. Otherwise it may be that of a copy, which has lost nothing by lacking them.
+func readOldState(config backend.Config) (oldformat.CloneState, error) {
+	if config.Files == nil || len(config.URLs) == 0 {
+		return nil, nil
 	}
-	states, _ := mirror.ReadStates(config.Files, config.Name, config.URLs) // a lost state makes no result wrong
-	for _, state := range states {
-		if !state.Format.IsZero() {
-			return codec.ID(state.Format.Repository)
+	marker := readMarker(config)
+	if marker.IsConverted {
+		return nil, nil
+	} else if marker.URLs == nil {
+		marker.URLs = config.URLs
+	}
+	stored, err := oldformat.ReadCloneState(config.Files, config.Name, marker.URLs)
+	if err != nil || stored.GetRepository().IsZero() {
+		return nil, err
+	}
+	states := make(oldformat.CloneState, len(config.URLs))
+	for index, url := range config.URLs {
+		own, other := slices.Index(marker.URLs, url), slices.Index(marker.URLs, config.URLs[len(states)-1-index])
+		switch replaced := stored[min(index, len(stored)-1)]; {
+		case own >= 0:
+			states[index] = stored[own]
+		case other >= 0 && len(stored) == 2:
+			states[index] = stored[1-other]
+		default:
+			states[index] = oldformat.ServerState{Format: replaced.Format, SavedAt: replaced.SavedAt, DeferredAncestors: replaced.DeferredAncestors}
+			states[index].Format.Repository = stored.GetRepository()
 		}
 	}
-	return codec.ID{}
+	return states, nil
 }
 
 // ConvertClone precedes an operation. In the first exclusive session of format 3, it carries over which heads are saved, which pushes
@@ -81,15 +130,12 @@ func ConvertClone(ctx context.Context, session backend.Session) error {
 		return nil
 	}
 	s, config := current.Session, current.Config
-	repository := readOldRepository(config)
-	if repository.IsZero() {
-		return nil
-	}
-	seen, err := legacy.Protocol{}.ReadSeenState(config)
-	if err != nil {
+	old, err := readOldState(config)
+	if old == nil {
 		return err
 	}
-	saved, err := legacy.Protocol{}.ReadSavedState(ctx, config)
+	repository, seen := old.GetRepository(), old.GetSeenState()
+	saved, err := old.GetSavedState(ctx, config.Local, config.URLs)
 	if err != nil {
 		return err
 	}
@@ -121,12 +167,17 @@ func ConvertClone(ctx context.Context, session backend.Session) error {
 			s.State.CommonHeads[name] = head
 		}
 	}
+	for _, state := range old {
+		for _, head := range state.LostHeads {
+			s.State.MissingHeads[head.Name] = head.Commit
+		}
+	}
 	maps.Copy(s.State.DeferredAncestors, saved.DeferredAncestors)
 	s.State.SavedAt, s.State.SentCommits = saved.SavedAt, seen.SentCommits
 	if err := s.SaveState(true); err != nil {
 		return err
 	}
-	return config.Files.WriteFile(getMarkerName(config), []byte("done"), true)
+	return writeMarker(config, cloneMarker{IsConverted: true})
 }
 
 // findSeenMoves records as seen the move on m to each of heads that the clone has.

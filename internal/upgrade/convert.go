@@ -10,13 +10,11 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/reuse"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
 // maxBatchCount bounds the slices that are read ahead.
@@ -81,7 +79,7 @@ func (c *converter) convertHistories(ctx context.Context) error {
 		}
 	}
 	if isCorruption(err) {
-		err = failure.Errorf(failure.ErrCorrupt, "cannot convert commit %.12s of %s: %v; run `bkv repair`", pending[0].Head, pending[0].name, err)
+		err = failure.Errorf(failure.ErrCorrupt, "cannot convert commit %.12s of %s: %v; %s", pending[0].Head, pending[0].name, err, repairAdvice)
 	}
 	return cmp.Or(c.flushAll(ctx), err)
 }
@@ -180,21 +178,18 @@ func (c *converter) convertUpload(ctx context.Context, source oldSlice) (err err
 	if err != nil {
 		return err
 	}
-	header := slice.Header{ReusePaths: map[codec.ID]reuse.Path{}}
-	for commit, path := range old.ReusePaths {
-		header.ReusePaths[codec.ID(commit)] = path
-	}
-	for _, dependency := range old.ListCommitLinks() {
-		link, err := c.convertCommit(ctx, codec.ID(dependency.Commit), oldSlice{dependency.Slice, source.server})
-		if isCorruption(err) && c.omitsLost && c.isLost[codec.ID(dependency.Commit)] {
+	header := slice.Header{ReusePaths: old.ReusePaths}
+	for _, dependency := range old.Dependencies {
+		link, err := c.convertCommit(ctx, dependency.Commit, oldSlice{dependency.Slice, source.server})
+		if isCorruption(err) && c.omitsLost && c.isLost[dependency.Commit] {
 			continue // a recovered branch has the ancestors of the lost commit
 		} else if err != nil {
 			return err
 		}
 		header.Links = append(header.Links, *link)
-		header.Links[len(header.Links)-1].Commit = codec.ID(dependency.Commit)
+		header.Links[len(header.Links)-1].Commit = dependency.Commit
 	}
-	parts, err := c.convertParts(ctx, source.server, old.ListParts())
+	parts, err := c.convertParts(ctx, source.server, old.Parts)
 	if err != nil {
 		return err
 	}
@@ -206,7 +201,7 @@ func (c *converter) convertUpload(ctx context.Context, source oldSlice) (err err
 }
 
 // convertParts returns the new slice for each of parts, which are on s.
-func (c *converter) convertParts(ctx context.Context, s *server, parts []lengthlog.Slice) (results []converted, _ error) {
+func (c *converter) convertParts(ctx context.Context, s *server, parts []oldformat.Slice) (results []converted, _ error) {
 	for remaining := parts; len(remaining) > 0; {
 		var batch readBatch
 		for ; len(remaining) > 0 && !batch.isFull(c.batchSize); remaining = remaining[1:] {
@@ -255,7 +250,7 @@ var errCorruptSlice = failure.Errorf(failure.ErrCorrupt, "a slice is corrupt")
 
 func newCorruption(source oldSlice, format string, args ...any) error {
 	return failure.Errorf(errCorruptSlice, "%s: the slice at offset %d of %s is unusable: "+format,
-		append([]any{source.server.URL, source.DataOffset, remote.GetDataPath(source.Pack)}, args...)...)
+		append([]any{source.server.URL, source.DataOffset, source.GetDataPath()}, args...)...)
 }
 
 func isCorruption(err error) bool { return errors.Is(err, errCorruptSlice) }

@@ -1,10 +1,10 @@
 package upgrade
 
 import (
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
 // maxTime, the end of the year 9999, bounds the times in entries, so that their sums cannot overflow.
@@ -29,16 +29,16 @@ type logClock struct {
 	// unbounded are the arrivals without an upper bound, in record order.
 	unbounded []*arrival
 	// byReceipt has the arrivals that expect a receipt, by the nonces of their prompt receipts.
-	byReceipt map[lengthlog.ID]*arrival
+	byReceipt map[codec.ID]*arrival
 }
 
 // boundClocks returns the time of a commit entry if its two clocks agree or it has only one, and otherwise both times.
-func boundClocks(record *lengthlog.Record) (earliest, latest int64) {
-	annotation, _ := remote.DecodeAnnotation(record.Push)
+func boundClocks(record *oldformat.Record) (earliest, latest int64) {
+	annotation, _ := oldformat.DecodeAnnotation(record.Push)
 	return spanClocks(record.Time, annotation)
 }
 
-func spanClocks(clientTime int64, annotation remote.Annotation) (earliest, latest int64) {
+func spanClocks(clientTime int64, annotation oldformat.Annotation) (earliest, latest int64) {
 	clientTime, offset := min(clientTime, maxTime), annotation.ClockOffset
 	if !annotation.HasClockOffset || max(offset, -offset) <= replica.MaxClockSkew {
 		return clientTime, clientTime
@@ -47,16 +47,16 @@ func spanClocks(clientTime int64, annotation remote.Annotation) (earliest, lates
 }
 
 // addRecord takes the next record, and returns its arrival if it is an accepted entry. Later records may bound that.
-func (c *logClock) addRecord(record *lengthlog.Record, isAccepted bool) *arrival {
-	if prompt := c.byReceipt[record.Nonce]; prompt != nil && record.Kind == lengthlog.KindBarrier {
+func (c *logClock) addRecord(record *oldformat.Record, isAccepted bool) *arrival {
+	if prompt := c.byReceipt[record.Nonce]; prompt != nil && record.Kind == oldformat.KindBarrier {
 		delete(c.byReceipt, record.Nonce)
 		c.boundArrivals(prompt.end, prompt.stamp)
 		prompt.latest = prompt.stamp
 	}
-	if record.Kind != lengthlog.KindCommit || record.Void {
+	if record.Kind != oldformat.KindCommit || record.Void {
 		return nil
 	}
-	annotation, _ := remote.DecodeAnnotation(record.Push)
+	annotation, _ := oldformat.DecodeAnnotation(record.Push)
 	earliest, latest := spanClocks(record.Time, annotation)
 	if annotation.HasClockOffset {
 		// Its author had read the record up to there.
@@ -67,18 +67,18 @@ func (c *logClock) addRecord(record *lengthlog.Record, isAccepted bool) *arrival
 	if !isAccepted || len(record.Updates) == 0 {
 		return nil
 	}
-	origin := remote.GetOrigin(record)
+	origin := oldformat.GetOrigin(record)
 	next := &arrival{author: origin.Author, isGuess: !origin.HasClockOffset, end: record.End, stamp: latest}
 	next.earliest, _ = spanClocks(origin.Time, origin.Annotation)
 	if (earliest != latest || next.isGuess) && !origin.IsReplayed {
 		next.earliest = max(next.earliest, c.confirmedTime)
 	}
 	c.unbounded = append(c.unbounded, next)
-	if annotation.HasClockOffset && remote.ExpectsReceipt(record.Nonce) {
+	if annotation.HasClockOffset && oldformat.ExpectsReceipt(record.Nonce) {
 		if c.byReceipt == nil {
-			c.byReceipt = map[lengthlog.ID]*arrival{}
+			c.byReceipt = map[codec.ID]*arrival{}
 		}
-		for _, nonce := range remote.ListReceiptNonces(record.Nonce, remote.ReceiptPrompt) {
+		for _, nonce := range oldformat.ListReceiptNonces(record.Nonce, oldformat.ReceiptPrompt) {
 			c.byReceipt[nonce] = next
 		}
 	}

@@ -7,17 +7,19 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
-var errUnusableHistory = failure.Errorf(failure.ErrServerLost, "%q shows a loss of data, or is corrupt; run `bkv repair`", remote.LengthsPath)
+// repairAdvice names the last release that can write the old formats.
+const repairAdvice = "run `bkv repair` with release 0.4"
+
+var errUnusableHistory = failure.Errorf(failure.ErrServerLost, "it is stale, or %q has lost an entry; %s", oldformat.LengthsPath, repairAdvice)
 
 // oldSlice is a slice of format 1 or 2 on one server.
 type oldSlice struct {
-	lengthlog.Slice
+	oldformat.Slice
 	server *server
 }
 
@@ -55,7 +57,7 @@ type history struct {
 	acceptedLosses []loss.Entry
 	// packBytes is the size of the committed slices, and tableBytes that of their tables.
 	packBytes, tableBytes int64
-	summary               lengthlog.Summary
+	replay                *oldformat.Replay
 	isFenced              bool
 	// err is set if the server is out of service, or if the record has lost an entry.
 	err error
@@ -65,8 +67,9 @@ type history struct {
 type historyScan struct {
 	*history
 	server *server
-	tables lengthlog.Tables
 	clock  logClock
+	// unfenced is the state before the first fence.
+	unfenced oldformat.Summary
 	// comparedCount is the number of moves up to the last entry that has compared the servers.
 	comparedCount int
 	// datedLossCount is the number of losses that have their time.
@@ -74,72 +77,65 @@ type historyScan struct {
 }
 
 // readHistory reads the whole length record. It starts from the beginning each time, since a power loss can have removed entries.
-func (s *server) readHistory(ctx context.Context) (err error) {
-	s.history = nil // two would double the memory
-	scan := historyScan{history: &history{refs: map[string][]*move{}}, server: s, tables: lengthlog.NewTables()}
-	if scan.acceptedLosses, _, err = s.old.ReadLosses(ctx, 0); err != nil {
+func (s *server) readHistory(ctx context.Context) error {
+	acceptedLosses, isUnlisted, err := s.old.ReadLosses(ctx)
+	if err != nil {
 		return err
 	}
-	var replay lengthlog.Replay
-	for visitedCount, hasMore := 0, true; hasMore && !scan.isFenced; {
-		data, err := s.old.ReadLengths(ctx, replay.GetLength(), remote.ReadWindow)
-		if err != nil {
+	var scan *historyScan
+	// A release that ignores entry copies may have healed the record without them.
+	for _, usesCopies := range []bool{true, false} {
+		s.history = nil // two would double the memory
+		scan = &historyScan{history: &history{refs: map[string][]*move{}, acceptedLosses: acceptedLosses}, server: s}
+		if scan.replay, err = s.old.ReplayLengths(ctx, usesCopies, scan.addRecord); err != nil {
 			return err
+		} else if scan.isFenced {
+			scan.replay.Summary = scan.unfenced
 		}
-		replay.Feed(data)
-		for hasMore = len(data) == remote.ReadWindow; visitedCount < len(replay.Records) && !scan.isFenced; visitedCount++ {
-			scan.addRecord(&replay.Records[visitedCount])
+		if !scan.replay.IsDamaged {
+			break
 		}
-		// Later entries quote positions in the last window, and so reveal the loss of any earlier entry.
-		discardedCount := replay.CountRecordsBefore(replay.GetLength() - remote.ReadWindow)
-		replay.Discard(discardedCount)
-		visitedCount -= discardedCount
 	}
-	if scan.summary.IsStale() || scan.summary.DamageOffset != 0 || scan.summary.Position.Epoch == 0 {
+	if summary := scan.replay.Summary; summary.IsStale() || summary.IsDamaged || summary.Position.Epoch == 0 {
 		scan.err = errUnusableHistory
+	} else if isUnlisted {
+		scan.err = failure.Errorf(failure.ErrCorrupt, "its accepted losses are not listed; run `bkv repair --accept-loss` with release 0.4")
 	}
 	scan.dateLosses(s.environment.Now().Unix())
 	restoreTime, isRestored, err := s.old.FindUnrecordedRestore(ctx)
-	if isRestored {
+	if s.history = scan.history; isRestored {
 		scan.losses = append(scan.losses, commitlog.Loss{UnixTime: restoreTime})
-	}
-	if s.history = scan.history; err != nil || len(scan.acceptedLosses) > 0 {
-		return err
-	}
-	// Releases before 0.4 have not listed what they gave up.
-	hasMarker, err := s.old.HasLossMarker(ctx, remote.AcceptedLossMarker)
-	if hasMarker {
-		scan.err = failure.Errorf(failure.ErrCorrupt, "its accepted losses are not listed; run `bkv repair --accept-loss`")
 	}
 	return err
 }
 
-func (h *historyScan) addRecord(record *lengthlog.Record) {
-	if h.isFenced = record.Kind == lengthlog.KindEpoch && record.Nonce == fenceNonce && !record.Void; h.isFenced {
-		return
+// addRecord returns false at the first fence.
+func (h *historyScan) addRecord(record *oldformat.Record) bool {
+	if h.isFenced = record.Kind == oldformat.KindEpoch && record.Nonce == fenceNonce && !record.Void; h.isFenced {
+		h.unfenced = record.Before
+		return false
 	}
-	h.addLoss(remote.GetLossMarker(h.summary, record))
-	h.summary = record.After
-	outcome := h.tables.Apply(record)
-	arrived := h.clock.addRecord(record, outcome == lengthlog.Accepted)
-	if outcome == lengthlog.Voided {
-		return
+	h.addLoss(oldformat.GetLossMarker(record))
+	outcome := record.Outcome
+	arrived := h.clock.addRecord(record, outcome == oldformat.Accepted)
+	if outcome == oldformat.Voided {
+		return true
 	}
 	_, latest := boundClocks(record)
 	h.dateLosses(latest)
 	for _, next := range record.Slices {
 		h.packBytes, h.tableBytes = h.packBytes+next.GetSize(), h.tableBytes+next.TableLength
-		if strings.HasPrefix(record.Author, lengthlog.CopyAuthor) {
+		if strings.HasPrefix(record.Author, oldformat.CopyAuthor) {
 			h.repairSlices = append(h.repairSlices, oldSlice{next, h.server})
 		}
 		if len(h.acceptedLosses) > 0 && record.Epoch > 1 {
 			h.laterSlices = append(h.laterSlices, oldSlice{next, h.server})
 		}
 	}
-	origin, order := remote.GetOrigin(record), int64(len(h.moves)+1)
+	origin, order := oldformat.GetOrigin(record), int64(len(h.moves)+1)
 	for _, update := range record.Updates {
 		next, earlier := holder{update.Head, oldSlice{update.Slice, h.server}}, h.refs[update.Name]
-		if outcome != lengthlog.Accepted || len(earlier) > 0 && earlier[len(earlier)-1].Head == update.Head {
+		if outcome != oldformat.Accepted || len(earlier) > 0 && earlier[len(earlier)-1].Head == update.Head {
 			h.otherHolders = append(h.otherHolders, next)
 			continue
 		}
@@ -149,17 +145,18 @@ func (h *historyScan) addRecord(record *lengthlog.Record) {
 	if origin.HasComparedServers() {
 		h.comparedCount = len(h.moves)
 	}
+	return true
 }
 
-// addLoss adds what marker, a result of remote.GetLossMarker, says about pushes that the record may lack.
+// addLoss adds what marker, a result of oldformat.GetLossMarker, says about pushes that the record may lack.
 func (h *historyScan) addLoss(marker string) {
 	if marker == "" {
 		return
 	}
-	restoreTime, _ := remote.ParseRestoreTime(marker)
-	h.losses = append(h.losses, commitlog.Loss{UnixTime: restoreTime, HadIntactPeer: marker == remote.RestoreMarker})
+	restoreTime := oldformat.ParseRestoreTime(marker)
+	h.losses = append(h.losses, commitlog.Loss{UnixTime: restoreTime, HadIntactPeer: marker == oldformat.RestoreMarker})
 	// A push that has not reached the other server could not notice the loss, and so may have followed it.
-	for ; marker == remote.RestoreMarker && h.server.format.Count == 2 && h.comparedCount < len(h.moves); h.comparedCount++ {
+	for ; marker == oldformat.RestoreMarker && h.server.format.Count == 2 && h.comparedCount < len(h.moves); h.comparedCount++ {
 		h.moves[h.comparedCount].followsGap = true
 	}
 }

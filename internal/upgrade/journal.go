@@ -6,9 +6,9 @@ import (
 	"encoding/base64"
 
 	"github.com/cuvela/bkv/internal/codec"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
 // journalPath lists the slices that are durable on every server. Each batch is a line between two line feeds, with the base64 of its
@@ -77,7 +77,7 @@ func (s *server) readJournal(ctx context.Context, visit func(converted)) error {
 			}
 		}
 		if pending = lines[len(lines)-1]; err != nil || len(data) < maxChunkSize {
-			return remote.IgnoreAbsence(err)
+			return oldformat.IgnoreAbsence(err)
 		}
 	}
 }

@@ -3,12 +3,10 @@ package upgrade
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
 // convertRestored follows convertHistories. It copies the accepted losses that a clone has supplied again, since only the old index
@@ -54,20 +52,11 @@ func (c *converter) convertRestored(ctx context.Context) error {
 }
 
 // findRestored returns the slices on s that were committed after a repair, and whose tables list an accepted loss.
-func (c *converter) findRestored(ctx context.Context, s *server) (holders []oldSlice, _ error) {
-	var mutex sync.Mutex
-	for batch := range slices.Chunk(selectSlices(s.history.laterSlices, s), maxBatchCount) {
-		err := s.old.VisitTables(ctx, batch, remote.MaxIndexGap, func(index int, table remote.Table, _ remote.Integrity) error {
-			if slices.ContainsFunc(table.Entries, func(entry pack.Entry) bool { return c.accepted.IsLost(entry.Hash) }) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				holders = append(holders, oldSlice{batch[index], s})
-			}
-			return nil
-		})
-		if err = ignoreFormatError(err); err != nil {
-			return nil, err
+func (c *converter) findRestored(ctx context.Context, s *server) (holders []oldSlice, err error) {
+	err = s.visitTables(ctx, s.history.laterSlices, func(next oldSlice, content oldformat.Content) {
+		if slices.ContainsFunc(content.Records, func(record slice.Record) bool { return c.accepted.IsLost(record.Hash) }) {
+			holders = append(holders, next)
 		}
-	}
-	return holders, nil
+	})
+	return holders, err
 }

@@ -15,10 +15,9 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
 const (
@@ -29,17 +28,16 @@ const (
 	// fenceEpochStep makes the fence outrank any epoch that a paused repair has chosen.
 	fenceEpochStep = 1 << 18
 	// unknownKind is no kind of entry in any release.
-	unknownKind lengthlog.Kind = 0x33
+	unknownKind = 0x33
 )
 
 // fenceNonce is a mark that every earlier release takes for the stale flag.
-var fenceNonce = lengthlog.ComputeDigest([]byte("format 3 fence"))
+var fenceNonce = codec.ComputeDigest([]byte("format 3 fence"))
 
 // server is one server in both formats.
 type server struct {
 	*replica.Member
-	// old only reads the old files, and is never loaded.
-	old         *remote.Server
+	old         oldformat.Server
 	environment backend.Environment
 	format      formatFile
 	history     *history
@@ -51,15 +49,11 @@ type formatFile struct {
 	Repository  codec.ID `json:"repository"`
 	Index       int      `json:"index"`
 	Count       int      `json:"count"`
+	Server      codec.ID `json:"server"`
 	IsUpgrading bool     `json:"is_upgrading"`
 }
 
 func (f formatFile) isFinal() bool { return f.Version >= replica.FormatVersion && !f.IsUpgrading }
-
-func newServer(m *replica.Member, environment backend.Environment) (*server, error) {
-	old, err := remote.NewServer(m.URL, &remote.ServerState{}, environment)
-	return &server{Member: m, old: old, environment: environment}, err
-}
 
 func (s *server) wrapError(err error) error {
 	if err == nil || strings.HasPrefix(err.Error(), s.URL) {
@@ -72,12 +66,13 @@ func (s *server) wrapError(err error) error {
 func (s *server) inspect(ctx context.Context) error {
 	data, err := s.Client.ReadReplaceable(ctx, replica.FormatPath, 0, 4<<10)
 	if err != nil {
-		return remote.IgnoreAbsence(err)
+		return oldformat.IgnoreAbsence(err)
 	}
 	err = json.Unmarshal(data, &s.format)
-	if f := s.format; err != nil || !f.isFinal() && (f.Index < 0 || f.Index >= f.Count || f.Count > 2) {
+	if f := s.format; err != nil || !f.isFinal() && (f.Index < 0 || f.Index >= f.Count || f.Count > 2 || f.Server != oldformat.ComputeServerID(f.Repository, f.Index, f.Count)) {
 		s.format = formatFile{}
 	}
+	s.old = oldformat.Server{Client: s.Client, ID: s.format.Server}
 	names, err := s.listStoreDirectories(ctx)
 	if len(names) == 1 {
 		s.SetNewDirectory(names[0])
@@ -142,9 +137,9 @@ func (s *server) appendFile(ctx context.Context, name string, data []byte) error
 // reserveSpace writes the reserve. It first fails if the transport shows that the disk has no room for that and for packBytes.
 func (s *server) reserveSpace(ctx context.Context, packBytes int64) error {
 	// The records are shorter than the length record, but each takes a block and may create a directory.
-	size := s.history.summary.Position.Offset + int64(len(s.history.refs))<<13 + min(s.history.packBytes/16, 1<<30) + 256<<10
+	size := s.history.replay.Position.Offset + int64(len(s.history.refs))<<13 + min(s.history.packBytes/16, 1<<30) + 256<<10
 	info, err := s.Client.Stat(ctx, s.GetPath(reservePath))
-	if remote.IgnoreAbsence(err) != nil {
+	if oldformat.IgnoreAbsence(err) != nil {
 		return err
 	}
 	size -= info.Size
@@ -171,7 +166,7 @@ func (s *server) deleteReserve(ctx context.Context) error {
 	if s.GetDirectory() == "" {
 		return nil
 	}
-	return remote.IgnoreAbsence(s.Client.Delete(ctx, s.GetPath(reservePath)))
+	return oldformat.IgnoreAbsence(s.Client.Delete(ctx, s.GetPath(reservePath)))
 }
 
 // markFormat makes earlier releases refuse every new operation, and the current one wait for the snapshot.
@@ -185,11 +180,14 @@ func (s *server) markFormat(ctx context.Context) error {
 // the writer's read-back. The entry of an unknown kind makes the writer read the format file, and so report the true cause.
 func (s *server) fence(ctx context.Context) error {
 	for retry := s.StartRetry(); ; {
-		epoch := s.history.summary.Position.Epoch + fenceEpochStep
-		first, _ := (&lengthlog.Entry{Kind: lengthlog.KindEpoch, Nonce: fenceNonce, Epoch: epoch}).Encode() // only a commit can fail
-		second, _ := (&lengthlog.Entry{Kind: unknownKind, Nonce: fenceNonce, Epoch: epoch}).Encode()
+		epoch := s.history.replay.Position.Epoch + fenceEpochStep
+		var entries []byte
+		for _, kind := range []byte{byte(oldformat.KindEpoch), unknownKind} {
+			// The two zeros are empty positions.
+			entries = append(entries, oldformat.EncodeFrames(append(codec.AppendInt(append([]byte{kind}, fenceNonce[:]...), epoch), 0, 0))...)
+		}
 		// The fence of a killed run may not be durable, so each run appends one. The first one ends the history.
-		if err := s.appendFile(ctx, remote.LengthsPath, append(first, second...)); err != nil {
+		if err := s.appendFile(ctx, oldformat.LengthsPath, entries); err != nil {
 			return err
 		}
 		if err := s.readHistory(ctx); err != nil {
@@ -202,7 +200,7 @@ func (s *server) fence(ctx context.Context) error {
 	}
 	// A paused repair can still write the old format file. Release 0.4 returns no server to service while this marker exists, and
 	// cannot delete a directory with an entry.
-	marker := string(remote.SyncFailureMarker)
+	marker := oldformat.SyncFailurePath
 	if err := s.makeDirectory(ctx, marker); err != nil {
 		return err
 	}

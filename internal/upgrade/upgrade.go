@@ -17,11 +17,9 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
 // maxPassCount bounds the passes before the fence, in case the clients push faster than the upgrade converts.
@@ -53,12 +51,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer u.session.Close()
 	for _, m := range u.session.Members {
-		s, err := newServer(m, u.Environment)
-		if err != nil {
-			return err
-		}
-		defer s.old.Close()
-		u.servers = append(u.servers, s)
+		u.servers = append(u.servers, &server{Member: m, environment: u.Environment})
 	}
 	if err := u.runOnServers(ctx, (*server).inspect); err != nil {
 		return err
@@ -127,7 +120,7 @@ func (u *upgrade) sortServers() error {
 	first, last := u.servers[0], u.servers[len(u.servers)-1]
 	for _, s := range u.servers {
 		if s.format.Version == 0 {
-			return s.wrapError(failure.Errorf(failure.ErrServerLost, "it has no valid format file; check the URL and the mount, or run `bkv repair`"))
+			return s.wrapError(failure.Errorf(failure.ErrServerLost, "it has no valid format file; check the URL and the mount, or %s", repairAdvice))
 		}
 	}
 	switch {
@@ -142,7 +135,7 @@ func (u *upgrade) sortServers() error {
 // convertBeforeFence repeats passes until one finds little to convert. It changes nothing that an earlier release reads.
 func (u *upgrade) convertBeforeFence(ctx context.Context, c *converter) error {
 	for passCount := 1; ; passCount++ {
-		if err := u.readCheckedHistories(ctx); err != nil {
+		if err := u.checkHistories(ctx); err != nil {
 			return err
 		}
 		if err := c.open(ctx); err != nil {
@@ -162,40 +155,25 @@ func (u *upgrade) convertBeforeFence(ctx context.Context, c *converter) error {
 		if c.writtenBytes-startBytes <= c.batchSize || passCount == maxPassCount {
 			return c.checkPacks(ctx)
 		}
+		if err := u.runOnServers(ctx, (*server).readHistory); err != nil {
+			return err
+		}
 	}
 }
 
-// readCheckedHistories fails unless each server is in service, and its history has the heads that its clients see.
-func (u *upgrade) readCheckedHistories(ctx context.Context) error {
-	session, err := mirror.Open(mirror.Config{URLs: u.URLs, Environment: u.Environment})
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	selection := lengthlog.Selection{AllRefs: true}
-	loaded, err := session.LoadServers(ctx, selection)
-	if err != nil {
-		return err
-	}
+// checkHistories fails unless each server is in service, and has every position that the other one or its own files call durable.
+func (u *upgrade) checkHistories(ctx context.Context) error {
 	return u.runOnServers(ctx, func(s *server, ctx context.Context) error {
-		own := loaded[slices.IndexFunc(loaded, func(next mirror.LoadedServer) bool { return next.Server.URL == s.URL })]
-		if own.Err != nil {
-			return own.Err
+		own := s.history.replay
+		isLost, err := s.old.ShowsLoss(ctx, own)
+		if peer := u.servers[len(u.servers)-1-slices.Index(u.servers, s)]; peer != s && !isLost && err == nil {
+			isLost, err = s.old.LacksPosition(ctx, own, peer.history.replay.Peer)
+			isLost = isLost || peer.history.replay.PeerStaleEpoch >= own.Position.Epoch
 		}
-		state, err := own.Server.Resolve(ctx, selection)
-		if err == nil {
-			err = s.readHistory(ctx)
+		if isLost && err == nil {
+			return errUnusableHistory
 		}
-		if err != nil {
-			return err
-		}
-		// Clients start at a checkpoint, and so do not notice a corrupt entry before it.
-		for name, ref := range state.Refs {
-			if !slices.ContainsFunc(s.history.refs[name], func(next *move) bool { return next.Head == ref.Head }) {
-				return errUnusableHistory
-			}
-		}
-		return s.history.err
+		return cmp.Or(err, s.history.err)
 	})
 }
 
@@ -266,7 +244,7 @@ func (u *upgrade) buildIndexes(ctx context.Context, session *replica.Session) er
 			if err := m.RestoreFormat(ctx); err != nil {
 				return err
 			}
-			if err := remote.IgnoreAbsence(m.Client.Delete(ctx, m.GetPath(journalPath))); err != nil {
+			if err := oldformat.IgnoreAbsence(m.Client.Delete(ctx, m.GetPath(journalPath))); err != nil {
 				return err
 			}
 			_, err := indexer.Update(ctx, session, m, indexer.Options{ListsRecords: true})

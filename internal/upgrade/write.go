@@ -12,9 +12,9 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/packstore"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
 // batchPackCount packs are read at once, and written at once while the next ones are read.
@@ -81,7 +81,7 @@ func (w *writer) checkPacks(ctx context.Context) error {
 	return w.runOnServers(ctx, func(s *server, ctx context.Context) error {
 		return replica.RunParallel(ctx, ids, func(ctx context.Context, id codec.ID) error {
 			name := s.GetPacks().GetPackPath(id, packstore.DataSuffix)
-			if info, err := s.Client.Stat(ctx, name); remote.IgnoreAbsence(err) != nil || info.Size == w.packLengths[id] {
+			if info, err := s.Client.Stat(ctx, name); oldformat.IgnoreAbsence(err) != nil || info.Size == w.packLengths[id] {
 				return err
 			}
 			return failure.Errorf(failure.ErrCorrupt, "%s is missing or incomplete; delete the directory %s* on each server, and run the command again",
@@ -170,7 +170,7 @@ func (s *server) writePack(ctx context.Context, next *newPack) error {
 
 func (s *server) deletePack(ctx context.Context, next *newPack) error {
 	for _, suffix := range []string{packstore.DataSuffix, packstore.IndexSuffix} {
-		if err := s.Client.Delete(ctx, s.GetPacks().GetPackPath(next.id, suffix)); remote.IgnoreAbsence(err) != nil {
+		if err := s.Client.Delete(ctx, s.GetPacks().GetPackPath(next.id, suffix)); oldformat.IgnoreAbsence(err) != nil {
 			return err
 		}
 	}
