@@ -2,6 +2,7 @@ package heal
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/catchup"
@@ -22,6 +23,17 @@ func (h *Healer) CheckCorruptions(ctx context.Context, rewrites bool) {
 	_ = t.ContinueOperation(ctx, func(ctx context.Context) error {
 		return t.RunAll(ctx, func(ctx context.Context, m *replica.Member) error { return t.checkCorruptions(ctx, m, rewrites) })
 	})
+}
+
+// RewriteCorruptions is a replica.Step that writes again the slices of which this clone has read corrupt bytes on m. A slice without
+// an intact copy is no error.
+func (h *Healer) RewriteCorruptions(ctx context.Context, m *replica.Member) error {
+	err := New(h.session).newTask().checkCorruptions(ctx, m, true)
+	if errors.Is(err, catchup.ErrSourceFailed) {
+		m.GetPeer().SetError(err)
+		return nil
+	}
+	return err
 }
 
 func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites bool) error {

@@ -60,10 +60,12 @@ func (Protocol) Open(config backend.Config) (backend.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{
+	s := &Session{
 		Session: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers), Reader: reflog.NewReader(servers), Healer: heal.New(servers),
 		Reporter: status.NewReporter(servers),
-	}, nil
+	}
+	s.HealServer = s.RewriteCorruptions
+	return s, nil
 }
 
 // Create implements backend.Session.

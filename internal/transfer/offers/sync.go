@@ -185,7 +185,8 @@ func (s *Sync) PrepareOffer(context.Context) {}
 // ConfirmSaved implements backend.BranchSync.
 func (s *Sync) ConfirmSaved(_ context.Context, commit object.Hash) bool {
 	state := &s.session.State
-	if state.SavedHeads[s.name] != commit || len(state.SentCommits) > 0 || !s.session.IsEveryServerUsable() || !s.HasMovedTo(commit) {
+	if state.SavedHeads[s.name] != commit || len(state.SentCommits) > 0 || !s.session.IsEveryServerUsable() || !s.HasMovedTo(commit) ||
+		len(replica.ListCorruptions(s.session.Config)) > 0 {
 		return false
 	}
 	state.SavedAt = s.session.Config.Environment.Now()
@@ -195,7 +196,7 @@ func (s *Sync) ConfirmSaved(_ context.Context, commit object.Hash) bool {
 // Push implements backend.BranchSync.
 func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (backend.PushResult, error) {
 	head, mayOffer := request.Heads[0], request.MayOffer
-	if receipt := s.merged; receipt != nil && !mayOffer && head.Commit == s.upload.Head {
+	if receipt := s.merged; receipt != nil && !mayOffer && head.Commit == s.upload.Head && len(replica.ListCorruptions(s.session.Config)) == 0 {
 		if result, err := s.acceptReceipt(ctx, head, receipt); result.Status != "" {
 			return result, err
 		}

@@ -26,8 +26,6 @@ type attempt struct {
 	refs   []*ref
 	// servers are the members that were usable at the start, in commit order.
 	servers []*server
-	// hasComparedPair is set once every member has shown its records.
-	hasComparedPair bool
 	// isVetoed is set once Request.MayCommit has returned false.
 	isVetoed bool
 	hasClock atomic.Bool
@@ -35,7 +33,7 @@ type attempt struct {
 	uploader *upload.Uploader
 	// early is the upload of round trip 1, or nil. sending is the latest one.
 	early, sending *sending
-	// mutex guards push.outcomes, push.excluded, push.found and push.restartCause.
+	// mutex guards push.outcomes, push.excluded, push.found, push.restored and push.restartCause.
 	mutex sync.Mutex
 }
 
@@ -46,10 +44,12 @@ type ref struct {
 	generation int64
 	// isFinal is set for a tag that is known to be saved, and needs no request.
 	isFinal bool
+	// mayCreate is set for a tag once no member in service can have another value.
+	mayCreate bool
 	// resent are commits of the head whose upload has lost bytes. The ref then needs a new move, even if it has the head.
 	resent []object.Hash
-	// found are values whose loss has been accepted. They need a new move too.
-	found []object.Reference
+	// found are values whose loss has been accepted. They need a new move too. restored is push.restored at the start of the attempt.
+	found, restored []object.Reference
 }
 
 // server is the progress of an attempt on one member. Only one step uses it at a time.
@@ -58,8 +58,6 @@ type server struct {
 	index int
 	// refs has an element for each of attempt.refs.
 	refs []serverRef
-	// absentSize is that of the list of accepted losses. Only the first server has it.
-	absentSize int64
 	// hasClosures is set once the server has all that its entries will reach. unchecked are the slices that checkSlices must then find.
 	hasClosures bool
 	unchecked   []slice.Address
@@ -74,7 +72,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := a.session.Refresh(ctx, a.bypassStalls(a.servers, a.beginOn, bypassesStall)); err != nil {
 		return err
 	}
-	a.hasComparedPair = a.session.IsEveryServerUsable()
+	a.compareTags(ctx)
 	if err := a.assignFoundValues(ctx); err != nil {
 		return err
 	}
@@ -85,6 +83,11 @@ func (a *attempt) run(ctx context.Context) error {
 	}
 	// The checks for a loss have usually run beside the entries. The witness of recordVerdicts needs no reply.
 	if slices.ContainsFunc(a.servers, func(s *server) bool { return s.hasClosures }) {
+		if a.HealServer != nil && len(replica.ListCorruptions(a.session.Config)) > 0 {
+			if err := a.session.RunAll(ctx, a.HealServer); err != nil {
+				return err
+			}
+		}
 		if err := a.runRound(ctx, a.servers, a.checkSlices, waitsForPeer); err != nil {
 			return err
 		}
@@ -148,7 +151,7 @@ func newAttempt(ctx context.Context, p *push) (*attempt, error) {
 	p.hasStarted = true
 	p.state.deleteOldUploads(environment.Now().Unix())
 	for index, head := range p.Heads {
-		a.refs = append(a.refs, &ref{Head: head, index: index})
+		a.refs = append(a.refs, &ref{Head: head, index: index, restored: p.restored})
 	}
 	destinations := make([]upload.Server, max(len(snapshot.Members), 1))
 	for index := range destinations {

@@ -25,12 +25,15 @@ func (a *attempt) ensureClosures(ctx context.Context, s *server) error {
 			roots = append(roots, upload.Source{Head: r.Commit, Link: catchup.NewLink(current.record.Ref, current.record.GetMove())})
 		}
 	}
-	unproven, err := a.completeOwnUploads(ctx, s, roots)
+	uploads, unproven, err := a.completeOwnUploads(ctx, s, roots)
 	if err == nil && len(unproven) > 0 {
 		err = a.copyClosures(ctx, s, unproven)
 	}
 	if err == nil {
 		err = a.readBackUnsaved(ctx, s)
+	}
+	if err == nil {
+		err = a.checkLostNodes(ctx, s, uploads)
 	}
 	if errors.Is(err, upload.ErrIncomplete) {
 		return a.restart(err)
@@ -48,9 +51,9 @@ func (a *attempt) restart(cause error) error {
 	return replica.ErrChanged
 }
 
-// completeOwnUploads follows roots through the uploads of this clone, and completes those on s. It returns the other slices that it
-// reaches, unless s is known to have their closure.
-func (a *attempt) completeOwnUploads(ctx context.Context, s *server, roots []upload.Source) (unproven []slice.Link, _ error) {
+// completeOwnUploads follows roots through the uploads of this clone, and completes those on s. It returns them, and the other slices
+// that it reaches, unless s is known to have their closure.
+func (a *attempt) completeOwnUploads(ctx context.Context, s *server, roots []upload.Source) (uploads []*upload.Upload, unproven []slice.Link, _ error) {
 	isProven, isVisited := a.listEvidence(s), map[slice.Address]bool{}
 	for queue := roots; len(queue) > 0; queue = queue[1:] {
 		link := queue[0].Link
@@ -65,15 +68,16 @@ func (a *attempt) completeOwnUploads(ctx context.Context, s *server, roots []upl
 		case own != nil && (link.Ref.IsZero() || a.uploader.IsAcknowledged(s.index, own)):
 			if err := a.uploader.Complete(ctx, s.index, own, true); err != nil {
 				a.exclude(link.Address, errors.Is(err, upload.ErrIncomplete))
-				return nil, err
+				return nil, nil, err
 			}
+			uploads = append(uploads, own)
 			queue, s.unchecked = append(queue, own.Bases...), append(s.unchecked, a.uploader.ListAddresses(own)...)
 		default:
 			link.Commit = slice.Abbreviate(queue[0].Head)
 			unproven = append(unproven, link)
 		}
 	}
-	return unproven, nil
+	return uploads, unproven, nil
 }
 
 func (a *attempt) exclude(address slice.Address, isExcluded bool) {

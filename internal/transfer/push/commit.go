@@ -43,7 +43,7 @@ func (a *attempt) commitOn(ctx context.Context, s *server, peerRefs []serverRef)
 	pending := slices.DeleteFunc(slices.Clone(a.refs), func(r *ref) bool {
 		current, peer := s.refs[r.index], peerRefs[r.index]
 		// The first server decides a tag, and only once the second has shown that it has no other value.
-		isWithheld := current.relation == isBehind && backend.IsTag(r.Name) && (!a.hasComparedPair || s.index > 0 && !peer.isDone)
+		isWithheld := current.relation == isBehind && backend.IsTag(r.Name) && (!r.mayCreate || s.index > 0 && !peer.isDone)
 		return isWithheld || current.isDone || peer.relation == hasDiverged
 	})
 	if len(pending) != 1 {

@@ -11,22 +11,31 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/transfer/upload"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
 // A key that is written again with the bytes of a value whose loss has been accepted changes no tree, so no commit adds that value.
 // A push sends such values in a new move of one of its branches, even if the head is the same.
 
-// statAbsent is part of round trip 1.
-func (s *server) statAbsent(ctx context.Context) error {
+// readLosses is part of round trip 1. It reads the accepted losses of s if those have grown.
+func (a *attempt) readLosses(ctx context.Context, s *server) error {
 	replies, err := s.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: s.GetPath(catchup.AbsentPath), IsOptional: true})
+	losses := a.local.Graph.GetLosses()
+	if err != nil || losses == nil || replies[0].Info.Size == a.state.AbsentSizes[s.index] {
+		return err
+	}
+	absent, err := catchup.ReadAbsent(ctx, s.Member)
 	if err == nil {
-		s.absentSize = replies[0].Info.Size
+		err = losses.Add(absent.ListEntries()...)
+	}
+	if err == nil {
+		a.uploader.UpdateState(func(*upload.State) { a.state.AbsentSizes[s.index] = replies[0].Info.Size })
 	}
 	return err
 }
 
-// assignFoundValues follows round trip 1 on every member. It sends no request unless the accepted losses have grown, or the clone has other lost values.
+// assignFoundValues follows round trip 1. It sends no request unless the clone has other lost values than before.
 func (a *attempt) assignFoundValues(ctx context.Context) error {
 	losses := a.local.Graph.GetLosses()
 	canMove := func(r *ref) bool {
@@ -36,21 +45,8 @@ func (a *attempt) assignFoundValues(ctx context.Context) error {
 	}
 	index := slices.IndexFunc(a.refs, canMove)
 	hasGoneAlone := a.sending != a.early || slices.ContainsFunc(a.servers, func(s *server) bool { return s.hasClosures })
-	if index < 0 || losses == nil || a.IsUploadOnly || !a.hasComparedPair || hasGoneAlone {
+	if index < 0 || losses == nil || a.IsUploadOnly || !a.session.IsEveryServerUsable() || hasGoneAlone {
 		return nil
-	}
-	if first := a.servers[0]; first.absentSize != a.state.AbsentSize {
-		if err := a.runRound(ctx, a.servers[:1], func(ctx context.Context, s *server) error {
-			absent, err := catchup.ReadAbsent(ctx, s.Member)
-			if err != nil {
-				return err
-			}
-			return losses.Add(absent.ListEntries()...)
-		}, waitsForPeer); err != nil {
-			return err
-		} else if first.GetError() == nil {
-			a.state.AbsentSize = first.absentSize
-		}
 	}
 	found, err := a.listFoundValues(ctx)
 	digest := codec.ComputeDigest(slices.Concat(sliceutil.Map(found, func(next object.Reference) []byte { return next.Hash[:] })...))
@@ -69,8 +65,8 @@ func (a *attempt) assignFoundValues(ctx context.Context) error {
 	}, waitsForPeer); err != nil {
 		return err
 	}
-	r := a.refs[index]
-	if r.found = slices.DeleteFunc(found, func(next object.Reference) bool { return !isUnreadable[next.Hash] }); len(r.found) > 0 {
+	if found = slices.DeleteFunc(found, func(next object.Reference) bool { return !isUnreadable[next.Hash] }); len(found) > 0 {
+		a.refs[index].found = sliceutil.RemoveDuplicates(slices.Concat(a.refs[index].found, found))
 		for _, s := range a.servers {
 			s.refs[index].relation, s.refs[index].isDone = isBehind, false
 		}
@@ -81,7 +77,7 @@ func (a *attempt) assignFoundValues(ctx context.Context) error {
 	return nil
 }
 
-// listFoundValues returns the objects of the lost values that the clone has whole. A lost tree node may hide other losses, so only a repair restores it.
+// listFoundValues returns the objects of the lost values that the clone has whole. A lost tree node may hide other losses, so only checkLostNodes restores it.
 func (a *attempt) listFoundValues(ctx context.Context) (found []object.Reference, _ error) {
 	for _, hash := range slices.SortedFunc(slices.Values(a.local.Graph.GetLosses().ListLostObjects()), object.Hash.Compare) {
 		kind, _, err := a.local.Store.Read(ctx, hash)

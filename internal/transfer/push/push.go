@@ -20,6 +20,9 @@ import (
 // Pusher pushes through one session, one push at a time. What it has sent or read back counts for all its pushes, so it must not
 // outlive the command.
 type Pusher struct {
+	// HealServer, if not nil, follows the entries on each server while the clone knows of corruption. Its error makes that server fail.
+	HealServer replica.Step
+
 	session *replica.Session
 	// state is read by the first push.
 	state    *state
@@ -73,6 +76,8 @@ type push struct {
 	// excluded are slices whose closure a server lacks and cannot get, and found are moves that may replace them.
 	excluded map[slice.Address]bool
 	found    []upload.Source
+	// restored are lost tree nodes, and objects below them, that each upload must hold.
+	restored []object.Reference
 	// restartCause is why an attempt has last discarded its plan.
 	restartCause error
 }

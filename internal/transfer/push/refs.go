@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
@@ -32,6 +33,8 @@ type serverRef struct {
 	relation relation
 	// isDone is set once the server durably has the head and its note. hasNewMove is set if this attempt has moved the ref.
 	isDone, hasEntry, hasNewMove bool
+	// isRead is set once relation is valid.
+	isRead bool
 }
 
 // initializeRefs reads from the clone what the attempt needs of each head.
@@ -67,9 +70,7 @@ func (a *attempt) beginOn(ctx context.Context, s *server) error {
 		})
 	}
 	group.Go(func() error { return a.findTracked(groupContext, s) })
-	if s.index == 0 && !a.IsUploadOnly {
-		group.Go(func() error { return s.statAbsent(groupContext) })
-	}
+	group.Go(func() error { return a.readLosses(groupContext, s) })
 	if a.FirstStep != nil {
 		group.Go(func() error { return a.FirstStep(groupContext, s.Member) })
 	}
@@ -101,7 +102,7 @@ func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
 		current.relation, err = a.compareHead(ctx, s, r, current.record.GetMove())
 	}
 	wasCompleted = wasCompleted || current.record.IsConfirmed || savedHead == current.record.GetMove().Head
-	current.isDone = err == nil && current.relation == containsHead && wasCompleted
+	current.isRead, current.isDone = err == nil, err == nil && current.relation == containsHead && wasCompleted
 	return err
 }
 
@@ -125,6 +126,26 @@ func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commi
 		result = hasDiverged
 	}
 	return result, err
+}
+
+// compareTags follows round trip 1, and sets ref.mayCreate. A second server that cannot write must still show that it has no other value.
+func (a *attempt) compareTags(ctx context.Context) {
+	isCompared := a.session.IsEveryServerCompared()
+	_ = replica.RunParallel(ctx, a.refs, func(ctx context.Context, r *ref) error {
+		if r.mayCreate = isCompared; isCompared || len(a.servers) < 2 || r.isFinal || !backend.IsTag(r.Name) {
+			return nil
+		}
+		index := slices.IndexFunc(a.servers, func(s *server) bool { return s.index == 1 })
+		second := a.servers[index]
+		if current := second.refs[r.index]; current.isRead {
+			r.mayCreate = current.relation != hasDiverged
+		} else if err := second.GetError(); err != nil && !errors.Is(err, failure.ErrUnreachable) {
+			record, err := second.ReadRecord(ctx, commitlog.GetRefID(r.Name))
+			relation, _ := a.compareHead(ctx, second, r, record.GetMove()) // a tag needs no history
+			r.mayCreate = err == nil && relation != hasDiverged
+		}
+		return nil
+	})
 }
 
 // findTracked finds the slices of the tracked heads, if the clone has lost what it had seen of s.

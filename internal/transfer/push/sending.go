@@ -147,7 +147,7 @@ func (a *attempt) newPlanRequest(servers []*server, refs []*ref) upload.PlanRequ
 		}
 	}
 	for _, r := range refs {
-		request.Heads, request.Resent[r.Name], request.Found[r.Name] = append(request.Heads, r.Head), r.resent, r.found
+		request.Heads, request.Resent[r.Name], request.Found[r.Name] = append(request.Heads, r.Head), r.resent, slices.Concat(r.found, r.restored)
 		for _, s := range servers {
 			move := s.refs[r.index].record.GetMove()
 			if move.Head.IsZero() || move.Head != r.Commit && s.refs[r.index].relation != isBehind {

@@ -19,9 +19,9 @@ type state struct {
 	upload.State
 	// Partial has the refs whose last push was completed on one server only.
 	Partial map[string]partialPush `json:",omitempty"`
-	// AbsentSize is that of the first server's list of accepted losses when it was read. FoundDigest is that of the lost values which it has, and which
-	// every server has returned.
-	AbsentSize  int64    `json:",omitzero"`
+	// AbsentSizes are those of each server's list of accepted losses when it was read. FoundDigest is that of the lost values which the
+	// clone has, and which every server has returned.
+	AbsentSizes [2]int64 `json:",omitzero"`
 	FoundDigest codec.ID `json:",omitzero"`
 
 	stored []byte
@@ -74,7 +74,7 @@ func (s *state) setSnapshot(snapshot commitlog.Snapshot) (hasChanged bool) {
 	} else if next.Repository != s.Scope.Repository {
 		s.Unsaved = nil
 	}
-	s.Scope, s.Partial, s.AbsentSize, s.FoundDigest = next, nil, 0, codec.ID{}
+	s.Scope, s.Partial, s.AbsentSizes, s.FoundDigest = next, nil, [2]int64{}, codec.ID{}
 	s.Expire()
 	return true
 }

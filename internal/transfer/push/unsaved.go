@@ -47,6 +47,7 @@ func (a *attempt) assignResentCommits(ctx context.Context) error {
 	a.uploader.UpdateState(func(state *upload.State) { state.DiscardDependents(a.excluded) })
 	discarded, err := a.listUnsaved(ctx, a.refs, func(u *upload.Upload) bool { return u.IsDiscarded })
 	for _, u := range discarded {
+		a.found = append(a.found, u.Bases...)
 		commits, err := a.uploader.ListCommits(ctx, u)
 		// Nobody has all objects of a commit whose loss has been accepted.
 		commits = slices.DeleteFunc(commits, a.local.Graph.GetLosses().IsIncomplete)

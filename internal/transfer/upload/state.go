@@ -57,6 +57,8 @@ type Upload struct {
 	IsExpired bool `json:",omitzero"`
 	// IsDiscarded is set if the upload was complete, and has lost bytes. Its commits must be sent again, even if a move reaches it.
 	IsDiscarded bool `json:",omitzero"`
+	// Replaced are the last slices of the discarded uploads of these commits. No new move may name one, or link to it.
+	Replaced []slice.Address `json:",omitempty"`
 	// IsReported is set once a push has ended with a verdict that covers the upload.
 	IsReported bool `json:",omitzero"`
 	// UnixTime is when the upload began.
@@ -71,6 +73,7 @@ func (u *Upload) GetSource() Source {
 // discard keeps only the parts of u, for another upload to resume.
 func (u *Upload) discard() {
 	if u.IsComplete {
+		u.Replaced = append(u.Replaced, u.GetSource().Link.Address)
 		u.Slices, u.IsComplete, u.IsDiscarded = u.Slices[:len(u.Slices)-1], false, true
 	}
 }
@@ -106,12 +109,16 @@ func (s *State) Expire() {
 	}
 }
 
-// DiscardDependents discards the uploads that reach one of excluded through unsaved ones, and adds them to excluded.
+// DiscardDependents discards the uploads that reach one of excluded through unsaved ones, and adds the slices of all discarded ones
+// to excluded. It also discards an upload that has sent commits again without a verdict, since only a new move makes that reachable.
 func (s *State) DiscardDependents(excluded map[slice.Address]bool) {
 	for _, u := range s.Unsaved {
-		if u.IsComplete && !u.IsExpired && slices.ContainsFunc(u.Bases, func(base Source) bool { return excluded[base.Link.Address] }) {
-			excluded[u.GetSource().Link.Address] = true
+		isDependent := !u.IsExpired && slices.ContainsFunc(u.Bases, func(base Source) bool { return excluded[base.Link.Address] })
+		if isDependent || len(u.Replaced) > 0 && !u.IsReported {
 			u.discard()
+		}
+		for _, address := range u.Replaced {
+			excluded[address] = true
 		}
 	}
 }

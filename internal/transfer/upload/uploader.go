@@ -237,8 +237,11 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePa
 			}
 		}
 		state.Unsaved = slices.DeleteFunc(state.Unsaved, func(other *Upload) bool {
-			return other == upload && len(other.Slices) == 0 ||
-				err == nil && other != upload && (slices.Contains(interrupted, other) || slices.Contains(next.commits, other.Head))
+			isReplaced := err == nil && other != upload && (slices.Contains(interrupted, other) || slices.Contains(next.commits, other.Head))
+			if isReplaced {
+				upload.Replaced = append(upload.Replaced, other.Replaced...)
+			}
+			return isReplaced || other == upload && len(other.Slices) == 0
 		})
 		if !isLast {
 			u.saveStateIfDue()
