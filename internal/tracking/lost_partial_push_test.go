@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -17,9 +18,11 @@ func TestLostPartialPushReturnsWithItsTag(t *testing.T) {
 }
 
 func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
-	pair, ctx := StartLocal(t, 2), t.Context()
+	t.Parallel()
+	pair, ctx := NewLocalWithFormat(t, 2, replica.FormatVersion), t.Context()
+	pair.AnnouncesReplacements = true
 	operator := pair.CloneFrom()
-	base := SaveNewCommit(t, operator, "base")
+	SaveNewCommit(t, operator, "base")
 	backup := pair.BackUp(0)
 	clone := pair.WithAppendHook(1, func(path string, data []byte) error {
 		if pair.IsSecondCopyOfATag(path, data) {
@@ -40,8 +43,8 @@ func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
 	pair.ReplaceDisk(0, backup)
 	if variant == "stale server" {
 		MustReturn(clone.Fetch(ctx, bkv.FetchOptions{}))
-		if pair.ReadHeads(1)["heads/main"] != base {
-			t.Error("the second server has the branch of the push, and cannot have its tag")
+		if tag, hasTag := pair.ReadHeads(1)["tags/v1"]; hasTag && pair.ReadHeads(0)["tags/v1"] != tag {
+			t.Error("the second server has a tag that the first has not decided")
 		}
 	}
 	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
@@ -65,12 +68,6 @@ func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
 	for index := range pair.URLs {
 		if heads := pair.ReadHeads(index); len(heads) != 2 || heads["heads/main"] != head || heads["tags/v1"] != tagged {
 			t.Errorf("server %d has %v, expected main at %s and v1 at %s", index, heads, head, tagged)
-		}
-		if GetDefaultFormat() > 2 {
-			continue
-		}
-		if tables, _ := pair.ReplayRecord(index); (tables.Refs["heads/main"].Token == tables.Refs["tags/v1"].Token) == (variant == "reused name") {
-			t.Errorf("server %d has %v, expected one entry for both refs unless the name was reused", index, tables.Refs)
 		}
 	}
 }

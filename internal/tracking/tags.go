@@ -194,14 +194,30 @@ func (c *tagChanges) warnOfTag(name, format string, args ...any) {
 	c.Warn("tag " + shortName + " " + fmt.Sprintf(format, args...))
 }
 
-// ListSavedTags returns the clone's tags that it has seen on a server of s, except for provisional ones that were pushed
-// without a tracked branch.
-func (s *Session) ListSavedTags() (tags []backend.Head, err error) {
+// ListSavedTags returns the clone's tags that it has seen on a server of s, except for provisional ones that no unsaved
+// branch contains.
+func (s *Session) ListSavedTags(ctx context.Context) (tags []backend.Head, err error) {
 	state, err := s.Store.GetState()
 	if err != nil {
 		return nil, err
 	}
-	return listSavedTags(state, s.Remote.GetSeenState()), nil
+	seen := s.Remote.GetSeenState()
+	var unsaved []object.Hash
+	for _, head := range ListTrackingHeads(state, s.RemoteName) {
+		if slices.ContainsFunc(seen.Servers, func(heads map[string]object.Hash) bool { return heads[head.Name] != head.Commit }) {
+			unsaved = append(unsaved, head.Commit)
+		}
+	}
+	for _, tag := range state.ListRefs(backend.TagPrefix) {
+		if len(unsaved) == 0 || getProvisionalSource(state, tag.Name) == "" {
+			continue
+		}
+		// An unsaved tag is no loss, so a failure to read the history omits it.
+		if isIncluded, _ := s.Store.Graph.IsAncestorOfAny(ctx, tag.Hash, unsaved); isIncluded {
+			seen.AtomicTags = append(seen.AtomicTags, backend.Head{Name: tag.Name, Commit: tag.Hash})
+		}
+	}
+	return listSavedTags(state, seen), nil
 }
 
 func listSavedTags(state store.State, seen backend.SeenState) (tags []backend.Head) {

@@ -123,7 +123,30 @@ func (r *reading) findMissingHeads(ctx context.Context, usable []*replica.Member
 			result.missing = append(result.missing, backend.MissingHead{Head: head, WasSaved: r.State.WasCommon(head), WasDurable: r.WasDurable(head)})
 		}
 	}
+	if err == nil && len(result.missing) > 0 {
+		r.addMissingTags(ctx, usable, result)
+	}
 	return err
+}
+
+// addMissingTags lets a lost partial push return with its tags. It adds each selected tag that a server has shown, whose name is free,
+// and whose commit is in the history of a missing head.
+func (r *reading) addMissingTags(ctx context.Context, usable []*replica.Member, result *comparison) {
+	commits, isSelected := sliceutil.Map(result.missing, func(head backend.MissingHead) object.Hash { return head.Commit }), r.patterns.NewMatcher()
+	for _, m := range r.Members {
+		for name, seen := range m.ListSeenMoves() {
+			tag := backend.Head{Name: name, Commit: seen.Head}
+			_, isChecked := result.serverCounts[tag]
+			if isChecked || !backend.IsTag(name) || !isSelected(name) || !r.hasOneHead(usable, name) || !r.refs[usable[0]][name].GetMove().Head.IsZero() {
+				continue
+			}
+			// An unsaved tag is no loss, so a failure to read the history omits it.
+			if isIncluded, _ := r.Config.Local.Graph.IsAncestorOfAny(ctx, tag.Commit, commits); isIncluded {
+				result.serverCounts[tag], result.missing = 0, append(result.missing, backend.MissingHead{Head: tag})
+			}
+		}
+	}
+	slices.SortFunc(result.missing, func(a, b backend.MissingHead) int { return a.Compare(b.Head) })
 }
 
 // hasOneHead reports whether members have the same head of the ref name, or all lack it.
