@@ -130,7 +130,7 @@ func TestRepairRestoresPartsWhoseEntriesAreLostBeforeTheBatch(t *testing.T) {
 }
 
 // The scrub has passed the part, so it gets no replacement, and a copy that reused it could count as lost.
-func TestRepairEndsIfATableIsCorruptedBehindTheScrub(t *testing.T) {
+func TestRepairEndsIfATableIsCorruptedBehindTheScrubOnFormat2(t *testing.T) {
 	isCursorWrite := matchRequest(operationReplace, "buckets/cursors/scrub")
 	forEachRequest(t, 2, isCursorWrite, func(w *world, lab *client, hold func(*process) *request) {
 		s := w.servers[0]

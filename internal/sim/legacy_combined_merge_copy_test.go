@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
 )
 
 // No clone has fetched the leader's merge when every server loses the data of every pack.
-func TestLeadersMergeIsRestoredAfterALossOnEveryServer(t *testing.T) {
+func TestLeadersMergeIsRestoredAfterALossOnEveryServerOnFormat2(t *testing.T) {
 	for _, serverCount := range []int{1, 2} {
 		for _, isLazy := range []bool{false, true} {
 			runDirected(t, serverCount, func(w *world, winner *client) {
@@ -32,14 +31,4 @@ func TestLeadersMergeIsRestoredAfterALossOnEveryServer(t *testing.T) {
 			})
 		}
 	}
-}
-
-func (s *server) zeroDataFiles() {
-	damaged := s.disk.copyFiles()
-	for _, name := range damaged.listNonemptyFiles("packs/") {
-		if strings.HasSuffix(name, ".data") {
-			clear(damaged[name].data)
-		}
-	}
-	s.replaceDisk(damaged, 0)
 }

@@ -51,14 +51,6 @@ func TestSyncPullsAfterAnEarlyCommitOnAFailingServer(t *testing.T) {
 	})
 }
 
-// stallDuration lets the other server commit alone, and is too short for a server to be given up.
-const stallDuration = 4 * time.Second
-
-func (w *world) deliverAfterStall(held *request) {
-	held.server.hungUntil = w.getElapsed() + stallDuration
-	w.deliverRequest(held, delivery{})
-}
-
 // The URLs of a new remote may not be those of one pair, which only the comparison of both servers shows.
 func TestStallDoesNotBypassTheFirstCheckOfThePair(t *testing.T) {
 	runBeforeEarlyCommit(t, true, func(w *world, author *client) {

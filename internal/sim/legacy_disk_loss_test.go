@@ -12,7 +12,7 @@ func hasNewEpoch(s *server) bool {
 	return newLogState().applyPrefix(s.disk.getData(lengthsPath)).replay.GetSummary().Position.Epoch > 1
 }
 
-func TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore(t *testing.T) {
+func TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestoreOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s, author, repairer := w.servers[1], w.addClone(false), w.addClone(false)
 		p := w.startPush(author, 3)
@@ -38,7 +38,7 @@ func TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore(t *testing.T) {
 	})
 }
 
-func TestRepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged(t *testing.T) {
+func TestRepairCopiesNoSliceWhoseTableAndRecordsAreBothDamagedOnFormat2(t *testing.T) {
 	for _, damage := range []func(extent []byte){
 		func(extent []byte) { clear(extent[60:]) },
 		func(extent []byte) { extent[len(extent)-3] ^= 1 }, // every record still decodes
@@ -57,7 +57,7 @@ func TestRepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged(t *testing.T) {
 	}
 }
 
-func TestNoClientLinksToASliceThatRepairCouldNotReplace(t *testing.T) {
+func TestNoClientLinksToASliceThatRepairCouldNotReplaceOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		slice := s.auditor.getDurableState().tables.Refs[sharedRef].Slice
@@ -89,7 +89,7 @@ func TestRepairActsOnALossThatOnlyALockShows(t *testing.T) {
 }
 
 // The power loss keeps the last bytes of the unsynced entry, so the audit's next read seems to continue it.
-func TestAuditReadsProvisionalRecordsAgainBeforeItReportsALoss(t *testing.T) {
+func TestAuditReadsProvisionalRecordsAgainBeforeItReportsALossOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		verifier, other := w.addClone(false), w.addClone(false)
 		writer := w.startPush(lab, 3)

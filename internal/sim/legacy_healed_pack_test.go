@@ -20,7 +20,7 @@ func (w *world) addOutdatedCopy(c *client, s *server) (*client, lengthlog.Slice)
 }
 
 // A push that finds other bytes after its clone's last append reads both ends of that append back.
-func TestPushToAHealedPackIsSaved(t *testing.T) {
+func TestPushToAHealedPackIsSavedOnFormat2(t *testing.T) {
 	for name, getOffset := range map[string]func(lengthlog.Slice) int64{
 		"marker":    func(slice lengthlog.Slice) int64 { return slice.DataOffset - 1 },
 		"last byte": func(slice lengthlog.Slice) int64 { return slice.GetLengths().Data - 1 },

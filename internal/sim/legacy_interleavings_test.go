@@ -104,7 +104,7 @@ func TestBitRotInOneCopyOfAnEntryLosesNothing(t *testing.T) {
 	})
 }
 
-func TestBitRotInBothCopiesStopsEveryWriter(t *testing.T) {
+func TestBitRotInBothCopiesStopsEveryWriterOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		s, other := w.servers[0], w.addClone(false)
 		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
@@ -166,7 +166,7 @@ func TestHeadThatAPowerLossTurnsIntoARefusalIsNoLoss(t *testing.T) {
 	})
 }
 
-func TestRollbackWorksOnAFullDisk(t *testing.T) {
+func TestRollbackWorksOnAFullDiskOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		s, other := w.servers[0], w.addClone(false)
 		p := w.startPush(lab, 100)
@@ -182,7 +182,7 @@ func TestRollbackWorksOnAFullDisk(t *testing.T) {
 	})
 }
 
-func TestWritersOfOneBranchNeedALinearNumberOfEntries(t *testing.T) {
+func TestWritersOfOneBranchNeedALinearNumberOfEntriesOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, _ *client) {
 		const writerCount = 16
 		for range writerCount {
@@ -205,7 +205,7 @@ func TestWritersOfOneBranchNeedALinearNumberOfEntries(t *testing.T) {
 	})
 }
 
-func TestConflictingSyncChangesNothing(t *testing.T) {
+func TestConflictingSyncChangesNothingOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		other := w.addClone(false)
 		setKey := func(p *process, r *bkv.Repository) error {

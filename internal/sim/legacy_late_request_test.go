@@ -73,7 +73,7 @@ func TestPushMakesAFenceDurableBeforeItAppendsInItsEpoch(t *testing.T) {
 }
 
 // Later maintenance deletes the files that the held checkpoint root or manifest names.
-func TestLateReplacementOfADerivedFileChangesNoValue(t *testing.T) {
+func TestLateReplacementOfADerivedFileChangesNoValueOnFormat2(t *testing.T) {
 	isReplacement := matchRequest(operationReplace, "buckets/")
 	forEachRequest(t, 1, isReplacement, func(w *world, lab *client, hold func(*process) *request) {
 		p := w.startCommand(lab, "maintain", runCompleteUpkeep)
@@ -91,7 +91,7 @@ func TestLateReplacementOfADerivedFileChangesNoValue(t *testing.T) {
 	})
 }
 
-func TestLazyReadSurvivesTheDeletionOfItsIndexRun(t *testing.T) {
+func TestLazyReadSurvivesTheDeletionOfItsIndexRunOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.runCommand(lab, "maintain", runCompleteUpkeep)
 		w.runCommand(lab, "commit, push, maintain", w.commitKeys(1), pushBranch, runCompleteUpkeep)
@@ -108,7 +108,7 @@ func TestLazyReadSurvivesTheDeletionOfItsIndexRun(t *testing.T) {
 }
 
 // A lookup searches every slice that an entry names, also if a seal has voided the entry.
-func TestHalfFinishedRollbackCausesNoWarningOfCorruption(t *testing.T) {
+func TestHalfFinishedRollbackCausesNoWarningOfCorruptionOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		s, other := w.servers[0], w.addClone(false)
 		w.requireStatus(w.startPush(other, 1), bkv.PushSaved)

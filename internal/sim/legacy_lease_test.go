@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestLeaseOfAStalledStepExpires(t *testing.T) {
+func TestLeaseOfAStalledStepExpiresOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.makeIndexDue(lab)
 		w.retryTimeout = time.Hour
@@ -26,7 +26,7 @@ func TestLeaseOfAStalledStepExpires(t *testing.T) {
 	})
 }
 
-func TestStepThatYieldsDuringAnOutageDeletesItsLease(t *testing.T) {
+func TestStepThatYieldsDuringAnOutageDeletesItsLeaseOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.makeIndexDue(lab)
 		w.retryTimeout, w.lockTimeout = 30*time.Second, time.Minute

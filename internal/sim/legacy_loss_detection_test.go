@@ -25,7 +25,7 @@ func TestHealingOfAStaleServerWithACorruptRecordAndNoCheckpointBuckets(t *testin
 }
 
 // The disk is emptied after the first repair has created its claim, so only the record identifies the directory.
-func TestRepairAdmitsADirectoryThatAnotherRepairIsCreating(t *testing.T) {
+func TestRepairAdmitsADirectoryThatAnotherRepairIsCreatingOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s, other := w.servers[1], w.addClone(false)
 		startRepair := runRepair(bkv.RepairOptions{Start: true})
@@ -76,7 +76,7 @@ func TestSyncUploadsAgainARefusedPushWhoseEntryIsLost(t *testing.T) {
 	})
 }
 
-func TestRepairAdmitsADiskThatWasEmptiedAfterItsListing(t *testing.T) {
+func TestRepairAdmitsADiskThatWasEmptiedAfterItsListingOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		s.replaceDisk(s.disk, 0)

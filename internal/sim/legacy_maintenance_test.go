@@ -12,20 +12,6 @@ var (
 	isLeaseClaim = matchRequest(operationReplace, "buckets/lease-")
 )
 
-// countRequests runs script until the world is idle, and returns the number of matching requests.
-func (w *world) countRequests(matches matcher, script func()) (count int) {
-	w.intercept = func(r *request) bool {
-		if matches(r) {
-			count++
-		}
-		return false
-	}
-	script()
-	w.runUntilIdle()
-	w.intercept = nil
-	return count
-}
-
 // makeIndexDue grows the record by more than half a checkpoint interval, without making a step due.
 func (w *world) makeIndexDue(c *client) {
 	for len(w.servers[0].disk.getData(lengthsPath)) < 3<<10 {
@@ -33,7 +19,7 @@ func (w *world) makeIndexDue(c *client) {
 	}
 }
 
-func TestOneOfSeveralConcurrentStepsWritesTheIndex(t *testing.T) {
+func TestOneOfSeveralConcurrentStepsWritesTheIndexOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		w.makeIndexDue(lab)
 		for range 5 {
@@ -55,7 +41,7 @@ func TestOneOfSeveralConcurrentStepsWritesTheIndex(t *testing.T) {
 	})
 }
 
-func TestLeaseOfAKilledClientExpires(t *testing.T) {
+func TestLeaseOfAKilledClientExpiresOnFormat2(t *testing.T) {
 	for _, hasStoppedTimes := range []bool{false, true} {
 		runDirected(t, 1, func(w *world, lab *client) {
 			if hasStoppedTimes {
@@ -82,7 +68,7 @@ func TestLeaseOfAKilledClientExpires(t *testing.T) {
 	}
 }
 
-func TestMaintainIgnoresTheLease(t *testing.T) {
+func TestMaintainIgnoresTheLeaseOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.makeIndexDue(lab)
 		other, p := w.addClone(false), w.startCommand(lab, "step", runUpkeepStep)
@@ -93,7 +79,7 @@ func TestMaintainIgnoresTheLease(t *testing.T) {
 	})
 }
 
-func TestPushesAloneRollBackIfFileTimesNeverAdvance(t *testing.T) {
+func TestPushesAloneRollBackIfFileTimesNeverAdvanceOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		for _, s := range w.servers {
 			s.stopFileTimes()
@@ -105,7 +91,7 @@ func TestPushesAloneRollBackIfFileTimesNeverAdvance(t *testing.T) {
 	})
 }
 
-func TestSyncMakesAStepDueOnlyIfAServerLacksData(t *testing.T) {
+func TestSyncMakesAStepDueOnlyIfAServerLacksDataOnFormat2(t *testing.T) {
 	scripts := map[string]func(*world, *client){
 		"intact": func(w *world, lab *client) { w.requireStatus(w.startPush(lab, 1), bkv.PushSaved) },
 		"lagging": func(w *world, lab *client) {

@@ -37,7 +37,7 @@ func TestKilledLeaderDoesNotReuseItsPack(t *testing.T) {
 }
 
 // The leader is killed before its entry on the second server, if there is one.
-func TestLeaderRestoresAMergeThatOnlyOneServerHad(t *testing.T) {
+func TestLeaderRestoresAMergeThatOnlyOneServerHadOnFormat2(t *testing.T) {
 	for _, serverCount := range []int{1, 2} {
 		for _, isLazy := range []bool{false, true} {
 			runDirected(t, serverCount, func(w *world, winner *client) {
@@ -52,7 +52,7 @@ func TestLeaderRestoresAMergeThatOnlyOneServerHad(t *testing.T) {
 }
 
 // The leader's first download is delayed until the other syncs have made their offers.
-func TestLeaderMergesLateOffersAndStartsMaintenance(t *testing.T) {
+func TestLeaderMergesLateOffersAndStartsMaintenanceOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, winner *client) {
 		s, followers := w.servers[0], w.addClones(24)
 		leader := w.startSyncs(w.addClones(1))[0]

@@ -7,7 +7,7 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-func TestConflictWithAnOfferThatIsAlsoAHeadEndsTheSync(t *testing.T) {
+func TestConflictWithAnOfferThatIsAlsoAHeadEndsTheSyncOnFormat2(t *testing.T) {
 	runSyncWorld(t, 0, func(w *world, first *client) {
 		author, leader := w.addClone(false), w.addClone(false)
 		isSecondCommit := func(r *request) bool { return r.server.index == 1 && isCommitAppend(r) && hasUpdate(r) }

@@ -10,7 +10,7 @@ import (
 )
 
 // Among full clones, only a leader reads the object index. Its slow reads exceed the takeover delays of all other syncs.
-func TestSlowMergeHasFewLeaders(t *testing.T) {
+func TestSlowMergeHasFewLeadersOnFormat2(t *testing.T) {
 	const syncCount, maxLeaderCount = 24, 5
 	runSyncWorld(t, 0, func(w *world, _ *client) {
 		var clients []*client
@@ -42,7 +42,7 @@ func TestSlowMergeHasFewLeaders(t *testing.T) {
 }
 
 // The winner's slice is too large to be read whole, so the leader's slow reads of it are part of its merge.
-func TestLeaderStopsOnceAnotherHasMergedItsCommit(t *testing.T) {
+func TestLeaderStopsOnceAnotherHasMergedItsCommitOnFormat2(t *testing.T) {
 	runSyncWorld(t, 0, func(w *world, winner *client) {
 		followers, value := w.addClones(2), make([]byte, 100<<10)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)

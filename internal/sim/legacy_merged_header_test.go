@@ -7,7 +7,7 @@ import (
 )
 
 // In the second round, every offer descends from the previous head, which is therefore no parent of the merge.
-func TestLazyFetchOfCombinedSyncsReadsFewHeaders(t *testing.T) {
+func TestLazyFetchOfCombinedSyncsReadsFewHeadersOnFormat2(t *testing.T) {
 	const syncCount, maxReadCount = 32, 12
 	runDirectedOnEachFormat(t, 2, func(w *world, _ *client) {
 		reader, writers := w.addClone(true), w.addClones(syncCount)

@@ -3,7 +3,7 @@ package sim
 import "testing"
 
 // A record with a changed byte usually still decodes, to an object with another hash.
-func TestLazyCloneDetectsACorruptReplyForAProvisionalSlice(t *testing.T) {
+func TestLazyCloneDetectsACorruptReplyForAProvisionalSliceOnFormat2(t *testing.T) {
 	const offsetCount = 8
 	isDataRead := matchRequest(operationRead, ".data")
 	for offsetIndex := range int64(offsetCount) {

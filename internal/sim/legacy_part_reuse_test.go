@@ -9,7 +9,7 @@ import (
 )
 
 // A copy whose commit is corrupt is not in the slice index, so a repair could make it again without end.
-func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
+func TestRepairDoesNotReuseAPartWithACorruptCommitOnFormat2(t *testing.T) {
 	runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		w.sizes.Part = 300
@@ -34,7 +34,7 @@ func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
 }
 
 // The bit rot is in a part that no head needs, so the server stays in service. The push sends those objects again.
-func TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart(t *testing.T) {
+func TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPartOnFormat2(t *testing.T) {
 	runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		w.sizes.Part = 300

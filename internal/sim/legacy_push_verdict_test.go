@@ -46,7 +46,7 @@ func (w *world) acceptLoss(operator *client) {
 }
 
 // The pack of a vanished entry also appears short. Reading the record again to explain that must not hide the repair.
-func TestRepeatedPushIsNotUpToDateIfARepairAndARollbackOverlapItsCheck(t *testing.T) {
+func TestRepeatedPushIsNotUpToDateIfARepairAndARollbackOverlapItsCheckOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		s, operator, other := w.servers[0], w.addClone(false), w.addClone(false)
 		_, part := w.completeKilledPushOfParts(lab)
@@ -79,7 +79,7 @@ func TestPushIsNotUpToDateIfItCannotReadTheEpochOfAMarker(t *testing.T) {
 	})
 }
 
-func TestNewCommitIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
+func TestNewCommitIsNotSavedIfAPartOfTheInterruptedPushIsLostOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		_, part := w.completeKilledPushOfParts(lab)
 		w.runCommand(lab, "fetch", fetchEverything)
@@ -88,7 +88,7 @@ func TestNewCommitIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
 	})
 }
 
-func TestRepeatedPushDetectsZerosInTheLastSliceOfTheInterruptedPush(t *testing.T) {
+func TestRepeatedPushDetectsZerosInTheLastSliceOfTheInterruptedPushOnFormat2(t *testing.T) {
 	for _, hasFence := range []bool{false, true} {
 		runOnFormat1(t, 1, func(w *world, lab *client) {
 			operator := w.addClone(false)
@@ -103,7 +103,7 @@ func TestRepeatedPushDetectsZerosInTheLastSliceOfTheInterruptedPush(t *testing.T
 	}
 }
 
-func TestSyncChecksItsMergedOfferAfterAFence(t *testing.T) {
+func TestSyncChecksItsMergedOfferAfterAFenceOnFormat2(t *testing.T) {
 	runOnFormat1(t, 1, func(w *world, first *client) {
 		author := w.addClone(false)
 		w.killsBackgroundSteps = true

@@ -7,7 +7,7 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-func TestPowerLossOfTheOnlyReachableServerIsNoLossOfData(t *testing.T) {
+func TestPowerLossOfTheOnlyReachableServerIsNoLossOfDataOnFormat2(t *testing.T) {
 	for _, isRolledBack := range []bool{false, true} {
 		runDirected(t, 2, func(w *world, first *client) {
 			reader, maintainer, second := w.addClone(false), w.addClone(false), w.servers[1]

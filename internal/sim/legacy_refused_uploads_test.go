@@ -7,7 +7,7 @@ import (
 )
 
 // The clone has stored the slice of each refused push, and can build on none of them after the fence.
-func TestSyncSucceedsAfterManyRefusedPushesAndAFence(t *testing.T) {
+func TestSyncSucceedsAfterManyRefusedPushesAndAFenceOnFormat2(t *testing.T) {
 	runOnFormat1(t, 1, func(w *world, lab *client) {
 		other := w.addClone(false)
 		w.requireStatus(w.startPush(other, 1), bkv.PushSaved)

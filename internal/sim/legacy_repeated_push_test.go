@@ -11,7 +11,7 @@ import (
 
 // A push is killed before it has checked its packs, and its entry lands after a part is lost. The next command finds
 // the head on the server, in a pack that is intact.
-func TestRepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
+func TestRepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLostOnFormat2(t *testing.T) {
 	for name, repeatPush := range map[string]step{"push": pushBranch, "sync": syncBranch} {
 		t.Run(name, func(t *testing.T) {
 			runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
@@ -37,7 +37,7 @@ func TestRepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstSyncAfterAnInterruptedPushReadsItsUpload(t *testing.T) {
+func TestOnlyTheFirstSyncAfterAnInterruptedPushReadsItsUploadOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		w.completeKilledPush(lab)
@@ -76,7 +76,7 @@ func TestCheckOfASavedPushRequiresTheUploadThatItCommitted(t *testing.T) {
 
 // The push has read the head, and its size check then passes because of the marker of a repair that has given the
 // head up. That repair is complete, so only its epoch shows it.
-func TestPushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhile(t *testing.T) {
+func TestPushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhileOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		p := w.startPushAcrossAcceptedLoss(lab)
 		w.require(w.waitForExit(p).err != nil, "the status is %q without an error, although the head is lost", p.status)

@@ -12,7 +12,7 @@ import (
 
 // The server is restored between the two slices of a push. The repeated appends of the second slice then extend the
 // pack beyond the lost first one, so that the file sizes show no loss.
-func TestPushIsNotSavedAfterARestoreRemovesAProvedSlice(t *testing.T) {
+func TestPushIsNotSavedAfterARestoreRemovesAProvedSliceOnFormat2(t *testing.T) {
 	for _, serverCount := range []int{1, 2} {
 		for _, downtime := range []time.Duration{0, 100 * time.Millisecond} {
 			t.Run(fmt.Sprintf("servers=%d,downtime=%s", serverCount, downtime), func(t *testing.T) {
@@ -35,7 +35,7 @@ func TestPushIsNotSavedAfterARestoreRemovesAProvedSlice(t *testing.T) {
 }
 
 // The lost slice is that of the previous push, and an attempt whose reply is an error takes its place.
-func TestPushIsNotSavedIfItsFailedAttemptHidesAShortPack(t *testing.T) {
+func TestPushIsNotSavedIfItsFailedAttemptHidesAShortPackOnFormat2(t *testing.T) {
 	runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 		s := w.servers[0]
 		backup := s.disk.copyFiles()
@@ -54,7 +54,7 @@ func TestPushIsNotSavedIfItsFailedAttemptHidesAShortPack(t *testing.T) {
 
 // Every slice is committed before the entry that moves the ref, which names only the last. A part in another pack
 // is then lost, or overwritten so that the file keeps its size.
-func TestPushIsNotSavedAfterARestoreRemovesACommittedPart(t *testing.T) {
+func TestPushIsNotSavedAfterARestoreRemovesACommittedPartOnFormat2(t *testing.T) {
 	for _, keepsSize := range []bool{false, true} {
 		runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 			s, other := w.servers[1], w.addClone(false)

@@ -6,7 +6,7 @@ import (
 )
 
 // findLeftover exempts retained packs on a repaired server, so it cannot show that rollbacks resume there.
-func TestPushThatIsAbandonedAfterARepairIsRolledBack(t *testing.T) {
+func TestPushThatIsAbandonedAfterARepairIsRolledBackOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		w.runUntilIdle()

@@ -9,8 +9,6 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
-const rolledBackEvent = "protocol: pack file rolled back"
-
 // getSharedPack returns the pack that holds the head of the shared branch on s.
 func (s *server) getSharedPack() lengthlog.ID {
 	return newLogState().applyPrefix(s.disk.getData(lengthsPath)).tables.Refs[sharedRef].Slice.Pack
@@ -36,7 +34,7 @@ func (w *world) requireNoLeftover() {
 }
 
 // The restore is not repaired, so no new epoch seals the pack.
-func TestLateTruncateAfterARestoreRemovesNoLaterPush(t *testing.T) {
+func TestLateTruncateAfterARestoreRemovesNoLaterPushOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		s, recoverer := w.servers[0], w.addClone(false)
 		backup := s.disk.copyFiles()
@@ -65,7 +63,7 @@ func TestPackIsReusedOnlyAfterAPushThatEndedInTime(t *testing.T) {
 	})
 }
 
-func TestKilledPushResumesFromItsPartsInNewPacks(t *testing.T) {
+func TestKilledPushResumesFromItsPartsInNewPacksOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.sizes.Part = 1000
 		s, p := w.servers[0], w.startPush(lab, 300)
@@ -149,15 +147,7 @@ func TestTruncateWaitsForTheOtherServerUnlessTheDiskIsFull(t *testing.T) {
 	}
 }
 
-// stopFileTimes gives every file of s, now and later, the same modification time.
-func (s *server) stopFileTimes() {
-	s.clockResolution = 100 * 365 * 24 * time.Hour
-	for _, f := range s.disk {
-		f.modTime = s.getTime()
-	}
-}
-
-func TestAbandonedPushIsRolledBackIfFileTimesNeverAdvance(t *testing.T) {
+func TestAbandonedPushIsRolledBackIfFileTimesNeverAdvanceOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		s := w.servers[0]
 		s.stopFileTimes()
@@ -167,7 +157,7 @@ func TestAbandonedPushIsRolledBackIfFileTimesNeverAdvance(t *testing.T) {
 	})
 }
 
-func TestSlowPushIsNotRolledBackIfFileTimesNeverAdvance(t *testing.T) {
+func TestSlowPushIsNotRolledBackIfFileTimesNeverAdvanceOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.sizes.Part = 300
 		w.servers[0].stopFileTimes()

@@ -2,53 +2,9 @@ package sim
 
 import (
 	"testing"
-	"time"
 )
 
-// requestCounts describes the requests of one process.
-type requestCounts struct {
-	roundTripCount int
-	// appendCounts and requestCounts are by server.
-	appendCounts, requestCounts [2]int
-}
-
-// runInLockstep runs p to its end in lockstep: it holds requests until p waits for replies, and then delivers them all.
-// plan returns the delivery of each.
-func (w *world) runInLockstep(p *process, plan func(*request) delivery) (counts requestCounts) {
-	for _, s := range w.servers {
-		s.latency, s.syncLatency = 100*time.Microsecond, 100*time.Microsecond
-	}
-	var held []*request
-	w.intercept = func(r *request) bool {
-		if r.process != p {
-			return false
-		}
-		counts.requestCounts[r.server.index]++
-		if r.operation == operationAppend {
-			counts.appendCounts[r.server.index]++
-		}
-		isPipelined := r.session != nil
-		if !isPipelined {
-			held = append(held, r)
-		}
-		return !isPipelined
-	}
-	for w.runFor(10 * time.Millisecond); !p.isFinished; w.runFor(10 * time.Millisecond) {
-		round := held
-		held = nil
-		for _, r := range round {
-			w.deliverRequest(r, plan(r))
-		}
-		counts.roundTripCount += min(len(round), 1)
-	}
-	w.intercept = nil
-	w.requireSuccess(p)
-	return counts
-}
-
-func deliverPromptly(*request) delivery { return delivery{} }
-
-func TestRoundTripCounts(t *testing.T) {
+func TestRoundTripCountsOnFormat2(t *testing.T) {
 	runBeforeEarlyCommit(t, true, func(w *world, author *client) {
 		w.killsBackgroundSteps = true
 		expectCounts := func(name string, p *process, roundTripCount, appendCount int) {
@@ -78,7 +34,7 @@ func TestRoundTripCounts(t *testing.T) {
 
 // The login of the new connection is not counted.
 // An append to the length record is repeated before its barrier, which takes a second round trip.
-func TestRoundTripCountAfterAResetDuringAnAppend(t *testing.T) {
+func TestRoundTripCountAfterAResetDuringAnAppendOnFormat2(t *testing.T) {
 	for serverIndex := range 2 {
 		for _, pathPart := range []string{".data", lengthsPath} {
 			runBeforeEarlyCommit(t, true, func(w *world, author *client) {

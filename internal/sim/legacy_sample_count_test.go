@@ -6,7 +6,7 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-func TestReadBackOfAPushDoesNotGrowWithItsParts(t *testing.T) {
+func TestReadBackOfAPushDoesNotGrowWithItsPartsOnFormat2(t *testing.T) {
 	const partCount, maxReadCount = 300, 400
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.sizes.Part, w.killsBackgroundSteps = 300, true

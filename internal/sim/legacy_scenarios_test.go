@@ -9,7 +9,7 @@ import (
 
 // These are faults that users of similar systems have met, each at every step where it can fall.
 
-func TestDeadClientsLockBlocksNobody(t *testing.T) {
+func TestDeadClientsLockBlocksNobodyOnFormat2(t *testing.T) {
 	forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 		victim := w.startPush(lab, 3)
 		held := hold(victim)
@@ -39,7 +39,7 @@ func TestDeadClientsLockBlocksNobody(t *testing.T) {
 	})
 }
 
-func TestLostReplyOnALinkThatStaysDownIsUnknown(t *testing.T) {
+func TestLostReplyOnALinkThatStaysDownIsUnknownOnFormat2(t *testing.T) {
 	forEachRequest(t, 1, matchRequest(operationAppend, ""), func(w *world, lab *client, hold func(*process) *request) {
 		p := w.startPush(lab, 3)
 		held := hold(p)

@@ -13,7 +13,7 @@ import (
 )
 
 // The entry that builds on the lost one is in a later batch of the scrub than the position that it reports.
-func TestHealingRestoresTheCommitOfALostEntry(t *testing.T) {
+func TestHealingRestoresTheCommitOfALostEntryOnFormat2(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		w.sizes.Part, w.sizes.Pack = 1000, 1
 		s, other := w.servers[0], w.addClient()
@@ -61,7 +61,7 @@ func TestPushCompletesTheEpochOfAKilledRepair(t *testing.T) {
 	}
 }
 
-func TestHealingRestoresMissingDirectories(t *testing.T) {
+func TestHealingRestoresMissingDirectoriesOnFormat2(t *testing.T) {
 	result := runWorld(t, 0, nil, func(w *world) {
 		w.createRemote(2)
 		s := w.servers[0]
@@ -161,7 +161,7 @@ func TestPartsAndTheirCopiesHaveDistinctHeaders(t *testing.T) {
 	})
 }
 
-func TestMissingCommitStaysListedDuringTheNextScrub(t *testing.T) {
+func TestMissingCommitStaysListedDuringTheNextScrubOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		s, operator := w.servers[0], w.addClone(false)
 		w.sizes.Part = 300 // a pass then takes several batches
@@ -190,16 +190,4 @@ func TestMissingCommitStaysListedDuringTheNextScrub(t *testing.T) {
 func (s *server) listDependencies(name string) []lengthlog.Slice {
 	slice := s.getDurableRefs()[name].Slice
 	return decodeDependencies(s.disk.getData(getIndexPath(slice.Pack))[slice.IndexOffset:slice.GetTableOffset()])
-}
-
-// drawPartEdits returns edits of count keys, each of whose values fills one part.
-func (w *world) drawPartEdits(count int) edits {
-	changes := edits{}
-	for range count {
-		key := register{key: w.drawName()}
-		for len(changes[key]) < 2*w.sizes.Part {
-			changes[key] += w.drawName()
-		}
-	}
-	return changes
 }

@@ -12,7 +12,7 @@ import (
 
 // The small branches use one pack, and take several lock timeouts. The other packs of the first branch are idle meanwhile,
 // and each push of the other lab rolls back whatever has been idle for a lock timeout.
-func TestPushOfSeveralBranchesIsNotRolledBackWhileItMakesProgress(t *testing.T) {
+func TestPushOfSeveralBranchesIsNotRolledBackWhileItMakesProgressOnFormat2(t *testing.T) {
 	for partCount := 2; partCount < 8; partCount++ { // the last parts of a branch are the ones that stay uncommitted
 		runDirected(t, 1, func(w *world, lab *client) {
 			other := w.addClone(false)

@@ -9,7 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-func TestPushChecksThePacksThatItLinksTo(t *testing.T) {
+func TestPushChecksThePacksThatItLinksToOnFormat2(t *testing.T) {
 	for _, keyCount := range []int{0, 1} {
 		runDirected(t, 1, func(w *world, _ *client) {
 			s, lab := w.servers[0], w.addClone(false)
@@ -28,7 +28,7 @@ func TestPushChecksThePacksThatItLinksTo(t *testing.T) {
 	}
 }
 
-func TestListingThatOmitsAPackFileIsNoLoss(t *testing.T) {
+func TestListingThatOmitsAPackFileIsNoLossOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		listingCount := 0
 		w.intercept = func(r *request) bool {

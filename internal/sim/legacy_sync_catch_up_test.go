@@ -10,7 +10,7 @@ import (
 )
 
 // The test renews the claim of a killed holder, as a holder on a slow link would.
-func TestSyncsUseTheOtherServerDuringALongCatchUp(t *testing.T) {
+func TestSyncsUseTheOtherServerDuringALongCatchUpOnFormat2(t *testing.T) {
 	for downIndex := range 2 {
 		runDirected(t, 2, func(w *world, _ *client) {
 			lagging := w.servers[downIndex]

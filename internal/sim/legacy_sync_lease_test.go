@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/cuvela/bkv"
 )
 
 // killAfterClaim kills p once its first claim of a lease of the given kind is on the server.
@@ -48,7 +46,7 @@ func TestTakeoverDoesNotWaitForAHungLeaseServer(t *testing.T) {
 	})
 }
 
-func TestCatchUpDoesNotWaitForAHungLeaseServer(t *testing.T) {
+func TestCatchUpDoesNotWaitForAHungLeaseServerOnFormat2(t *testing.T) {
 	for hungRequestIndex := range 4 { // the claim, its list, its deletion and the first poll
 		runDirected(t, 2, func(w *world, _ *client) {
 			upload, others := w.holdCatchUp(w.servers[0])
@@ -63,16 +61,4 @@ func TestCatchUpDoesNotWaitForAHungLeaseServer(t *testing.T) {
 			})
 		})
 	}
-}
-
-// checkHangDuringRequest hangs the disk that receives a request of the sync p, which must then use the other server.
-func (w *world) checkHangDuringRequest(p *process, matches matcher) {
-	const limit = 20 * time.Second
-	held := w.holdRequest(p, matches)
-	start := w.getElapsed()
-	w.hangDisk(held.server, 2*time.Minute)
-	w.deliverRequest(held, w.drawDelivery(held))
-	w.requireStatus(p, bkv.PushPartial)
-	w.require(w.getElapsed()-start < limit, "the sync took %s after %s, expected less than %s", w.getElapsed()-start, held, limit)
-	w.runFor(2 * time.Minute)
 }

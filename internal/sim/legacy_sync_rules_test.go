@@ -8,7 +8,7 @@ import (
 )
 
 // The stored rules would merge the author's edit, which is a conflict under its own.
-func TestOfferIsNotMergedUnderOtherRules(t *testing.T) {
+func TestOfferIsNotMergedUnderOtherRulesOnFormat2(t *testing.T) {
 	runSyncWorld(t, 0, func(w *world, first *client) {
 		w.runCommand(first, "commit, push", commitValue(bkv.RulesKey, logRules), commitValue("shared.log", "start\n"), pushBranch)
 		others := w.addClones(6)

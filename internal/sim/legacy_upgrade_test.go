@@ -163,7 +163,7 @@ func TestEarlyUploadInFormat2IsNotCommittedOnFormat1(t *testing.T) {
 	})
 }
 
-func TestUnknownFeatureAsksForAnUpgradeAndChangesNothing(t *testing.T) {
+func TestUnknownFeatureAsksForAnUpgradeAndChangesNothingOnFormat2(t *testing.T) {
 	runDirectedWithFormat(t, 2, bkv.LatestFormat, func(w *world, lab *client) {
 		w.runUntilIdle()
 		w.replaceInFormats(`[]`, `["deltas"]`)

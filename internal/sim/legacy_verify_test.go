@@ -45,7 +45,7 @@ func TestVerifyReportsAValidCheckpointWithAWrongHead(t *testing.T) {
 	})
 }
 
-func TestVerifyAcceptsAPowerLossThatShortensTheLastEntry(t *testing.T) {
+func TestVerifyAcceptsAPowerLossThatShortensTheLastEntryOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		verifier, writer := w.addClone(false), w.startPush(lab, 1)
 		entry := w.holdRequest(writer, isCommitAppend)
@@ -64,7 +64,7 @@ func TestVerifyAcceptsAPowerLossThatShortensTheLastEntry(t *testing.T) {
 	})
 }
 
-func TestVerifyAcceptsAnEntryThatIsAppendedAgainAfterAPowerLoss(t *testing.T) {
+func TestVerifyAcceptsAnEntryThatIsAppendedAgainAfterAPowerLossOnFormat2(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		verifier, writer := w.addClone(false), w.startPush(lab, 1)
 		entry := w.holdRequest(writer, isCommitAppend)
@@ -84,7 +84,7 @@ func TestVerifyAcceptsAnEntryThatIsAppendedAgainAfterAPowerLoss(t *testing.T) {
 }
 
 // After a new epoch, the reader must read the history of the provisional head to find its own head in it.
-func TestSearchForLostHeadsAcceptsAnEntryThatVanishes(t *testing.T) {
+func TestSearchForLostHeadsAcceptsAnEntryThatVanishesOnFormat2(t *testing.T) {
 	for name, command := range map[string]step{"verify": verifyRemote, "remote status": requireHealthyRemote} {
 		t.Run(name, func(t *testing.T) {
 			forEachRequest(t, 1, matchRequest(operationRead, "packs/"), func(w *world, lab *client, hold func(*process) *request) {
