@@ -48,7 +48,7 @@ func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
 			}
 		})
 		time.Sleep(3 * time.Second)
-		if len(r.GlobFiles(0, "buckets/catch-up-*"))+len(r.GlobFiles(1, "buckets/lease-copy")) != 1 {
+		if len(r.GlobFiles(0, "buckets/catch-up-*"))+len(r.GlobFiles(1, "buckets/lease-copy*")) != 1 {
 			t.Error("the slow lab does not hold the catch-up lease")
 		}
 		CommitKey(t, fast, "fast", "1")

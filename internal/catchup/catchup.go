@@ -6,7 +6,6 @@
 package catchup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -27,7 +27,7 @@ var (
 	// ErrNoCopy means that a slice which the target needs is intact on neither server.
 	ErrNoCopy = failure.Errorf(failure.ErrCorrupt, "%w; run `bkv repair` in a clone that has its commits", failure.ErrNoIntactCopy)
 	// ErrBusy means that the backlog exceeds Copier.MaxBytesWithoutLease, and that another client holds the lease.
-	ErrBusy = failure.Errorf(failure.ErrUnreachable, "the server is behind, and another client is copying what it lacks")
+	ErrBusy = failure.Errorf(failure.ErrUnreachable, "the server is behind, and another client is still copying what it lacks")
 	// ErrStopped follows a true result of Copier.ShouldStop. The next call continues the work.
 	ErrStopped = errors.New("the copy has reached its time limit")
 	// ErrSourceFailed accompanies an error that is the source's, and not the target's.
@@ -35,8 +35,8 @@ var (
 )
 
 const (
-	defaultWindowSize           = 1 << 15
-	defaultMaxBytesWithoutLease = 1 << 20
+	defaultWindowSize   = 1 << 15
+	defaultMaxLeaseWait = time.Minute
 	// maxEntryMovesSize bounds the encoded moves of one entry. Escaping can double them.
 	maxEntryMovesSize = commitlog.MaxFrameSize/2 - 128
 )
@@ -45,8 +45,10 @@ const (
 type Copier struct {
 	// WindowSize is about the number of moves that are copied before their entries are appended. It bounds the memory.
 	WindowSize int
-	// MaxBytesWithoutLease keeps the pushes that follow an outage from all copying the same backlog.
+	// A lease keeps the clients from all copying the same backlog after an outage. MaxLeaseWait is how long a push waits for its holder,
+	// and is 0 for maintenance.
 	MaxBytesWithoutLease int64
+	MaxLeaseWait         time.Duration
 	// IgnoresLease continues while another client has the lease. The two then share the work.
 	IgnoresLease bool
 	// HashesFound also hashes the slices that the target has already, without an accepted move that reaches them.
@@ -78,13 +80,18 @@ type Copier struct {
 	isComplete, isMirrored map[slice.Address]bool
 	pacer                  Pacer
 	plannedBytes           int64
-	release                func()
+	startedBytes           atomic.Int64
+	// release ends the lease heldName. leaseName is the one that the next copy needs. leaseDeadline is zero until the first wait.
+	release             func()
+	heldName, leaseName string
+	leasedSequence      int64
+	leaseDeadline       time.Time
 }
 
 // New returns a Copier. source is nil if it cannot be used. It performs no I/O.
 func New(session *replica.Session, source, target *replica.Member) *Copier {
 	return &Copier{
-		WindowSize: defaultWindowSize, MaxBytesWithoutLease: defaultMaxBytesWithoutLease, Blocked: map[commitlog.RefID]error{},
+		WindowSize: defaultWindowSize, MaxLeaseWait: defaultMaxLeaseWait, leaseName: CopyLease, Blocked: map[commitlog.RefID]error{},
 		session: session, source: source, target: target, isComplete: map[slice.Address]bool{}, isMirrored: map[slice.Address]bool{},
 	}
 }
@@ -283,6 +290,7 @@ func (c *Copier) takeWindow(ctx context.Context) (roots []slice.Link, _ error) {
 			c.isMirrored[move.Slice] = move.IsMirrored && c.target.GetError() == nil // a stale member may have lost what it acknowledged
 		}
 		b.readCount = min(2*b.takenCount, c.WindowSize)
+		c.selectLeasedRef(b.ref.Digest, b.last.Sequence)
 	}
 	return roots, nil
 }
@@ -398,26 +406,4 @@ func (c *Copier) SetHead(ctx context.Context, name string, previous object.Hash,
 		move.Sequence, move.RunStart, move.EarliestTime, move.LatestTime = 1, 0, 0, 0 // the entry dates it
 	}
 	return c.appendMoves(ctx, b, []commitlog.Move{move})
-}
-
-// acquireLease returns ErrBusy if the planned bytes need the lease, and another client has it.
-func (c *Copier) acquireLease(ctx context.Context) error {
-	if c.plannedBytes <= c.MaxBytesWithoutLease || c.release != nil {
-		return nil
-	}
-	renewalDuration := c.session.Config.Environment.LockTimeout // A client on a slow link must not keep the work from the others.
-	if c.IgnoresLease {
-		renewalDuration = math.MaxInt64
-	}
-	if c.release = acquireLease(ctx, c.session, c.target, CopyLease, renewalDuration); c.release == nil && !c.IgnoresLease {
-		return cmp.Or(context.Cause(ctx), ErrBusy)
-	}
-	return nil
-}
-
-func (c *Copier) releaseLease() {
-	if c.release != nil {
-		c.release()
-		c.release = nil
-	}
 }

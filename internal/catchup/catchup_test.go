@@ -204,7 +204,7 @@ func TestLargeBacklogIsLeftToTheHolderOfTheLease(t *testing.T) {
 	small, large := f.pushChain(labRef, 1), f.pushChain(mainRef, 5)
 	release := AcquireLease(t.Context(), f.session, f.session.Members[1], CopyLease)
 	c := f.newCopier()
-	c.MaxBytesWithoutLease = 3000
+	c.MaxBytesWithoutLease, c.MaxLeaseWait = 3000, 0
 	MustSucceed(t, f.catchUp(c, labRef))
 	f.expectMoves(labRef, small...)
 	ExpectError(t, f.catchUp(c, mainRef), ErrBusy)

@@ -47,7 +47,11 @@ func (c *Copier) copyClosure(ctx context.Context, roots []slice.Link) (_ Closure
 }
 
 func (c *Copier) selectUnproven(ctx context.Context, links []slice.Link) ([]slice.Link, error) {
-	return SelectUnproven(ctx, c.target, c.Absent, slices.DeleteFunc(links, func(link slice.Link) bool { return c.isComplete[link.Address] }))
+	links, err := SelectUnproven(ctx, c.target, c.Absent, slices.DeleteFunc(links, func(link slice.Link) bool { return c.isComplete[link.Address] }))
+	for _, link := range links {
+		c.selectLeasedRef(link.Ref, link.Sequence)
+	}
+	return links, err
 }
 
 // SelectUnproven removes from links those whose address an accepted move on m names, and the replaced ones. Only such a move proves a closure: a slice is
@@ -83,17 +87,14 @@ func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address) ([]*
 	if err != nil {
 		return nil, err
 	}
-	runs := SplitRuns(addresses, func(index int) bool { return headers[index] != nil })
-	var byteCount int64
+	runs, byteCount, err := c.planRuns(ctx, addresses, headers)
+	if err != nil {
+		return nil, err
+	}
 	// Clients that copy the same backlog draw different orders, and find each other's files.
 	for index, run := range runs {
 		other := int(c.target.DrawDuration(1<<62)) % (index + 1)
 		runs[index], runs[other] = runs[other], run
-		byteCount += run.GetLength()
-	}
-	c.plannedBytes += byteCount
-	if err := c.acquireLease(ctx); err != nil {
-		return nil, err
 	}
 	onProgress := c.session.Config.Environment.OnProgress
 	onProgress(0, byteCount)
@@ -101,6 +102,7 @@ func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address) ([]*
 		if onProgress(0, -run.GetLength()); c.ShouldStop != nil && c.ShouldStop() { // each read announces its own bytes
 			return ErrStopped
 		}
+		c.startedBytes.Add(run.GetLength())
 		return c.copyRun(ctx, run.Addresses, headers[run.Index:][:len(run.Addresses)])
 	})
 	for index, header := range headers {
@@ -109,6 +111,29 @@ func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address) ([]*
 		}
 	}
 	return headers, err
+}
+
+// planRuns returns the runs of those of addresses whose header is nil, once c may copy them. It sets the headers of the slices that
+// another holder of the lease has copied.
+func (c *Copier) planRuns(ctx context.Context, addresses []slice.Address, headers []*slice.Header) (runs []Run, byteCount int64, err error) {
+	isPresent := func(index int) bool { return headers[index] != nil }
+	for mayCopy := false; !mayCopy && err == nil; {
+		if !c.leaseDeadline.IsZero() {
+			if err := replica.RunParallel(ctx, SplitRuns(addresses, isPresent), func(ctx context.Context, run Run) error {
+				found, err := c.target.GetPacks().FindCopies(ctx, run.Addresses)
+				copy(headers[run.Index:], found)
+				return err
+			}); err != nil {
+				return nil, 0, err
+			}
+		}
+		runs, byteCount = SplitRuns(addresses, isPresent), 0
+		for _, run := range runs {
+			byteCount += run.GetLength()
+		}
+		mayCopy, err = c.acquireLease(ctx, byteCount)
+	}
+	return runs, byteCount, err
 }
 
 // findMirrored returns the headers of the slices that the target has acknowledged to their writer. No other bytes of a data file

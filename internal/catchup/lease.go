@@ -1,12 +1,14 @@
 package catchup
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -15,57 +17,106 @@ import (
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-// CopyLease names the lease on copying a large backlog to the server that has the lease.
+// CopyLease names the lease of maintenance on copying a large backlog to the server that has the lease. That of a push has the
+// digest of a ref appended.
 const CopyLease = "copy"
 
 const (
-	// A claim is an ID and the client's time in milliseconds. The first claim of the file names the holder, who appends more to renew.
-	claimSize      = codec.IDSize + 8
-	maxLeaseSize   = 1 << 20
-	releaseTimeout = 2 * time.Second
+	// maxRenewalCount claims are appended before the holder replaces the file.
+	maxRenewalCount = 64
+	maxLeaseSize    = 64 << 10
+	releaseTimeout  = 2 * time.Second
+	// A waiting client takes a lease that it has seen unchanged for silenceTimeout.
+	silenceTimeout  = 5 * time.Second
+	minPollInterval = 200 * time.Millisecond
+	// Once in probeInterval, a waiting client tests whether it uploads minSpeedup times as fast as the holder.
+	probeInterval              = 15 * time.Second
+	minSpeedup                 = 4
+	minProbeSize, maxProbeSize = 128 << 10, 16 << 20
 )
 
-// AcquireLease returns nil if another client has renewed the lease name on m within the lock timeout. Otherwise it renews the lease
-// until release is called. A lease only saves work, so a failed request counts as success: a full disk must not prevent healing.
-func AcquireLease(ctx context.Context, session *replica.Session, m *replica.Member, name string) (release func()) {
-	return acquireLease(ctx, session, m, name, math.MaxInt64)
+// claim is one append to the file of a lease. It counts if it is the first, renews the holder's, or names the holder as its Predecessor.
+type claim struct {
+	ID, Predecessor codec.ID
+	// UnixMilli is the client's time, and BytesPerSecond an upper bound of its rate, or 0.
+	UnixMilli, BytesPerSecond int64
 }
 
-func acquireLease(ctx context.Context, session *replica.Session, m *replica.Member, name string, renewalDuration time.Duration) (release func()) {
-	environment, path, id := session.Config.Environment, m.GetPath(replica.BucketDirectory+"/lease-"+name), m.GenerateID()
-	read := transport.Request{Operation: transport.OperationRead, Path: path, Length: maxLeaseSize, IsOptional: true}
-	newClaim := func() transport.Request {
-		claim := binary.BigEndian.AppendUint64(id[:], uint64(environment.Now().UnixMilli()))
-		return transport.Request{Operation: transport.OperationAppend, Path: path, Data: claim, IsUnsynced: true, CreatesParent: true}
+// lease is one client's use of a lease on a server. A lease only saves work, so a failed request counts as success: a full disk must
+// not prevent healing.
+type lease struct {
+	session *replica.Session
+	member  *replica.Member
+	path    string
+	own     claim
+	// timeout is the age at which a claim expires, and renewalDuration lets the claim of a slow holder expire.
+	timeout, renewalDuration time.Duration
+	// startedBytes, if not nil, counts the bytes whose transfer the client has begun.
+	startedBytes *atomic.Int64
+}
+
+func newLease(session *replica.Session, m *replica.Member, name string) *lease {
+	return &lease{
+		session: session, member: m, path: m.GetPath(replica.BucketDirectory + "/lease-" + name), own: claim{ID: m.GenerateID()},
+		timeout: session.Config.Environment.LockTimeout, renewalDuration: math.MaxInt64,
 	}
-	isHeldByOther := func(data []byte) bool {
-		for claim := range slices.Chunk(data[:len(data)-len(data)%claimSize], claimSize) {
-			age := environment.Now().Sub(time.UnixMilli(int64(binary.BigEndian.Uint64(claim[codec.IDSize:]))))
-			if bytes.HasPrefix(data, claim[:codec.IDSize]) && codec.ID(claim) != id && age.Abs() < environment.LockTimeout {
-				return true
-			}
+}
+
+// AcquireLease returns nil if another client has renewed the lease name on m within the lock timeout. Otherwise it renews the lease
+// until release is called.
+func AcquireLease(ctx context.Context, session *replica.Session, m *replica.Member, name string) (release func()) {
+	return newLease(session, m, name).acquire(ctx, codec.ID{})
+}
+
+func (l *lease) newAppend() transport.Request {
+	l.own.UnixMilli = l.session.Config.Environment.Now().UnixMilli()
+	data, _ := binary.Append(nil, binary.BigEndian, l.own) // a claim has a fixed size
+	return transport.Request{Operation: transport.OperationAppend, Path: l.path, Data: data, IsUnsynced: true, CreatesParent: true}
+}
+
+// readHolder returns the last claim that counts after writes, or zero.
+func (l *lease) readHolder(ctx context.Context, writes ...transport.Request) (holder claim) {
+	read := transport.Request{Operation: transport.OperationRead, Path: l.path, Length: maxLeaseSize, IsOptional: true}
+	replies, err := l.member.Client.RunBatch(ctx, 0, append(writes, read)...)
+	if err != nil {
+		return claim{}
+	}
+	for data := range slices.Chunk(replies[len(writes)].Data, binary.Size(holder)) {
+		var next claim
+		if _, err := binary.Decode(data, binary.BigEndian, &next); err == nil && (holder.ID.IsZero() || next.ID == holder.ID || next.Predecessor == holder.ID) {
+			holder = next
 		}
-		return false
 	}
-	replies, err := m.Client.RunBatch(ctx, 0, read)
-	if err == nil && isHeldByOther(replies[0].Data) {
-		return nil
-	} else if err == nil && !replies[0].IsAbsent {
-		err = m.Client.Delete(ctx, path)
+	return holder
+}
+
+// acquire returns nil if the lease has a holder other than ousted whose claim has not expired.
+func (l *lease) acquire(ctx context.Context, ousted codec.ID) (release func()) {
+	isBlocking := func(holder claim) bool {
+		age := l.session.Config.Environment.Now().Sub(time.UnixMilli(holder.UnixMilli))
+		return !holder.ID.IsZero() && holder.ID != l.own.ID && holder.ID != ousted && age.Abs() < l.timeout
 	}
-	if err == nil {
-		replies, err = m.Client.RunBatch(ctx, 0, newClaim(), read)
-	}
-	if err == nil && isHeldByOther(replies[1].Data) {
+	holder := l.readHolder(ctx)
+	if l.own.Predecessor = holder.ID; isBlocking(holder) || isBlocking(l.readHolder(ctx, l.newAppend())) {
 		return nil
 	}
 	// A cancelled renewal could arrive after the deletion, so only the timeout of the release cancels one.
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
-	renewalContext, stopRenewal := context.WithTimeout(ctx, renewalDuration)
+	renewalContext, stopRenewal := context.WithTimeout(ctx, l.renewalDuration)
 	var renewal sync.WaitGroup
+	start, interval, startedBytes := time.Now(), l.timeout, cmp.Or(l.startedBytes, &atomic.Int64{})
+	if l.startedBytes != nil {
+		interval = min(interval, silenceTimeout)
+	}
+	initialBytes := startedBytes.Load()
 	renewal.Go(func() {
-		for reliable.Sleep(renewalContext, max(environment.LockTimeout/3, 100*time.Millisecond)) == nil {
-			_, _ = m.Client.RunBatch(requestContext, 0, newClaim())
+		for count := 1; reliable.Sleep(renewalContext, max(interval/3, 100*time.Millisecond)) == nil; count++ {
+			l.own.BytesPerSecond = int64(float64(startedBytes.Load()-initialBytes) / time.Since(start).Seconds())
+			if request := l.newAppend(); count%maxRenewalCount == 0 {
+				_ = l.member.Client.Replace(requestContext, l.path, request.Data)
+			} else {
+				_, _ = l.member.Client.RunBatch(requestContext, 0, request)
+			}
 		}
 	})
 	return func() {
@@ -73,6 +124,89 @@ func acquireLease(ctx context.Context, session *replica.Session, m *replica.Memb
 		defer time.AfterFunc(releaseTimeout, cancelRequests).Stop()
 		stopRenewal()
 		renewal.Wait()
-		_ = m.Client.Delete(requestContext, path) // otherwise the lease expires
+		_ = l.member.Client.Delete(requestContext, l.path) // otherwise the lease expires
+	}
+}
+
+// waitForHolder returns zero once the lease is free, and otherwise a holder that is silent or slow. At deadline it returns ErrBusy.
+func (l *lease) waitForHolder(ctx context.Context, deadline time.Time) (ousted codec.ID, _ error) {
+	var previous claim
+	for start, changeTime, probeTime := time.Now(), time.Now(), time.Now(); ; {
+		if err := reliable.Sleep(ctx, minPollInterval+time.Since(start)/16); err != nil {
+			return ousted, err
+		}
+		pollTime := time.Now()
+		holder := l.readHolder(ctx)
+		if holder != previous {
+			previous, changeTime = holder, time.Now()
+		}
+		switch {
+		case holder.ID.IsZero() || pollTime.Sub(changeTime) > silenceTimeout:
+			return holder.ID, nil
+		case pollTime.After(deadline) && changeTime.After(deadline):
+			return ousted, ErrBusy
+		case pollTime.Sub(probeTime) > probeInterval:
+			if probeTime = pollTime; l.isFasterThan(ctx, holder) {
+				return holder.ID, nil
+			}
+		}
+	}
+}
+
+// isFasterThan uploads, within a second, what holder needs minSpeedup seconds for. That fails on a link which both clients share.
+func (l *lease) isFasterThan(ctx context.Context, holder claim) bool {
+	if holder.BytesPerSecond <= 0 || holder.BytesPerSecond > maxProbeSize/minSpeedup {
+		return false
+	}
+	size := max(minSpeedup*holder.BytesPerSecond, minProbeSize)
+	duration := time.Duration(size) * time.Second / time.Duration(minSpeedup*holder.BytesPerSecond)
+	probeContext, cancel := context.WithTimeout(ctx, min(duration, probeInterval)+4*l.member.Client.GetTiming().MinLatency)
+	defer cancel()
+	data, path := make([]byte, size), l.member.GetPath(replica.BucketDirectory+"/probe")
+	_, _ = rand.Read(data) // a link may compress
+	err := l.member.Client.Replace(probeContext, path, data)
+	_ = l.member.Client.Delete(ctx, path)
+	return err == nil
+}
+
+// selectLeasedRef makes the lease of a push that of the ref with the most moves in its backlog. The pushes of other branches that
+// have merged that ref lack the same slices.
+func (c *Copier) selectLeasedRef(digest codec.ID, sequence int64) {
+	if c.MaxLeaseWait > 0 && sequence > c.leasedSequence {
+		c.leaseName, c.leasedSequence = CopyLease+"-"+digest.String(), sequence
+	}
+}
+
+// acquireLease reports whether the copy of byteCount further bytes may begin. Otherwise it has waited for another client, who may have
+// copied them. A client has one lease at a time, so no two wait for each other.
+func (c *Copier) acquireLease(ctx context.Context, byteCount int64) (mayCopy bool, err error) {
+	if c.plannedBytes += byteCount; byteCount == 0 || c.plannedBytes <= c.MaxBytesWithoutLease || (c.release != nil && c.heldName == c.leaseName) {
+		return true, nil
+	}
+	c.releaseLease()
+	l := newLease(c.session, c.target, c.leaseName)
+	if l.startedBytes, c.heldName = &c.startedBytes, c.leaseName; !c.IgnoresLease {
+		l.renewalDuration = 10 * l.timeout
+	}
+	if c.MaxLeaseWait > 0 {
+		l.timeout = math.MaxInt64 // The wait needs no agreement of the clients' clocks.
+	}
+	if c.release = l.acquire(ctx, codec.ID{}); c.release != nil || c.IgnoresLease {
+		return true, nil
+	} else if c.MaxLeaseWait == 0 {
+		return false, cmp.Or(context.Cause(ctx), ErrBusy)
+	}
+	c.leaseDeadline = cmp.Or(c.leaseDeadline, time.Now().Add(c.MaxLeaseWait))
+	ousted, err := l.waitForHolder(ctx, c.leaseDeadline)
+	if !ousted.IsZero() {
+		c.release = l.acquire(ctx, ousted)
+	}
+	return c.release != nil, err
+}
+
+func (c *Copier) releaseLease() {
+	if c.release != nil {
+		c.release()
+		c.release = nil
 	}
 }

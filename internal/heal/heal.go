@@ -38,6 +38,8 @@ type Healer struct {
 	// copiers, by their target, keep the plan of one step for the next. They belong to the snapshot with snapshotID.
 	copiers    map[*replica.Member]*catchup.Copier
 	snapshotID codec.ID
+	// cleanupTime is when a full disk last made heal remove temporary files.
+	cleanupTime time.Time
 }
 
 // New returns a Healer. It performs no I/O.
@@ -141,7 +143,9 @@ func (t *task) runOn(ctx context.Context, members []*replica.Member, step replic
 	err := t.RunOn(ctx, members, func(ctx context.Context, m *replica.Member) error {
 		err := step(ctx, m)
 		if errors.Is(err, catchup.ErrSourceFailed) && errors.Is(err, fs.ErrNotExist) {
-			err = cmp.Or(catchup.WrapSourceError(m.GetPeer().CheckDirectory(ctx)), err)
+			err = catchup.WrapSourceError(m.GetPeer().ExplainAbsence(ctx, err))
+		} else {
+			err = m.ExplainAbsence(ctx, err)
 		}
 		errs[slices.Index(members, m)] = err
 		if errors.Is(err, catchup.ErrSourceFailed) && !isFatal(ctx, err) {
@@ -166,6 +170,9 @@ func (t *task) runOn(ctx context.Context, members []*replica.Member, step replic
 	return nil
 }
 
+// maxBytesWithoutLease is the backlog that a step copies beside the holder of the copy lease.
+const maxBytesWithoutLease = 1 << 20
+
 // getCopier returns the Copier to m, whose Absent has been read.
 func (t *task) getCopier(ctx context.Context, m *replica.Member) (_ *catchup.Copier, err error) {
 	t.mutex.Lock()
@@ -176,7 +183,7 @@ func (t *task) getCopier(ctx context.Context, m *replica.Member) (_ *catchup.Cop
 	c := t.copiers[m]
 	if c == nil || c.GetSource() != getSource(m) {
 		c = catchup.New(t.Session, getSource(m), m)
-		c.Rebuild = t.rebuildSlice
+		c.Rebuild, c.MaxBytesWithoutLease, c.MaxLeaseWait = t.rebuildSlice, maxBytesWithoutLease, 0
 		t.copiers[m] = c
 	}
 	t.mutex.Unlock()
@@ -268,7 +275,13 @@ func (t *task) finish(ctx context.Context, err error, action string) ([]backend.
 	return nil, nil
 }
 
-const maxDerivedFileSize = 256 << 20
+const (
+	maxDerivedFileSize = 256 << 20
+	// maxInterruptionCount ends the write of a derived file that no connection outlasts.
+	maxInterruptionCount = 4
+)
+
+var errTooLarge = failure.Errorf(failure.ErrInvalid, "the file is too large for the link")
 
 // readDerivedFile returns the zero value if the file buckets/name of m is absent or corrupt.
 func readDerivedFile[T any](ctx context.Context, m *replica.Member, name string) (value T, _ error) {
@@ -291,12 +304,21 @@ func writeDerivedFile(ctx context.Context, m *replica.Member, name string, value
 		return err
 	}
 	data, path := append([]byte(codec.ComputeDigest(encoded).String()), encoded...), m.GetPath(replica.BucketDirectory+"/"+name)
-	if err = m.Client.Replace(ctx, path, data); errors.Is(err, fs.ErrNotExist) {
+	interruptionCount := 0
+	write := func() error {
+		return m.Client.ReplaceWhile(ctx, path, data, func() error {
+			if interruptionCount++; interruptionCount < maxInterruptionCount {
+				return nil
+			}
+			return errTooLarge
+		})
+	}
+	if err = write(); errors.Is(err, fs.ErrNotExist) {
 		if err = m.RestoreLayout(ctx); err == nil {
-			err = m.Client.Replace(ctx, path, data)
+			err = write()
 		}
 	}
-	if errors.Is(err, transport.ErrNoSpace) {
+	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, errTooLarge) {
 		return nil // The work is repeated.
 	}
 	return err

@@ -51,6 +51,10 @@ func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result
 		result.ReplicatedPercent = 100
 		return result, err
 	}
+	lost, err := readLostHeads(ctx, m)
+	if result.MissingCommitCount += len(lost); err != nil {
+		return result, err
+	}
 	progress, err := readDerivedFile[copyProgress](ctx, m, copyFileName)
 	if copiedCount := progress.StartCount - progress.MissedCount; copiedCount > 0 {
 		result.ReplicatedPercent = int(100 * copiedCount / progress.StartCount)

@@ -1,7 +1,9 @@
 package heal
 
 import (
+	"bytes"
 	"context"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // directoryBatchSize is the number of pack directories that are compared at once.
@@ -54,7 +57,15 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 					return err
 				}
 			}
-			for _, lacking := range append(other.ListRangesBeyond(own), listRivalRanges(other, own, selectPack == nil)...) {
+			ranges := append(other.ListRangesBeyond(own), listRivalRanges(other)...)
+			if selectPack == nil {
+				differing, err := listDifferingRanges(ctx, target, other, own)
+				if err != nil {
+					return err
+				}
+				ranges = append(ranges, differing...)
+			}
+			for _, lacking := range ranges {
 				addresses, err := source.ListSlices(ctx, packID, other, lacking)
 				if err != nil {
 					return catchup.WrapSourceError(err)
@@ -87,21 +98,56 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 	return result, err
 }
 
-// listRivalRanges returns the ranges of the source's side files and range files where the target may have other bytes, since a copied
-// clone can put two slices at one offset. Those are the ranges that the source has twice, and with isThorough the ranges that the target
-// has only in its data file. That costs some requests for each append that has ever failed on the source.
-func listRivalRanges(source, target packstore.Pack, isThorough bool) (ranges []packstore.Range) {
+// listRivalRanges returns the ranges that source has twice. A copied clone can put two slices at one offset, and the target may have
+// only one of them.
+func listRivalRanges(source packstore.Pack) (ranges []packstore.Range) {
 	for _, file := range source.Files {
 		covers := func(other packstore.File) bool {
 			return other != file && other.From <= file.From && file.To <= other.To
 		}
-		coversOutsideData := func(other packstore.File) bool { return covers(other) && !other.IsData() }
-		isOnlyInData := file.From < target.DataSize && !slices.ContainsFunc(target.Files, coversOutsideData)
-		if file.IsSide() && isThorough && isOnlyInData || !file.IsData() && slices.ContainsFunc(source.Files, covers) {
+		if !file.IsData() && slices.ContainsFunc(source.Files, covers) {
 			ranges = append(ranges, file.Range)
 		}
 	}
 	return ranges
+}
+
+// listDifferingRanges returns the overlaps of a file of source and one of own, the listings of one pack on the other member and on
+// m, that end in different bytes. Those bytes are a trailer, so m has another slice there. Outside a data file, equal names suffice.
+func listDifferingRanges(ctx context.Context, m *replica.Member, source, own packstore.Pack) ([]packstore.Range, error) {
+	var overlaps []packstore.Range
+	var reads [2][]transport.Request
+	for _, file := range source.Files {
+		isEqual := func(other packstore.File) bool {
+			return path.Base(other.Path) == path.Base(file.Path) && other.Range == file.Range
+		}
+		if !file.IsData() && slices.ContainsFunc(own.Files, isEqual) {
+			continue
+		}
+		for _, other := range own.Files {
+			overlap := packstore.Range{From: max(file.From, other.From), To: min(file.To, other.To)}
+			if length := min(overlap.To-overlap.From, slice.TrailerSize); length > 0 {
+				overlaps = append(overlaps, overlap)
+				for index, f := range []packstore.File{file, other} {
+					reads[index] = append(reads[index], transport.Request{
+						Operation: transport.OperationRead, Path: f.Path, Offset: overlap.To - length - f.From, Length: length, IsOptional: true, ZeroesBadSectors: true,
+					})
+				}
+			}
+		}
+	}
+	expected, err := m.GetPeer().Client.RunBatch(ctx, 0, reads[0]...)
+	if err != nil {
+		return nil, catchup.WrapSourceError(err)
+	}
+	actual, err := m.Client.RunBatch(ctx, 0, reads[1]...)
+	var differing []packstore.Range
+	for index, reply := range actual {
+		if !bytes.Equal(reply.Data, expected[index].Data) {
+			differing = append(differing, overlaps[index])
+		}
+	}
+	return differing, err
 }
 
 // copyRanges copies to m what compareDirectories finds. hasUnreadable is set if one of those

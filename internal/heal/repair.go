@@ -1,10 +1,12 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
@@ -13,15 +15,18 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // Repair implements backend.Repairer.
 func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (result backend.RepairResult, err error) {
 	losses := map[*replica.Member]string{}
 	h.copiers = nil
+	hasAdmitted := false
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
 		t.request = request
 		for _, m := range t.Members {
@@ -29,10 +34,15 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 				losses[m] = errors.Unwrap(err).Error()
 			}
 		}
+		// The operator has not decided about a disk that is lost during the command, and may be the only intact one.
 		if request.Admits || request.Mode == backend.RepairStart {
-			if _, err := t.Admit(ctx, request.AcceptsLoss); err != nil || request.Mode == backend.RepairStart {
+			if _, err := t.Admit(ctx, request.Admits && !hasAdmitted); err != nil {
 				return err
 			}
+			hasAdmitted = true
+		}
+		if request.Mode == backend.RepairStart {
+			return nil
 		}
 		if err := t.runOn(ctx, t.ListUsable(), checkWitnesses); err != nil && (isFatal(ctx, err) || errors.Is(err, failure.ErrServerLost)) {
 			return err
@@ -79,7 +89,34 @@ func (t *task) reportUnusable() {
 }
 
 // heal makes each of members hold everything that an accepted move on either server reaches, and returns the stale ones to service.
-func (t *task) heal(ctx context.Context, members []*replica.Member) (err error) {
+func (t *task) heal(ctx context.Context, members []*replica.Member) error {
+	err := t.runHealing(ctx, slices.Clone(members))
+	// No scrub runs on a stale member, so the temporary files of interrupted copies can have filled its disk.
+	for _, m := range members {
+		if errors.Is(m.GetError(), transport.ErrNoSpace) && time.Since(t.cleanupTime) > t.Config.Environment.LockTimeout {
+			t.cleanupTime = time.Now()
+			if t.removeTemporaryFiles(ctx, m) == nil {
+				m.ClearError()
+				return replica.ErrChanged
+			}
+		}
+	}
+	return err
+}
+
+// removeTemporaryFiles deletes those in the pack directories of m that have not grown for the lock timeout.
+func (t *task) removeTemporaryFiles(ctx context.Context, m *replica.Member) error {
+	names, err := m.GetPacks().ListDirectoryNames(ctx)
+	now, timeErr := readServerTime(ctx, t.Session, m)
+	if err != nil || timeErr != nil {
+		return cmp.Or(err, timeErr)
+	}
+	return replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
+		return m.GetPacks().RemoveTemporaryFiles(ctx, packstore.PackDirectory+"/"+name, now.Add(-t.Config.Environment.LockTimeout))
+	})
+}
+
+func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err error) {
 	// Only the other member knows what was saved, so a stale one waits for it.
 	if len(t.listMembers()) < len(t.GetSnapshot().Members) {
 		members = slices.DeleteFunc(members, isStale)
@@ -198,17 +235,13 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 		}
 	}
 	records, err := listRecords(ctx, m)
-	var lastSlices []slice.Address
 	for _, record := range records {
-		lastSlices = append(lastSlices, record.GetMove().Slice)
 		// An entry with the other member's epoch shows that the directory was seeded by a file copy.
 		progress.NeedsHash = progress.NeedsHash || (peer != nil && record.Epoch == peer.GetMembership().Epoch)
 	}
 	progress.NeedsHash = progress.NeedsHash || reasons&commitlog.StaleSyncFailure != 0 || peer == nil || isStale(peer) || t.isRestoredInPlace
 	if err == nil && hasKeptIdentity {
-		// Such an entry may have arrived already, and its slice may be unsynced or await a late truncate.
-		slices.SortFunc(lastSlices, catchup.CompareLocations)
-		_, err = c.CopySlices(ctx, slices.DeleteFunc(slices.Compact(lastSlices), slice.Address.IsZero))
+		err = rewriteLastUploads(ctx, m, c, records)
 	}
 	if err == nil && !progress.NeedsHash {
 		broken, err = t.findBroken(ctx, m, records, peer, t.newRewritingVisitor(m, c))
@@ -217,6 +250,34 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 		err = writeDerivedFile(ctx, m, returnFileName, progress)
 	}
 	return broken, err
+}
+
+// rewriteLastUploads writes the slices of the last moves of records again. After a rollback in place, a paused entry may have arrived
+// whose upload is unsynced, or awaits a late truncate. A push checks the witness after its entry, so such an entry has no confirmation.
+// The parts of a confirmed or converted upload, which can be most of the store, therefore stay.
+func rewriteLastUploads(ctx context.Context, m *replica.Member, c *catchup.Copier, records []replica.Record) error {
+	var roots []slice.Link
+	isSettled := map[slice.Address]bool{}
+	for _, record := range records {
+		move := record.GetMove()
+		roots = append(roots, slice.Link{Address: move.Slice})
+		isSettled[move.Slice] = isSettled[move.Slice] || record.IsConfirmed || move.Kind == commitlog.MoveUpgrade
+	}
+	_, err := catchup.Walk{
+		SelectLinks: func(ctx context.Context, links []slice.Link) ([]slice.Link, error) {
+			return catchup.SelectUnproven(ctx, m, c.Absent, links)
+		},
+		Visit: func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+			headers, err := c.CopySlices(ctx, addresses)
+			for index := range headers {
+				if isSettled[addresses[index]] {
+					headers[index] = &slice.Header{}
+				}
+			}
+			return headers, err
+		},
+	}.Run(ctx, roots)
+	return err
 }
 
 // hashMember hashes every slice that a move on m reaches, writes the damaged ones again, and returns the refs that reach a lost one.

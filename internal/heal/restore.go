@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -29,14 +30,14 @@ type brokenRef struct {
 	fallback commitlog.Move
 }
 
-// findBroken walks the moves of records, which are on m, back to those that an accepted move on trusted names. trusted may be nil.
+// findBroken walks the moves of records, which are on m, except those that an accepted move on trusted names. trusted may be nil.
 func (t *task) findBroken(ctx context.Context, m *replica.Member, records []replica.Record, trusted *replica.Member, visit visitor) (broken []brokenRef, _ error) {
 	c, err := t.getCopier(ctx, m)
 	selectLinks := func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
 		return slices.DeleteFunc(links, c.Absent.IsReplaced), nil
 	}
+	var absent *catchup.Absent
 	if err == nil && trusted != nil {
-		var absent *catchup.Absent
 		absent, err = catchup.ReadAbsent(ctx, trusted)
 		selectLinks = func(ctx context.Context, links []slice.Link) ([]slice.Link, error) {
 			links, err := catchup.SelectUnproven(ctx, trusted, absent, links)
@@ -50,18 +51,30 @@ func (t *task) findBroken(ctx context.Context, m *replica.Member, records []repl
 	var roots []slice.Link
 	moves := map[commitlog.RefID][]commitlog.Move{}
 	if err := replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
+		// An unsaved move can precede a common one, which need not reach its slice. So the comparison covers both whole records.
+		isTrusted, hasTrusted := map[codec.ID]bool{}, false
+		if trusted != nil {
+			for move, err := range trusted.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
+				if err != nil {
+					return catchup.WrapSourceError(err)
+				}
+				isTrusted[getKey(move.Slice)] = !absent.HasSlice(move.Slice)
+			}
+		}
 		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
 			if err != nil {
 				return err
 			}
-			unproven, err := selectLinks(ctx, []slice.Link{catchup.NewLink(record.Ref, move)})
+			isListed := c.Absent.HasSlice(move.Slice)
+			isProven := !isListed && isTrusted[getKey(move.Slice)]
 			mutex.Lock()
-			if moves[record.Ref] = append(moves[record.Ref], move); len(unproven) > 0 && !c.Absent.HasSlice(move.Slice) {
+			if !isProven || !hasTrusted { // The newest common move is a fallback.
+				moves[record.Ref] = append(moves[record.Ref], move)
+			}
+			if hasTrusted = hasTrusted || isProven; !isProven && !isListed {
 				roots = append(roots, slice.Link{Address: move.Slice})
 			}
-			if mutex.Unlock(); err != nil || (len(unproven) == 0 && !c.Absent.HasSlice(move.Slice)) {
-				return err
-			}
+			mutex.Unlock()
 		}
 		return nil
 	}); err != nil {
@@ -253,16 +266,44 @@ func (t *task) uploadHead(ctx context.Context, m *replica.Member, c *catchup.Cop
 	return address, nil
 }
 
-// restoreTracked gives members the heads that the clone has seen, and that no server has.
+// lostHeads is the file on a stale member with the heads that may have been saved, and that no repair has restored yet. It lets
+// every clone keep the member out of service for a head that only one clone knows. A new epoch ends it.
+type lostHeads struct {
+	Epoch codec.ID
+	Heads []backend.Head
+}
+
+const lostHeadsFileName = "lost-heads"
+
+func readLostHeads(ctx context.Context, m *replica.Member) ([]backend.Head, error) {
+	if !isStale(m) {
+		return nil, nil
+	}
+	file, err := readDerivedFile[lostHeads](ctx, m, lostHeadsFileName)
+	if file.Epoch != m.GetMembership().Epoch {
+		return nil, err
+	}
+	return file.Heads, err
+}
+
+// restoreTracked gives members the heads that this clone or an earlier repair has seen, and that no server has.
 func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) error {
-	heads := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(t.request.Tracked, t.request.SavedHeads)), backend.Head.Compare))
-	if len(members) < len(t.GetSnapshot().Members) || len(heads) == 0 {
+	if len(members) < len(t.GetSnapshot().Members) {
 		return nil
 	}
-	lost, err := t.selectLost(ctx, members, heads)
-	if err != nil || len(lost) == 0 {
+	var listed [2][]backend.Head
+	if err := t.runOn(ctx, members, func(ctx context.Context, m *replica.Member) (err error) {
+		listed[m.GetIndex()], err = readLostHeads(ctx, m)
+		return err
+	}); err != nil {
 		return err
 	}
+	heads := slices.Concat(t.request.Tracked, t.request.SavedHeads, listed[0], listed[1])
+	lost, err := t.selectLost(ctx, members, slices.Compact(slices.SortedFunc(slices.Values(heads), backend.Head.Compare)))
+	if err != nil || len(lost)+len(listed[0])+len(listed[1]) == 0 {
+		return err
+	}
+	var remaining []backend.Head
 	if err := t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) error {
 		for _, head := range lost {
 			isRestored, err := t.restoreHead(ctx, m, head)
@@ -271,11 +312,20 @@ func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) er
 			}
 			// A head that a member in service lacks was never saved.
 			if mayBeSaved := len(t.ListUsable()) == 0 || slices.Contains(t.request.SavedHeads, head); !isRestored && mayBeSaved && !t.request.AcceptsLoss {
+				remaining = append(remaining, head)
 				t.addProblem(m, m.GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit, "no server has commit %.12s of %s, and this clone lacks "+
 					"some of its objects; run `bkv repair` in a clone that has them, or give them up with --accept-loss", head.Commit, head.Name)
 			}
 		}
 		return nil
+	}); err != nil {
+		return err
+	}
+	if err := t.runOn(ctx, members, func(ctx context.Context, m *replica.Member) error {
+		if !isStale(m) {
+			return nil
+		}
+		return writeDerivedFile(ctx, m, lostHeadsFileName, lostHeads{m.GetMembership().Epoch, remaining})
 	}); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -38,7 +39,7 @@ func (h *Healer) GetNeed(ctx context.Context) backend.MaintenanceNeed {
 	s := h.session
 	usable := s.ListUsable()
 	if len(usable) == 0 {
-		return backend.MaintenanceNeed{}
+		return backend.MaintenanceNeed{IsDue: h.canReturnBoth()}
 	}
 	first, peer := usable[0], usable[0].GetPeer()
 	isDue := s.GetCounters().DataBytes >= largePushSize || (peer != nil && canReturn(peer))
@@ -87,11 +88,74 @@ func (h *Healer) SelectWork(context.Context) (runsUrgentStep, runsBoundedStep bo
 	return false, true
 }
 
-// canReturn reports whether maintenance may return m to service. A failed fsync needs a remount, and a loss on every server the clones.
+// canReturn reports whether maintenance may return m to service. A failed fsync needs a remount.
 func canReturn(m *replica.Member) bool {
 	peer := m.GetPeer()
 	return isStale(m) && !m.HasSyncFailure() && peer != nil && peer.GetError() == nil
 }
+
+// canReturnBoth reports whether both members of a pair are stale, and maintenance may return them to service.
+func (h *Healer) canReturnBoth() bool {
+	members := h.session.Members
+	return len(members) == 2 && !slices.ContainsFunc(members, func(m *replica.Member) bool { return !isStale(m) || m.HasSyncFailure() })
+}
+
+// returnBoth is the step for a pair without a member in service. It is a quick repair with the clone's heads and objects. No
+// transfer can succeed meanwhile, so it has no time limit.
+func (t *task) returnBoth(ctx context.Context, step backend.Step) (err error) {
+	members := t.listMembers()
+	if release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, members[0], stepLease); release != nil {
+		defer release()
+	} else if t.respectsLease {
+		return nil
+	}
+	if step.ListTracked != nil {
+		if t.request.Tracked, err = step.ListTracked(); err != nil {
+			return err
+		}
+	}
+	t.duration = 0
+	return t.heal(ctx, members)
+}
+
+// listUnsavedLosses follows a scrub of m that has found a slice without an intact copy. If older moves that only m has reach one,
+// nothing saved depends on them, so it lists them as broken. The pass then starts again, and reports what else is lost.
+func (t *task) listUnsavedLosses(ctx context.Context, m *replica.Member) error {
+	progress, err := readScrubProgress(ctx, m)
+	if err != nil || progress.LostCount == 0 {
+		return err
+	}
+	checked, err := readDerivedFile[[]slice.Address](ctx, m, checkedLossesFileName)
+	if err != nil || slices.Equal(checked, progress.Lost) {
+		return err
+	}
+	c, err := t.getCopier(ctx, m)
+	if err != nil {
+		return err
+	}
+	records, err := listRecords(ctx, m)
+	if err != nil {
+		return err
+	}
+	broken, err := t.findBroken(ctx, m, records, m.GetPeer(), t.newRewritingVisitor(m, c))
+	var addresses []slice.Address
+	for _, ref := range broken {
+		if ref.cause.IsZero() {
+			addresses = append(addresses, ref.addresses...)
+		}
+	}
+	if err != nil {
+		return err
+	} else if len(addresses) == 0 {
+		return writeDerivedFile(ctx, m, checkedLossesFileName, progress.Lost)
+	}
+	t.hasVoidedEvidence, progress.hashPass = true, newHashPass(t.Config.Environment.Now())
+	t.hasMore.Store(true)
+	return cmp.Or(c.Absent.Append(ctx, m, nil, catchup.Broken, addresses), writeDerivedFile(ctx, m, scrubFileName, &progress))
+}
+
+// checkedLossesFileName has the lost slices for which listUnsavedLosses has found nothing to list.
+const checkedLossesFileName = "checked-losses"
 
 // RunStep implements backend.Maintainer.
 func (h *Healer) RunStep(ctx context.Context, step backend.Step) (hasMore bool, _ error) {
@@ -123,7 +187,9 @@ func (h *Healer) RunStep(ctx context.Context, step backend.Step) (hasMore bool, 
 // runStep does the work in the order of its urgency. With nothing to do, it reads a constant number of small files.
 func (t *task) runStep(ctx context.Context, step backend.Step) error {
 	usable := t.ListUsable()
-	if len(usable) == 0 {
+	if t.canReturnBoth() {
+		return t.returnBoth(ctx, step)
+	} else if len(usable) == 0 {
 		return nil
 	}
 	release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, usable[0], stepLease)
@@ -150,7 +216,7 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 	}
 	budget := t.readScrubBudget()
 	defer t.writeScrubBudget(budget)
-	return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+	err = t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 		release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, m, scrubLease)
 		if release == nil && t.respectsLease {
 			return nil
@@ -159,6 +225,16 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 		}
 		return t.scrub(ctx, m, budget)
 	})
+	for _, m := range t.Members {
+		if err == nil && len(t.ListUsable()) == 2 {
+			err = t.runOn(ctx, []*replica.Member{m}, t.listUnsavedLosses)
+		}
+	}
+	if err == nil && t.hasVoidedEvidence {
+		err = t.raiseCollectionCount(ctx)
+		t.hasVoidedEvidence = err != nil
+	}
+	return err
 }
 
 // replication is the file on the first server with the refs that may differ: those with notes after Cursors, and Blocked.

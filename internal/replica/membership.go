@@ -23,8 +23,9 @@ var (
 	ErrEmpty = failure.Errorf(failure.ErrServerLost,
 		"its directory has no store; check the URL and the mount, or run `bkv repair --admit` if its disk was replaced")
 	ErrUnadmitted = failure.Errorf(failure.ErrServerLost, "its store directory is restored or new; run `bkv repair --admit`")
-	ErrRetired    = failure.Errorf(failure.ErrServerLost,
-		"another server has replaced it, or it is a copy of the other one; check the URL, or rename its store directory and run `bkv repair --admit`")
+	ErrRetired    = failure.Errorf(failure.ErrServerLost, "another server has replaced it; run `bkv remote set-url` with the current URLs")
+	errCopy       = failure.Errorf(ErrRetired, "it is a copy of the other server; check the URL, or rename its store directory and run `bkv repair --admit`")
+	errWiped      = failure.Errorf(ErrEmpty, "its directory has no store, and %v", ErrRetired)
 )
 
 var errOtherRemote = failure.Errorf(failure.ErrInvalid, "the directory holds another remote than before; check the URL, or add it under another name")
@@ -35,7 +36,7 @@ func (s *Session) discover(ctx context.Context) error {
 		defer m.lock()()
 		isKnown := m.hasCountingSnapshot() && s.snapshot.FindMember(m.directory) >= 0 && !m.needsDiscovery
 		if !isKnown {
-			m.staleness, m.isCopy = nil, false
+			m.staleness, m.exclusion = nil, nil
 		}
 		return m.failure != nil || isKnown
 	})
@@ -58,7 +59,7 @@ func (s *Session) discover(ctx context.Context) error {
 	if first, last := s.Members[0], s.Members[len(s.Members)-1]; len(unknown) == 1 && first != last && first.GetDirectory() == last.GetDirectory() &&
 		first.GetDirectory() != "" {
 		unknown[0].setDirectory("", logView{})
-		unknown[0].isCopy = true
+		unknown[0].exclusion = errCopy
 	}
 	return s.evaluate()
 }
@@ -161,6 +162,11 @@ func (m *Member) checkFormat(ctx context.Context) error {
 // setDirectory makes m the server in directory, whose record "state" is view. What the clone knows of that directory is kept.
 func (m *Member) setDirectory(directory string, view logView) {
 	defer m.lock()()
+	m.switchDirectory(directory, view)
+}
+
+// switchDirectory is setDirectory for a caller that has the session's mutex.
+func (m *Member) switchDirectory(directory string, view logView) {
 	if directory != m.directory {
 		next := newServerState(m.URL)
 		if index := slices.IndexFunc(m.session.storedServers, func(s serverState) bool { return s.directory == directory }); index >= 0 && directory != "" {
@@ -168,7 +174,7 @@ func (m *Member) setDirectory(directory string, view logView) {
 		} else {
 			next.seen = m.seen // they are the evidence of a lost tag
 		}
-		next.url, next.latency, next.isProbed, next.directory = m.URL, m.latency, m.isProbed, directory
+		next.url, next.latency, next.isProbed, next.directory, next.previousDirectory = m.URL, m.latency, m.isProbed, directory, m.directory
 		m.serverState = next
 	}
 	m.snapshot, _ = decodeSnapshot(view.entry) // the caller has decoded it before
@@ -295,6 +301,11 @@ func (s *Session) evaluate() error {
 	}
 	s.snapshot = newest
 	for _, m := range s.Members {
+		// The identity of a retired directory belongs to its copy, or to a snapshot from before the admission.
+		if m.hasRetirementNotice() && newest.FindMember(m.directory) >= 0 {
+			m.switchDirectory("", logView{})
+			m.exclusion = ErrRetired
+		}
 		if m.staleness, m.evaluatedID = m.findStaleness(), m.snapshot.ID; hasConflict {
 			m.staleness = failure.Errorf(failure.ErrServerLost, "the two servers name different members; rename the store directory of one, and run `bkv repair --admit`")
 		}
@@ -326,8 +337,12 @@ func (m *Member) findStaleness() error {
 	newest, reasons := m.session.snapshot, m.getMembership().StaleReasons
 	isNamed := newest.FindMember(m.directory) >= 0
 	switch {
-	case m.isCopy || (!isNamed && m.hasCountingSnapshot()):
+	case m.exclusion != nil:
+		return m.exclusion
+	case !isNamed && (m.hasCountingSnapshot() || m.hasRetirementNotice()):
 		return ErrRetired
+	case m.directory == "" && m.previousDirectory != "" && newest.Generation > 1 && newest.FindMember(m.previousDirectory) < 0:
+		return errWiped
 	case m.directory == "":
 		return ErrEmpty
 	case !isNamed:

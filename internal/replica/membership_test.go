@@ -17,9 +17,9 @@ import (
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
-func admit(clone *replicatest.Clone, hasNoBetterCopy bool) error {
+func admit(clone *replicatest.Clone, isExplicit bool) error {
 	return inspect(clone, func(ctx context.Context, s *replica.Session) error {
-		_, err := s.Admit(ctx, hasNoBetterCopy)
+		_, err := s.Admit(ctx, isExplicit)
 		return err
 	})
 }
@@ -177,7 +177,7 @@ func TestRetiredServerNeverServes(t *testing.T) {
 		old.Config.URLs = lab.Config.URLs
 		ExpectError(t, push(old, mainName, 3), failure.ErrPartial, "replaced")
 		ExpectError(t, repair(old, nil, 1), replica.ErrRetired)
-		ExpectError(t, admit(old, true), replica.ErrRetired)
+		ExpectError(t, admit(old, false), replica.ErrRetired)
 		MustSucceed(t, push(operator, mainName, 4))
 	})
 }

@@ -124,11 +124,7 @@ func (s *Session) checkUsable(ctx context.Context) error {
 
 func (m *Member) runStep(ctx context.Context, step Step) error {
 	err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error {
-		err := step(ctx, m)
-		if errors.Is(err, reliable.ErrAbsentOnServer) {
-			return cmp.Or(m.CheckDirectory(ctx), err)
-		}
-		return err
+		return m.ExplainAbsence(ctx, step(ctx, m))
 	})
 	if ctx.Err() == nil && !errors.Is(err, ErrChanged) {
 		m.SetError(err)

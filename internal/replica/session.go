@@ -53,6 +53,7 @@ type Session struct {
 	storedFindings []finding
 	storedSnapshot commitlog.Snapshot
 	storedTagCount int
+	former         formerServer
 	forbidsFlags   bool
 	// attempt has the background requests of the current attempt at an operation, and writes those that outlive it.
 	attempt, writes *taskGroup
@@ -83,8 +84,8 @@ type Member struct {
 	finding *finding
 	// isRefreshed is set once the current operation has read the member's snapshot.
 	isRefreshed bool
-	// isCopy is set if the server has the store directory of the other one.
-	isCopy bool
+	// exclusion is set if the store directory has the identity of a member, and is not that member.
+	exclusion error
 	// hasRolledBack is set if a stale member has lost an append of this session's repair.
 	hasRolledBack bool
 	// outdatedCheck was running when the epoch changed, so its positions may be those of the earlier one.

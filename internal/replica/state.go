@@ -67,8 +67,9 @@ type serverState struct {
 	latency  time.Duration
 	isProbed bool
 
-	directory      string
-	needsDiscovery bool
+	// previousDirectory is the one that directory has replaced at this URL.
+	directory, previousDirectory string
+	needsDiscovery               bool
 	// snapshot is the payload of state. evaluatedID is its ID when the session last decided who is in service.
 	state       tail
 	snapshot    commitlog.Snapshot
@@ -181,7 +182,7 @@ func loadSession(config backend.Config) (*Session, error) {
 			return nil, err
 		}
 		if stored, err := decodeStoredState(data); err == nil {
-			s.State, s.snapshot, s.storedServers, s.stored = stored.State, stored.snapshot, stored.servers, data
+			s.State, s.snapshot, s.former, s.storedServers, s.stored = stored.State, stored.snapshot, stored.former, stored.servers, data
 			break
 		}
 	}
@@ -215,7 +216,7 @@ func (s *Session) SaveState(isDurable bool) error {
 		return nil
 	}
 	s.mutex.Lock()
-	stored, tagCount := storedState{State: s.State, snapshot: s.snapshot}, s.countSeenTags()
+	stored, tagCount := storedState{State: s.State, snapshot: s.snapshot, former: s.former}, s.countSeenTags()
 	for _, m := range s.Members {
 		timing := m.Client.GetTiming()
 		if latency := timing.MinLatency; errors.Is(m.failure, failure.ErrUnreachable) {
@@ -339,9 +340,12 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 		if !slices.Contains(next, m.URL) || m.directory == "" {
 			continue
 		}
-		stored.State, stored.snapshot, stored.servers = s.State, s.snapshot, append(stored.servers, m.serverState)
+		stored.State, stored.snapshot, stored.former, stored.servers = s.State, s.snapshot, s.former, append(stored.servers, m.serverState)
 		if peer := s.Members[len(s.Members)-1-index]; !slices.Contains(next, peer.URL) {
 			change.SavedHeads = listSavedAncestors(m.seen, peer.seen)
+			if peer.directory != "" {
+				stored.former = formerServer{peer.URL, peer.directory}
+			}
 		}
 	}
 	if len(stored.servers) == 0 && len(next) > 0 && s.snapshot.Generation > 0 {

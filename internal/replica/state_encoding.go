@@ -18,6 +18,7 @@ const storedStateVersion = 1
 type storedState struct {
 	State
 	snapshot commitlog.Snapshot
+	former   formerServer
 	servers  []serverState
 }
 
@@ -74,7 +75,7 @@ func (s storedState) encode() []byte {
 		return appendHash(appendHash(buffer, head), s.DeferredAncestors[head])
 	})
 	buffer = appendList(codec.AppendInt(buffer, max(0, s.SavedAt.UnixMicro())), s.SentCommits, appendHash)
-	return appendList(buffer, s.servers, appendServer)
+	return appendList(codec.AppendBytes(codec.AppendBytes(buffer, s.former.url), s.former.directory), s.servers, appendServer)
 }
 
 func decodeStoredState(data []byte) (storedState, error) {
@@ -101,6 +102,7 @@ func decodeStoredState(data []byte) (storedState, error) {
 	for range decoder.ReadCount(object.HashSize) {
 		s.SentCommits = append(s.SentCommits, readHash(decoder))
 	}
+	s.former = formerServer{string(decoder.ReadBytes()), string(decoder.ReadBytes())}
 	for range decoder.ReadBounded(4) {
 		s.servers = append(s.servers, readServer(decoder))
 	}
@@ -109,7 +111,7 @@ func decodeStoredState(data []byte) (storedState, error) {
 
 func appendServer(buffer []byte, s serverState) []byte {
 	buffer = codec.AppendBool(codec.AppendInt(codec.AppendBytes(buffer, s.url), s.latency), s.isProbed)
-	buffer = appendTail(codec.AppendBool(codec.AppendBytes(buffer, s.directory), s.needsDiscovery), s.state)
+	buffer = appendTail(codec.AppendBool(codec.AppendBytes(codec.AppendBytes(buffer, s.previousDirectory), s.directory), s.needsDiscovery), s.state)
 	buffer = appendList(buffer, slices.Sorted(maps.Keys(s.seen)), func(buffer []byte, name string) []byte {
 		seen := s.seen[name]
 		return codec.AppendInt(appendID(commitlog.AppendMove(codec.AppendBytes(buffer, name), seen.Move), seen.Epoch), seen.CollectionCount)
@@ -130,7 +132,7 @@ func appendServer(buffer []byte, s serverState) []byte {
 func readServer(decoder *codec.Decoder) serverState {
 	s := newServerState(string(decoder.ReadBytes()))
 	s.latency, s.isProbed = time.Duration(decoder.ReadInt()), decoder.ReadBool()
-	s.directory, s.needsDiscovery, s.state = string(decoder.ReadBytes()), decoder.ReadBool(), readTail(decoder)
+	s.previousDirectory, s.directory, s.needsDiscovery, s.state = string(decoder.ReadBytes()), string(decoder.ReadBytes()), decoder.ReadBool(), readTail(decoder)
 	if snapshot, err := decodeSnapshot(s.state.entry); err == nil {
 		s.snapshot = snapshot
 	}

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -260,66 +259,8 @@ func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, ta
 		}
 		return nil
 	})
-	return cmp.Or(err, s.requireAllWritten(ctx))
-}
-
-// Admit follows a Refresh, and makes each server that is empty, restored or seeded a stale member, in place of the one that is
-// gone. It needs the URLs of all members, and returns the servers that it has admitted, which may be none. Unless
-// hasNoBetterCopy is set, it refuses to replace one server of a pair while the other is not in service.
-func (s *Session) Admit(ctx context.Context, hasNoBetterCopy bool) (admitted []*Member, _ error) {
-	next := s.GetSnapshot()
-	for _, m := range s.Members {
-		if err := m.GetError(); m.HasFailed() || errors.Is(err, ErrRetired) {
-			return nil, err
-		} else if m.GetIndex() < 0 {
-			admitted = append(admitted, m)
-		}
-		if unlock := m.lock(); s.snapshot.Generation == 0 && m.snapshot.Compare(next) > 0 {
-			next = m.snapshot // every directory has been restored
-			unlock()
-		} else {
-			unlock()
-		}
+	if err = cmp.Or(err, s.requireAllWritten(ctx)); err == nil {
+		s.retireFormerServer(ctx, targets)
 	}
-	switch {
-	case len(admitted) == 0:
-		return nil, nil
-	case next.Generation == 0:
-		return nil, s.GetFailure(ctx)
-	case len(next.Members) != len(s.Members):
-		return nil, failure.Errorf(failure.ErrInvalid, "the remote has %d servers, and an admission needs the URL of each", len(next.Members))
-	case len(s.Members) == 2 && len(admitted) == 1 && len(s.ListUsable()) == 0 && !hasNoBetterCopy:
-		return nil, failure.Errorf(failure.ErrServerLost, "the server that %s would replace may have the only copy of saved commits, since %v",
-			admitted[0].URL, admitted[0].GetPeer().GetError())
-	}
-	next = next.NewVersion(s.GenerateID())
-	generation := next.Generation
-	for _, m := range s.Members {
-		unlock := m.lock()
-		generation = max(generation, m.snapshot.Generation)
-		unlock()
-	}
-	next.Generation = generation + 1
-	for _, m := range admitted {
-		if m.GetDirectory() == "" {
-			if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error { return m.createDirectory(ctx, true) }); err != nil {
-				m.SetError(err)
-				return nil, m.GetError()
-			}
-		}
-	}
-	if len(s.Members) == 2 && s.Members[0].GetDirectory() == s.Members[1].GetDirectory() {
-		return nil, failure.Errorf(failure.ErrInvalid, "both servers have the store directory %q; rename one", s.Members[0].GetDirectory())
-	}
-	for _, m := range admitted {
-		vacant := &next.Members[slices.IndexFunc(next.Members, func(member commitlog.Membership) bool {
-			return !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.GetDirectory() == member.Directory })
-		})]
-		*vacant = commitlog.Membership{Directory: m.GetDirectory(), Epoch: s.GenerateID(), EpochCount: vacant.EpochCount, StaleReasons: commitlog.StaleAdmission}
-	}
-	if err := s.publishSnapshot(ctx, next, nil); err != nil {
-		return nil, err
-	}
-	_ = s.RunOn(ctx, admitted, func(ctx context.Context, m *Member) error { return cmp.Or(m.RestoreLayout(ctx), m.RestoreFormat(ctx)) })
-	return admitted, cmp.Or(context.Cause(ctx), s.requireAllWritten(ctx))
+	return err
 }

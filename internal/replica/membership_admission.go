@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+)
+
+// Admit follows a Refresh, and makes each server that is empty, restored or seeded a stale member, in place of the one that is
+// gone. It needs the URLs of all members, and returns the servers that it has admitted, which may be none. Only with isExplicit does
+// it replace one server of a pair while the other is out of service, or admit a retired directory beside a member in service.
+func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Member, _ error) {
+	next := s.GetSnapshot()
+	for _, m := range s.Members {
+		isReadmissible := isExplicit && m.GetDirectory() != "" && len(s.ListUsable()) > 0
+		if err := m.GetError(); m.HasFailed() || (errors.Is(err, ErrRetired) && !isReadmissible) {
+			return nil, err
+		} else if m.GetIndex() < 0 {
+			admitted = append(admitted, m)
+		}
+		if unlock := m.lock(); s.snapshot.Generation == 0 && m.snapshot.Compare(next) > 0 {
+			next = m.snapshot // every directory has been restored
+			unlock()
+		} else {
+			unlock()
+		}
+	}
+	switch {
+	case len(admitted) == 0:
+		return nil, nil
+	case next.Generation == 0:
+		return nil, s.GetFailure(ctx)
+	case len(next.Members) != len(s.Members):
+		return nil, failure.Errorf(failure.ErrInvalid, "the remote has %d servers, and an admission needs the URL of each", len(next.Members))
+	case len(s.Members) == 2 && len(admitted) == 1 && len(s.ListUsable()) == 0 && !isExplicit:
+		return nil, failure.Errorf(failure.ErrServerLost, "the server that %s would replace may have the only copy of saved commits; "+
+			"bring that disk back, or run `bkv repair --admit`: %v",
+			admitted[0].URL, admitted[0].GetPeer().GetError())
+	}
+	next = next.NewVersion(s.GenerateID())
+	generation := next.Generation
+	for _, m := range s.Members {
+		unlock := m.lock()
+		generation = max(generation, m.snapshot.Generation)
+		unlock()
+	}
+	next.Generation = generation + 1
+	for _, m := range admitted {
+		if m.GetDirectory() == "" {
+			if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error { return m.createDirectory(ctx, true) }); err != nil {
+				m.SetError(err)
+				return nil, m.GetError()
+			}
+		}
+	}
+	if len(s.Members) == 2 && s.Members[0].GetDirectory() == s.Members[1].GetDirectory() {
+		return nil, failure.Errorf(failure.ErrInvalid, "both servers have the store directory %q; rename one", s.Members[0].GetDirectory())
+	}
+	for _, m := range admitted {
+		vacant := &next.Members[slices.IndexFunc(next.Members, func(member commitlog.Membership) bool {
+			return !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.GetDirectory() == member.Directory })
+		})]
+		*vacant = commitlog.Membership{Directory: m.GetDirectory(), Epoch: s.GenerateID(), EpochCount: vacant.EpochCount, StaleReasons: commitlog.StaleAdmission}
+		if errors.Is(m.GetError(), ErrRetired) {
+			vacant.StaleReasons |= commitlog.StaleLoss // Earlier requests can still reach a directory that has kept its identity.
+		}
+	}
+	if err := s.publishSnapshot(ctx, next, nil); err != nil {
+		return nil, err
+	}
+	_ = s.RunOn(ctx, admitted, func(ctx context.Context, m *Member) error { return cmp.Or(m.RestoreLayout(ctx), m.RestoreFormat(ctx)) })
+	if err := cmp.Or(context.Cause(ctx), s.requireAllWritten(ctx)); err != nil {
+		return admitted, err
+	}
+	s.retireFormerServer(ctx, admitted)
+	return admitted, nil
+}
+
+// formerServer is the one that the clone's last change of URLs has removed from a pair, while the other stayed. Only the clone's
+// own configuration supplies url, never a file of the remote.
+type formerServer struct{ url, directory string }
+
+// retiredPrefix precedes the name of a directory in the snapshot that tells it of its replacement. No store directory has such a name.
+const retiredPrefix = "retired:"
+
+func (s *serverState) hasRetirementNotice() bool {
+	return s.snapshot.FindMember(retiredPrefix+s.directory) >= 0
+}
+
+// retireFormerServer follows a new snapshot for successors. If one of them has taken the place of the former server, and that still
+// answers, it gets a snapshot that does not count. It then serves nobody, even if the other member loses the admission in a restore.
+func (s *Session) retireFormerServer(ctx context.Context, successors []*Member) {
+	former, newest := s.former, s.GetSnapshot()
+	isCopied := slices.ContainsFunc(successors, func(m *Member) bool { return m.GetDirectory() == former.directory })
+	if former.url == "" || slices.Contains(s.Config.URLs, former.url) || (newest.FindMember(former.directory) >= 0 && !isCopied) {
+		return
+	}
+	config := s.Config
+	config.URLs, config.Files = []string{former.url}, nil
+	config.Environment.RetryTimeout = min(config.Environment.RetryTimeout, optionalWriteTimeout)
+	session, err := Open(config)
+	if err != nil {
+		return
+	}
+	defer session.Close()
+	ctx, cancel := context.WithTimeout(ctx, 4*optionalWriteTimeout)
+	defer cancel()
+	m := session.Members[0]
+	directory, state, err := m.findDirectory(ctx)
+	m.setDirectory(directory, state)
+	// A server that has the new snapshot is the successor under another URL.
+	if index := m.snapshot.FindMember(former.directory); directory == former.directory && index >= 0 &&
+		m.snapshot.Repository == newest.Repository && (!isCopied || m.snapshot.Compare(newest) < 0) {
+		notice := m.snapshot.NewVersion(s.GenerateID())
+		notice.Generation, notice.Members[index].Directory = max(notice.Generation, newest.Generation)+1, retiredPrefix+directory
+		err = m.writeSnapshot(ctx, logView{}, notice, func(commitlog.Snapshot) bool { return true })
+	}
+	if err != nil {
+		m.Warnf("cannot mark this server as replaced, so wipe its disk before it starts again: %v", err)
+	}
+}
