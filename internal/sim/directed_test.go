@@ -32,6 +32,9 @@ func runDirectedWithFormat(t *testing.T, serverCount, version int, script func(w
 	}
 	if result := runWorld(t, 0, nil, run); result.Violation != "" {
 		runWorld(t, 0, &trace, run)
+		if testing.Verbose() {
+			t.Fatalf("%s\nthe trace is:\n%s", result.Violation, &trace)
+		}
 		t.Fatalf("%s\nthe trace ends with:\n%s", result.Violation, trace.String()[max(trace.Len()-8000, 0):])
 	}
 }
