@@ -202,7 +202,7 @@ func TestStoppedCopyIsContinuedByAnotherClient(t *testing.T) {
 func TestLargeBacklogIsLeftToTheHolderOfTheLease(t *testing.T) {
 	f := newFixture(t)
 	small, large := f.pushChain(labRef, 1), f.pushChain(mainRef, 5)
-	release := AcquireLease(t.Context(), f.session, f.session.Members[1], CopyLease)
+	release := AcquireLease(t.Context(), f.session, f.session.Members[1], CopyLease, false)
 	c := f.newCopier()
 	c.MaxBytesWithoutLease, c.MaxLeaseWait = 3000, 0
 	MustSucceed(t, f.catchUp(c, labRef))

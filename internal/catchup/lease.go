@@ -26,6 +26,8 @@ const (
 	maxRenewalCount = 64
 	maxLeaseSize    = 64 << 10
 	releaseTimeout  = 2 * time.Second
+	// A bounded step runs in the background, so its release can outlast a short outage.
+	maxStepDuration, stepReleaseTimeout = 10 * time.Minute, 10 * time.Second
 	// A waiting client takes a lease that it has seen unchanged for silenceTimeout.
 	silenceTimeout  = 5 * time.Second
 	minPollInterval = 200 * time.Millisecond
@@ -51,6 +53,8 @@ type lease struct {
 	own     claim
 	// timeout is the age at which a claim expires, and renewalDuration lets the claim of a slow holder expire.
 	timeout, renewalDuration time.Duration
+	// releaseTimeout bounds the deletion. It is at most the constant of that name once the holder's context has ended.
+	releaseTimeout time.Duration
 	// startedBytes, if not nil, counts the bytes whose transfer the client has begun.
 	startedBytes *atomic.Int64
 }
@@ -58,14 +62,18 @@ type lease struct {
 func newLease(session *replica.Session, m *replica.Member, name string) *lease {
 	return &lease{
 		session: session, member: m, path: m.GetPath(replica.BucketDirectory + "/lease-" + name), own: claim{ID: m.GenerateID()},
-		timeout: session.Config.Environment.LockTimeout, renewalDuration: math.MaxInt64,
+		timeout: session.Config.Environment.LockTimeout, renewalDuration: math.MaxInt64, releaseTimeout: releaseTimeout,
 	}
 }
 
 // AcquireLease returns nil if another client has renewed the lease name on m within the lock timeout. Otherwise it renews the lease
-// until release is called.
-func AcquireLease(ctx context.Context, session *replica.Session, m *replica.Member, name string) (release func()) {
-	return newLease(session, m, name).acquire(ctx, codec.ID{})
+// until release is called, or for the duration of many steps if isBounded is set, so that the claim of a stalled step expires.
+func AcquireLease(ctx context.Context, session *replica.Session, m *replica.Member, name string, isBounded bool) (release func()) {
+	l := newLease(session, m, name)
+	if isBounded {
+		l.renewalDuration, l.releaseTimeout = maxStepDuration, stepReleaseTimeout
+	}
+	return l.acquire(ctx, codec.ID{})
 }
 
 func (l *lease) newAppend() transport.Request {
@@ -121,7 +129,8 @@ func (l *lease) acquire(ctx context.Context, ousted codec.ID) (release func()) {
 	})
 	return func() {
 		defer cancelRequests()
-		defer time.AfterFunc(releaseTimeout, cancelRequests).Stop()
+		defer time.AfterFunc(l.releaseTimeout, cancelRequests).Stop()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(releaseTimeout, cancelRequests) })()
 		stopRenewal()
 		renewal.Wait()
 		_ = l.member.Client.Delete(requestContext, l.path) // otherwise the lease expires

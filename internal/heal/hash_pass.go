@@ -108,6 +108,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 			progress.Percent = 100 * index / (len(refs) + 1)
 		} else {
 			progress.IsHashing, progress.Percent, progress.LastHashEnd = false, 100, t.Config.Environment.Now()
+			progress.LastLostCount = progress.LostCount
 		}
 		continues, err = finishBatch(byteCount)
 		byteCount = 0

@@ -47,6 +47,9 @@ func newProgressWriter(session *replica.Session, m *replica.Member) func(context
 func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result backend.RepairProgress, _ error) {
 	scrub, err := readScrubProgress(ctx, m)
 	result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: scrub.LastHashEnd, MissingCommitCount: scrub.LostCount}
+	if scrub.IsHashing {
+		result.MissingCommitCount = max(scrub.LostCount, scrub.LastLostCount)
+	}
 	if err != nil || !isBehind {
 		result.ReplicatedPercent = 100
 		return result, err

@@ -61,7 +61,7 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 		if err := t.heal(ctx, t.listMembers()); err != nil {
 			return err
 		}
-		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return t.tidyUp(ctx, m, true) })
+		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return t.tidyUp(ctx, m, true, false) })
 	})
 	if request.Mode != backend.RepairStart {
 		t.reportUnusable()
@@ -176,7 +176,7 @@ func forgetLostSlices(ctx context.Context, m *replica.Member) error {
 	if err != nil || progress.LostCount == 0 {
 		return err
 	}
-	progress.Lost, progress.LostCount = nil, 0
+	progress.Lost, progress.LostCount, progress.LastLostCount = nil, 0, 0
 	return writeDerivedFile(ctx, m, scrubFileName, &progress)
 }
 
@@ -288,7 +288,7 @@ func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, 
 		return nil, err
 	}
 	c.HashesFound = true // A record that has lost its end leaves such slices.
-	if release := catchup.AcquireLease(ctx, t.Session, m, scrubLease); release != nil {
+	if release := catchup.AcquireLease(ctx, t.Session, m, scrubLease, t.duration > 0); release != nil {
 		defer release()
 	}
 	pass, err := readScrubProgress(ctx, m)

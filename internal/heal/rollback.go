@@ -15,11 +15,13 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 const (
 	// maxIdleDuration is the time after which the pack of a clone that may never return is closed.
 	maxIdleDuration = 24 * time.Hour
+	minGrowthDelay  = 2 * time.Second
 	// defaultRollbackReplay is the total size of the records up to which a bounded step walks all moves: about 2,000 pushes.
 	defaultRollbackReplay = 1 << 20
 )
@@ -75,7 +77,7 @@ func (t *task) markReached(ctx context.Context, m *replica.Member, isBounded boo
 
 // sweepLocks rolls back the abandoned pushes on m, and closes the idle packs. It skips a pack that was idle at the sweep at
 // previous, and returns the time of this one, on the server's clock, and the number of locks.
-func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.Time) (now time.Time, lockCount int, _ error) {
+func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.Time, mayWait bool) (now time.Time, lockCount int, _ error) {
 	packs, timeout := m.GetPacks(), t.Config.Environment.LockTimeout
 	locks, err := packs.ListLocks(ctx)
 	if err == nil && len(locks) > 0 {
@@ -91,7 +93,9 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 		return packs.Unlock(ctx, packID)
 	}
 	var mutex sync.Mutex
-	tornOffsets := map[codec.ID]int64{}
+	tornOffsets, recentSizes := map[codec.ID]int64{}, map[codec.ID]int64{}
+	// A server whose time is far behind the client's may have file times that never advance.
+	mayHaveStopped := mayWait && t.Config.Environment.Now().Sub(now) >= timeout
 	err = replica.RunParallel(ctx, locks, func(ctx context.Context, packID codec.ID) error {
 		info, err := m.Client.Stat(ctx, packs.GetPackPath(packID, packstore.DataSuffix))
 		if errors.Is(err, fs.ErrNotExist) {
@@ -100,7 +104,7 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 			}
 		}
 		idleDuration := now.Sub(info.ModTime)
-		if err != nil || idleDuration < timeout || (previous.Sub(info.ModTime) >= timeout && idleDuration < maxIdleDuration) {
+		if err != nil || (idleDuration < timeout && !mayHaveStopped) || (previous.Sub(info.ModTime) >= timeout && idleDuration < maxIdleDuration) {
 			return err
 		}
 		offset := info.Size
@@ -112,12 +116,28 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 		} else if err == nil && offset < info.Size {
 			mutex.Lock()
 			defer mutex.Unlock()
-			tornOffsets[packID] = offset
-		} else if err == nil && (info.Size == 0 || idleDuration >= maxIdleDuration) {
+			if tornOffsets[packID] = offset; idleDuration < timeout {
+				recentSizes[packID] = info.Size
+			}
+		} else if err == nil && idleDuration >= timeout && (info.Size == 0 || idleDuration >= maxIdleDuration) {
 			err = closePack(ctx, packID)
 		}
 		return err
 	})
+	// Only their sizes show whether those appends have ended. One in progress nearly always grows during the first, short delay.
+	for _, delay := range []time.Duration{min(timeout, minGrowthDelay), timeout} {
+		if err == nil && len(recentSizes) > 0 {
+			err = reliable.Sleep(ctx, delay)
+		}
+		for _, packID := range locks {
+			if size, isRecent := recentSizes[packID]; isRecent && err == nil {
+				if info, err := m.Client.Stat(ctx, packs.GetPackPath(packID, packstore.DataSuffix)); err != nil || info.Size != size {
+					delete(recentSizes, packID)
+					delete(tornOffsets, packID)
+				}
+			}
+		}
+	}
 	if err != nil || len(tornOffsets) == 0 {
 		return now, len(locks), err
 	}

@@ -48,6 +48,8 @@ type scrubProgress struct {
 
 	hashPass
 	LastHashEnd time.Time
+	// LastLostCount is the LostCount at LastHashEnd, which is reported until the next pass has ended.
+	LastLostCount int
 }
 
 func readScrubProgress(ctx context.Context, m *replica.Member) (scrubProgress, error) {

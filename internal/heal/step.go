@@ -104,7 +104,7 @@ func (h *Healer) canReturnBoth() bool {
 // transfer can succeed meanwhile, so it has no time limit.
 func (t *task) returnBoth(ctx context.Context, step backend.Step) (err error) {
 	members := t.listMembers()
-	if release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, members[0], stepLease); release != nil {
+	if release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, members[0], stepLease, false); release != nil {
 		defer release()
 	} else if t.respectsLease {
 		return nil
@@ -192,7 +192,7 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 	} else if len(usable) == 0 {
 		return nil
 	}
-	release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, usable[0], stepLease)
+	release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, usable[0], stepLease, t.duration > 0)
 	if release == nil && t.respectsLease {
 		return nil
 	} else if release == nil {
@@ -208,7 +208,9 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 	}
 	// The work on one server does not depend on the other.
 	if !isFatal(ctx, err) && step.Kind != backend.StepHealing {
-		err = errors.Join(err, t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return t.tidyUp(ctx, m, t.duration == 0) }))
+		err = errors.Join(err, t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+			return t.tidyUp(ctx, m, t.duration == 0, step.MayWait)
+		}))
 	}
 	// The scrub has its own leases, so that it never delays the work above.
 	if release(); err != nil || step.Kind == backend.StepHealing || t.hasMore.Load() {
@@ -217,7 +219,7 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 	budget := t.readScrubBudget()
 	defer t.writeScrubBudget(budget)
 	err = t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
-		release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, m, scrubLease)
+		release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, m, scrubLease, t.duration > 0)
 		if release == nil && t.respectsLease {
 			return nil
 		} else if release != nil {
@@ -308,8 +310,8 @@ type sweepTimes struct {
 const sweepsFileName = "sweeps"
 
 // tidyUp rewrites on m what this clone has found corrupt, rolls back abandoned pushes, adds missing notes, and updates the object
-// index. isComplete also runs the sweeps that are not due.
-func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete bool) error {
+// index. isComplete also runs the sweeps that are not due. mayWait is backend.Step.MayWait.
+func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete, mayWait bool) error {
 	if err := t.checkCorruptions(ctx, m, true); err != nil {
 		return err
 	}
@@ -323,7 +325,7 @@ func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete bool) e
 		return t.Config.Environment.LockTimeout * time.Duration(1+count/sweptItemsPerTimeout)
 	}
 	if err == nil && now.Sub(previous.Locks).Abs() >= previous.LocksPause {
-		next.LocksServerTime, count, err = t.sweepLocks(ctx, m, previous.LocksServerTime)
+		next.LocksServerTime, count, err = t.sweepLocks(ctx, m, previous.LocksServerTime, mayWait)
 		next.Locks, next.LocksPause = now, getPause()
 	}
 	if err == nil && now.Sub(previous.Notes).Abs() >= previous.NotesPause {

@@ -6,7 +6,7 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-func TestPushWhoseAttemptsWereNeverAcceptedIsRefused(t *testing.T) {
+func TestPushWhoseAttemptsWereNeverAcceptedIsRefusedOnFormat2(t *testing.T) {
 	for _, isSerial := range []bool{false, true} {
 		// Without a checkpoint, only the record shows that the unacknowledged attempt was refused.
 		for hasCheckpoint, plan := range map[bool]delivery{false: {isReplyError: true}, true: {isDropped: true}} {

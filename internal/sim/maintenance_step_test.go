@@ -138,8 +138,7 @@ func TestSyncMakesAStepDueOnlyIfAServerLacksData(t *testing.T) {
 				count := w.countRequests((*request).isWrite, func() { w.startCommand(w.addClient(), "clone") })
 				w.require(count == 0 || name == "restored", "a clone sent %d writes", count)
 				count = w.countRequests(matchRequest(operationAppend, "buckets/lease-"), func() { w.startCommand(reader, "sync", syncBranch) })
-				// Only an operator's repair returns two stale members to service.
-				w.require((count > 0) == (name == "lagging" || name == "restored"), "a lease was claimed %d times", count)
+				w.require((count == 0) == (name == "intact"), "a lease was claimed %d times", count)
 				w.runCommand(lab, "repair", repairRemote(false)) // lab may have the only copy
 			})
 		})
@@ -172,7 +171,11 @@ func TestLazyReadSurvivesTheDeletionOfItsIndexRun(t *testing.T) {
 		held := w.holdRequest(p, func(r *request) bool {
 			return strings.HasPrefix(trimStore(r.path), objectindex.Directory+"/") && !objectindex.IsManifest(trimStore(r.path))
 		})
-		w.runWhilePaused(p, func() { w.runCommand(lab, "commit, push, maintain", w.commitKeys(1), pushBranch, runCompleteUpkeep) })
+		w.runWhilePaused(p, func() {
+			for count := 0; count < 4 && held.server.disk[held.path] != nil; count++ {
+				w.runCommand(lab, "commit, push, maintain", w.commitKeys(1), pushBranch, runCompleteUpkeep)
+			}
+		})
 		w.require(held.server.disk[held.path] == nil, "%s was not deleted", held.path)
 		w.deliverRequest(held, delivery{})
 		w.requireSuccess(p)

@@ -51,8 +51,11 @@ func TestBitRotInBothCopiesStopsEveryWriter(t *testing.T) {
 func TestVerifyReportsAnEntryThatOnlyTheFeedsShow(t *testing.T) {
 	runOnFormat3(t, 1, func(w *world, lab *client) {
 		verifier := w.addClone(false)
-		w.zeroLastPush(lab, w.servers[0])
+		start, end := w.pushOwnBranchWithRange(lab, w.servers[0])
 		w.pushOwnBranch(verifier) // its witness is the newest
+		w.runCommand(lab, "maintain", runCompleteUpkeep)
+		w.servers[0].recordLoss()
+		clear(w.servers[0].getRecordBytes(backend.BranchPrefix + lab.branch)[start : end-anchorSize])
 		w.requireCorruption(w.startCommand(verifier, "verify", verifyRemote))
 	})
 }

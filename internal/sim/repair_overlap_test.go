@@ -31,12 +31,12 @@ func TestPausedRepairMovesNoRefOnAnotherDisk(t *testing.T) {
 	})
 }
 
-// The held append may start a new epoch.
+// The held append is a barrier or a snapshot, in which both members are in service.
 func TestLateSnapshotDoesNotReturnARestoredServerToService(t *testing.T) {
 	forEachRequestOfFormat3(t, 2, matchServer(1, isServiceAppend), func(w *world, lab *client, hold func(*process) *request) {
 		s := w.servers[1]
 		w.killsBackgroundSteps = true
-		p := w.startCommand(w.addClone(true), "repair --admit", runRepair(bkv.RepairOptions{Admit: true}))
+		p := w.startCollection()
 		late := hold(p)
 		if late == nil {
 			return
@@ -109,7 +109,7 @@ func TestRepairByANewCloneRestoresAPushAfterALateLock(t *testing.T) {
 		s, backup := w.servers[1], w.servers[1].disk.copyFiles()
 		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
 		saved, p := w.getLastCommit(), w.startPush(w.addClone(false), 1)
-		lock := w.holdRequest(p, matchServer(1, matchRequest(operationMkdir, "locks/")))
+		lock := w.holdRequest(p, func(r *request) bool { return r.server == s && isLockPath(r.path) })
 		w.killProcess(p)
 		w.runUntilIdle()
 		s.replaceDisk(backup, 0)

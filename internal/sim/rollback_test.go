@@ -238,6 +238,10 @@ func TestSlowPushIsNotRolledBackIfFileTimesNeverAdvance(t *testing.T) {
 		p := w.startPush(lab, 150)
 		upload := w.holdRequest(p, isDataAppend)
 		var maintenance *process
+		w.intercept = func(r *request) bool {
+			w.require(r.process != maintenance || path.Ext(r.path) != ".sealed" || !r.isWrite(), "%s, although the pack grows", r)
+			return false
+		}
 		for range 20 {
 			w.require(s.appendPiece(upload, len(upload.data)/21) == nil, "%s failed", upload)
 			if w.runFor(600 * time.Millisecond); maintenance == nil {
@@ -247,7 +251,6 @@ func TestSlowPushIsNotRolledBackIfFileTimesNeverAdvance(t *testing.T) {
 		w.require(maintenance.isFinished && maintenance.err == nil, "the maintenance has not succeeded during the push: %v", maintenance.err)
 		w.deliverRequest(upload, delivery{})
 		w.requireStatus(p, bkv.PushSaved)
-		s.requireNoSeal()
 	})
 }
 
@@ -301,6 +304,7 @@ func TestDeadClientsLockBlocksNobody(t *testing.T) {
 
 // stopFileTimes gives every file of s, now and later, the same modification time.
 func (s *server) stopFileTimes() {
+	s.lastProcessBeforeClockStep = s.world.processCount
 	s.clockResolution = 100 * 365 * 24 * time.Hour
 	for _, f := range s.disk {
 		f.modTime = s.getTime()

@@ -80,7 +80,7 @@ func TestWriterAwaitsOneAppendForEachDataFile(t *testing.T) {
 			last := previous[r.path]
 			w.require(last == nil || last.ctx.Err() != nil || last.writtenCount == len(last.data), "I3: %s overlaps %s", r, last)
 			previous[r.path], appendCount = r, appendCount+1
-			w.deliverRequest(r, delivery{delay: time.Duration(appendCount%3) * 300 * time.Millisecond})
+			w.deliverRequest(r, delivery{delay: time.Duration(appendCount%3) * 3 * r.server.latency})
 			return true
 		}
 		w.requireStatus(w.startCommand(lab, "push", pushEverything), bkv.PushSaved)
@@ -110,7 +110,16 @@ func TestKilledPushResumesFromItsPartsInNewPacks(t *testing.T) {
 	runOnFormat3(t, 1, func(w *world, lab *client) {
 		w.sizes.Part = 1000
 		s, p := w.servers[0], w.startPush(lab, 300)
-		w.holdRequest(p, skipMatches(16, isDataAppend))
+		// A push stores its progress at intervals of time. Six parts are in flight, and six more may be acknowledged but not stored.
+		appendCount := 0
+		w.intercept = func(r *request) bool {
+			if isDataAppend(r) {
+				appendCount++
+				w.deliverRequest(r, delivery{syncDelay: 300 * time.Millisecond})
+			}
+			return isDataAppend(r)
+		}
+		w.runUntil("24 parts", func() bool { return appendCount >= 24 })
 		w.killProcess(p)
 		w.runUntilIdle()
 		before := s.disk.copyFiles()

@@ -12,10 +12,10 @@ import (
 func TestLazyCloneDetectsACorruptReplyForAProvisionalSlice(t *testing.T) {
 	const offsetCount = 8
 	for offsetIndex := range int64(offsetCount) {
-		forEachRequestOfFormat3(t, 1, matchRequest(operationRead, ".data"), func(w *world, lab *client, hold func(*process) *request) {
+		forEachRequestOfFormat3(t, 1, matchRequest(operationRead, "/packs/"), func(w *world, lab *client, hold func(*process) *request) {
 			reader, recoverer := w.addClone(true), w.addClone(false)
 			entry := w.abandonUnsyncedEntry(lab, 3)
-			p := w.startCommand(reader, "pull", pullBranches(sharedBranch))
+			p := w.startCommand(reader, "pull, read", pullBranches(sharedBranch), readValues(1))
 			if read := hold(p); read != nil {
 				result := read.server.applyRequest(read)
 				result.data[int64(len(result.data))*offsetIndex/offsetCount] ^= 1
@@ -132,13 +132,19 @@ func TestPowerLossBetweenTwoUnsyncedEntriesIsNoLoss(t *testing.T) {
 	})
 }
 
-// A power loss could otherwise keep the push's entry without the snapshot of its epoch.
+// startCollection starts `remote gc` after an abandoned upload, so that it raises the collection count.
+func (w *world) startCollection() *process {
+	w.abandonPush(w.addClone(false))
+	return w.startCommand(w.addClone(true), "remote gc", collectGarbage)
+}
+
+// A power loss keeps the push's entry, and removes the snapshot under which it was sent.
 func TestPushSurvivesTheLossOfAnUnsyncedSnapshot(t *testing.T) {
 	isSnapshot := func(r *request) bool { return isServiceAppend(r) && len(r.data) > 2*windowSize }
 	forEachRequestOfFormat3(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
-		s, repair := w.servers[0], w.startCommand(w.addClone(true), "repair --admit", runRepair(bkv.RepairOptions{Admit: true}))
-		snapshot := w.holdRequest(repair, isSnapshot)
-		w.killProcess(repair)
+		s, collection := w.servers[0], w.startCollection()
+		snapshot := w.holdRequest(collection, isSnapshot)
+		w.killProcess(collection)
 		p := w.startPush(lab, 1)
 		held := hold(p)
 		if held == nil {

@@ -3,6 +3,7 @@ package push
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -114,8 +115,13 @@ func (a *attempt) copyClosures(ctx context.Context, s *server, links []slice.Lin
 	if source != nil && source.GetError() != nil {
 		source = nil
 	}
-	err := catchup.New(a.session, source, s.Member).CopyClosure(ctx, links)
-	if errors.Is(err, catchup.ErrSourceFailed) {
+	copier := catchup.New(a.session, source, s.Member)
+	err := copier.CopyClosure(ctx, slices.Clone(links))
+	// A walk ignores a replaced slice, so that gives the upload none of its commits.
+	if err == nil && slices.ContainsFunc(links, copier.Absent.IsReplaced) {
+		links = slices.DeleteFunc(links, func(link slice.Link) bool { return !copier.Absent.IsReplaced(link) })
+		return a.excludeLinks(ctx, s, links, catchup.ErrNoCopy)
+	} else if errors.Is(err, catchup.ErrSourceFailed) {
 		source.SetError(err)
 	} else if !errors.Is(err, catchup.ErrNoCopy) {
 		return err
@@ -127,7 +133,12 @@ func (a *attempt) copyClosures(ctx context.Context, s *server, links []slice.Lin
 	if absentErr != nil {
 		return absentErr
 	}
-	// The clone sends those commits again. The head that a link's ref has on s keeps that upload short.
+	return a.excludeLinks(ctx, s, links, err)
+}
+
+// excludeLinks restarts the push, so that the clone sends the commits of links again. The head that a link's ref has on s keeps
+// that upload short.
+func (a *attempt) excludeLinks(ctx context.Context, s *server, links []slice.Link, cause error) error {
 	for _, link := range links {
 		if a.exclude(link.Address, true); link.Ref.IsZero() {
 			continue
@@ -141,5 +152,5 @@ func (a *attempt) copyClosures(ctx context.Context, s *server, links []slice.Lin
 			a.mutex.Unlock()
 		}
 	}
-	return a.restart(err)
+	return a.restart(cause)
 }

@@ -49,8 +49,7 @@ func (a *attempt) assignResentCommits(ctx context.Context) error {
 	for _, u := range discarded {
 		a.found = append(a.found, u.Bases...)
 		commits, err := a.uploader.ListCommits(ctx, u)
-		// Nobody has all objects of a commit whose loss has been accepted.
-		commits = slices.DeleteFunc(commits, a.local.Graph.GetLosses().IsIncomplete)
+		commits = slices.DeleteFunc(commits, a.lacksLostObject)
 		for index := 0; err == nil && index < len(a.refs) && len(commits) > 0; index++ {
 			r := a.refs[index]
 			var remaining []object.Hash
@@ -71,6 +70,15 @@ func (a *attempt) assignResentCommits(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// lacksLostObject reports whether a loss of an object of commit has been accepted, and the clone lacks that object too.
+func (a *attempt) lacksLostObject(commit object.Hash) bool {
+	losses := a.local.Graph.GetLosses()
+	return losses.IsIncomplete(commit) && slices.ContainsFunc(losses.ListLostObjects(), func(hash object.Hash) bool {
+		isStored, _ := a.local.Store.Has(hash) // an unreadable object cannot be sent
+		return !isStored && (hash == commit || losses.MayLack(commit, hash))
+	})
 }
 
 // readBackUnsaved reads back from s what earlier commands have uploaded for the heads, and no push has saved. A push that cannot

@@ -83,6 +83,8 @@ type Uploader struct {
 	lastSave   time.Time
 	// plannedBytes and sentBytes are the totals that OnProgress has received. startedBytes counts the writes that have begun.
 	plannedBytes, sentBytes, startedBytes int64
+	// hasStoredAppend is set while the stored state shows an unacknowledged append to the open pack.
+	hasStoredAppend bool
 }
 
 // target is a server with its transfers.
@@ -347,7 +349,7 @@ func (u *Uploader) recordReadBack(digest codec.ID, index int) {
 func (u *Uploader) saveStateIfDue() {
 	if time.Since(u.lastSave) >= max(minPartDuration/2, time.Since(u.sizer.startTime)/lossDivisor) {
 		u.SaveState(u.state)
-		u.lastSave = time.Now()
+		u.lastSave, u.hasStoredAppend = time.Now(), false
 	}
 }
 

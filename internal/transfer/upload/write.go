@@ -65,6 +65,11 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 		w.pack = u.selectPack()
 		w.slice.SetLocation(w.pack.ID, w.pack.Length)
 		w.pack.Length = w.slice.Address.GetEnd()
+		// After a kill, the next command must not append at this offset. A restore can remove the seal of a late truncate to it.
+		if !u.hasStoredAppend {
+			u.state.Pack, u.hasStoredAppend = *u.pack, true
+			u.SaveState(u.state)
+		}
 	}
 	w.written = &WrittenSlice{Address: w.slice.Address}
 	for _, t := range u.targets {
