@@ -33,19 +33,37 @@ func (r *Repository) UpgradeRemote(ctx context.Context, remoteName string) error
 	})
 }
 
+// ConvertOptions are the parameters of ConvertRemote.
+type ConvertOptions struct {
+	// Remote is the name of the remote. If it is empty, the default one is selected.
+	Remote string
+	// SurvivorURL is empty, or the URL of the only server of a pair that is left. The other one must never be started again.
+	SurvivorURL string
+	// Prepare only copies the data, so that earlier releases keep working and a later call takes little time.
+	Prepare bool
+	// DeleteOldFiles converts nothing. It verifies every server of a converted remote, and then frees the space of the old format.
+	DeleteOldFiles bool
+}
+
 // ConvertRemote converts a remote of format 1 or 2 to the unreleased format 3. It copies all data on each server, while other clients
 // continue, and then fences out every earlier release. After an interruption, another call in any clone finishes the work.
-//
-// survivorURL is empty, or the URL of the only server of a pair that is left. The other one must never be started again.
-func (r *Repository) ConvertRemote(ctx context.Context, remoteName, survivorURL string) error {
-	target, err := r.GetRemote(remoteName)
+func (r *Repository) ConvertRemote(ctx context.Context, request ConvertOptions) error {
+	if request.DeleteOldFiles && (request.Prepare || request.SurvivorURL != "") {
+		return failure.Errorf(ErrInvalid, "the deletion of the old files cannot be combined with a preparation or a survivor")
+	}
+	target, err := r.GetRemote(request.Remote)
 	if err != nil {
 		return err
 	}
 	// The agent's connections cannot report free space.
-	options := upgrade.Options{URLs: target.URLs, Environment: r.options.Remote.getEnvironment(r.getAuthor(), dial.Open), IsSurvivor: survivorURL != ""}
+	options := upgrade.Options{
+		URLs: target.URLs, Environment: r.options.Remote.getEnvironment(r.getAuthor(), dial.Open), IsSurvivor: request.SurvivorURL != "", StopsBeforeFence: request.Prepare,
+	}
+	if request.DeleteOldFiles {
+		return upgrade.DeleteOldFiles(ctx, options, r.getTemporaryDirectory())
+	}
 	if options.IsSurvivor {
-		if options.URLs, err = normalizeURLs([]string{survivorURL}, r.options.Remote); err != nil {
+		if options.URLs, err = normalizeURLs([]string{request.SurvivorURL}, r.options.Remote); err != nil {
 			return err
 		} else if !slices.Contains(target.URLs, options.URLs[0]) {
 			return failure.Errorf(ErrInvalid, "the survivor %s is none of the URLs of remote %q", options.URLs[0], target.Name)

@@ -77,6 +77,15 @@ func (e *FormatError) Error() string {
 
 func (e *FormatError) Unwrap() error { return transport.ErrRejected }
 
+// NewOldFormatError returns the refusal of a server of format 1 or 2. isRestored states that the remote is known to have been upgraded.
+func NewOldFormatError(version int, isRestored bool) error {
+	advice := "this program needs version 3; run `bkv remote upgrade` once, on any machine (commits stay in their clones until then)"
+	if isRestored {
+		advice = "had version 3; if every server was restored, run `bkv remote upgrade`, and otherwise empty its directory and run `bkv repair --admit`"
+	}
+	return &FormatError{Version: version, Advice: advice}
+}
+
 // Counters are the totals of a transfer.
 type Counters struct {
 	// ObjectCount and DataBytes count the records that were sent or received.

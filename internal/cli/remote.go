@@ -175,21 +175,28 @@ func newRemoteInitCommand(a *app) *cobra.Command {
 
 func newRemoteUpgradeCommand(a *app) *cobra.Command {
 	var version int
-	var survivorURL string
+	var options bkv.ConvertOptions
 	upgrade := func(ctx context.Context, repository *bkv.Repository, args []string) (err error) {
-		switch name := getArgument(args, 0, ""); {
+		switch options.Remote = getArgument(args, 0, ""); {
 		case version == format3.Version:
-			err = repository.ConvertRemote(ctx, name, survivorURL)
-		case version == bkv.LatestFormat && survivorURL == "":
-			err = repository.UpgradeRemote(ctx, name)
+			err = repository.ConvertRemote(ctx, options)
+		case version == bkv.LatestFormat && options == bkv.ConvertOptions{Remote: options.Remote}:
+			err = repository.UpgradeRemote(ctx, options.Remote)
 		default:
-			err = failure.Errorf(bkv.ErrInvalid, "--format is %d; expected %d, or %d without --survivor", version, format3.Version, bkv.LatestFormat)
+			err = failure.Errorf(bkv.ErrInvalid, "--format is %d; expected %d, or %d without another flag", version, format3.Version, bkv.LatestFormat)
 		}
 		if err != nil {
 			return err
 		}
+		if options.Prepare {
+			return a.printResult(map[string]bool{"prepared": true}, nil, func() {
+				a.printSummary("The data is copied; run the command without --prepare to switch the remote")
+			})
+		}
 		return a.printResult(map[string]int{"format": version}, nil, func() {
-			a.printSummary("The remote has format %d", version)
+			if a.printSummary("The remote has format %d", version); options.DeleteOldFiles {
+				a.printSummary("The files of the old format are deleted")
+			}
 		})
 	}
 	command := &cobra.Command{
@@ -208,8 +215,12 @@ rewritten. After an interruption, run the command again.`,
 	// Format 3 is unreleased.
 	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = version == format3.Version }
 	command.Flags().IntVar(&version, "format", bkv.LatestFormat, "convert to format version `N`")
-	command.Flags().StringVar(&survivorURL, "survivor", "", "convert only the server at `URL`, since the other one is gone for good")
-	command.Flags().Lookup("format").Hidden, command.Flags().Lookup("survivor").Hidden = true, true
+	command.Flags().StringVar(&options.SurvivorURL, "survivor", "", "convert only the server at `URL`, since the other one is gone for good")
+	command.Flags().BoolVar(&options.Prepare, "prepare", false, "only copy the data; earlier releases keep working")
+	command.Flags().BoolVar(&options.DeleteOldFiles, "delete-old-files", false, "verify a converted remote, and free the space of the old format")
+	for _, name := range []string{"format", "survivor", "prepare", "delete-old-files"} {
+		command.Flags().Lookup(name).Hidden = true
+	}
 	return command
 }
 

@@ -27,6 +27,9 @@ import (
 	"github.com/cuvela/bkv/internal/tree"
 )
 
+// ErrOnlyAcceptedLosses is the error of a verification that has found nothing else. It matches failure.ErrCorrupt.
+var ErrOnlyAcceptedLosses = failure.Errorf(failure.ErrCorrupt, "the only problems are accepted losses")
+
 // Verify implements backend.Inspector.
 func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (result backend.VerifyResult, _ error) {
 	defer h.session.ForbidFlags()()
@@ -48,7 +51,7 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 	t.reportUnusable()
 	result.Problems, err = t.finish(ctx, err, "checked")
 	if count := len(result.Problems); count > 0 && count == t.acceptedCount && errors.Is(err, failure.ErrCorrupt) {
-		err = failure.Errorf(failure.ErrCorrupt, "the only problems are accepted losses, %d in all; `bkv repair` in a clone that has those objects restores them", count)
+		err = fmt.Errorf("%w, %d in all; `bkv repair` in a clone that has those objects restores them", ErrOnlyAcceptedLosses, count)
 	}
 	if len(t.Members) == 1 && errors.Is(err, failure.ErrPartial) {
 		err = nil // The caller has named only this server.

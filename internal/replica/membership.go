@@ -148,7 +148,7 @@ func (m *Member) checkFormat(ctx context.Context) error {
 	case err != nil || json.Unmarshal(data, &format) != nil || format.Version == 0:
 		return err
 	case format.Version < FormatVersion:
-		return &backend.FormatError{Version: format.Version, Advice: "run `bkv remote upgrade`"}
+		return backend.NewOldFormatError(format.Version, !known.IsZero())
 	case format.IsUpgrading:
 		return failure.Errorf(failure.ErrUnreachable, "it is being upgraded, so try again later; an interrupted `bkv remote upgrade` must be run again")
 	case format.Version > FormatVersion:

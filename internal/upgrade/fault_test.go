@@ -1,70 +1,102 @@
 package upgrade_test
 
 import (
-	"context"
+	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/backend/legacy"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
-// pushInOldFormat pushes main through the protocol of release 0.4 alone, which cannot switch to format 3.
-func pushInOldFormat(ctx context.Context, lab *bkv.Repository) error {
-	config := GetBackendConfig(lab, bkv.DefaultRemote)
-	config.IsExclusive = true
-	session := MustReturn(legacy.Protocol{}.Open(config))
-	defer session.Close()
-	_, err := session.Push(ctx, newPushRequest(lab, "main"))
-	return err
-}
+// faultFixtures are a single server of format 2, and a pair of format 1.
+var faultFixtures = []string{"small-single", "small-0.1"}
 
-// expectSavedPush checks that each server has commit on main if pushErr is nil, and that lab can then save it.
-func expectSavedPush(t *testing.T, servers *Remote, lab *bkv.Repository, commit bkv.Hash, pushErr error) {
-	t.Helper()
-	for index := 0; pushErr == nil && index < len(servers.URLs); index++ {
-		servers.ExpectHeads(index, map[string]bkv.Hash{"main": commit})
+// findLatePush returns, for each server, whether its length record accepts the late push. The writer can exit 0 only if all do.
+// It fails the test if a record accepts that push after a fence, or if the writer's read-back would not notice a fence.
+func (f fixture) findLatePush() (hasAccepted []bool) {
+	for index := range f.URLs {
+		hasAccepted = append(hasAccepted, false)
+		isFenced := false
+		for _, record := range f.listRecords(index) {
+			isFenced = isFenced || record.After.Position.Epoch > 1<<18
+			isAccepted := record.Outcome == oldformat.Accepted && len(record.Updates) > 0 && record.Updates[0].Head == f.Heads[0]
+			if hasAccepted[index] = hasAccepted[index] || isAccepted; isFenced && (record.Outcome != oldformat.Voided || !record.After.IsStale()) {
+				f.T.Errorf("after its fence, server %d has the record %+v, expected a void one and the stale flag", index, record)
+			}
+		}
 	}
-	MustReturn(lab.Push(t.Context(), bkv.PushOptions{}))
-	expectContent(t, servers, lab)
+	return hasAccepted
 }
 
+// finishUpgrade completes an interrupted upgrade, and checks that it has every old move, and the late push where that was accepted.
+func (f fixture) finishUpgrade() {
+	f.T.Helper()
+	if err := f.upgrade(); err != nil {
+		f.T.Fatalf("upgrade = %v", err)
+	}
+	hasAccepted := f.findLatePush()
+	f.removeOldFiles()
+	if lines := f.readReflog(); len(lines) != len(f.Reflog)+min(countTrue(hasAccepted), 1) {
+		f.T.Errorf("the reflog is %q, expected %d old moves, and the late one if %v has true", lines, len(f.Reflog), hasAccepted)
+	}
+	f.expectSavedPush(f.openClone("lab"), f.Heads[0], hasAccepted...)
+}
+
+func countTrue(flags []bool) int {
+	return len(slices.DeleteFunc(slices.Clone(flags), func(flag bool) bool { return !flag }))
+}
+
+// The last request of the killed run arrives before an old push, or only after the next run.
 func TestUpgradeContinuesAfterAKillAtEachStep(t *testing.T) {
-	t.Parallel()
-	for _, serverCount := range []int{1, 2} {
-		t.Run(fmt.Sprintf("%d servers", serverCount), func(t *testing.T) {
-			t.Parallel()
-			forEachStep(t, 20*serverCount, func(t *testing.T, step *trigger) {
-				servers, lab := startUsedRemote(t, serverCount, serverCount)
-				_ = runUpgrade(t, withHook(servers, newKillHook(step)))
-				commit := CommitKey(t, lab, "late", "1")
-				pushErr := pushInOldFormat(t.Context(), lab)
-				if format := MustReturn(os.ReadFile(filepath.Join(servers.Roots[0], "format"))); pushErr != nil && !hasMarkedFormat(servers) {
-					t.Errorf("push = %v with the format file %s, expected nil", pushErr, format)
-				}
-				completeUpgrade(t, servers)
-				expectSavedPush(t, servers, lab, commit, pushErr)
-				if lines := readReflog(t, servers); len(lines) != 6 {
-					t.Errorf("the reflog is %q, expected 6 moves", lines)
-				}
-			})
+	forEachFixture(t, faultFixtures, func(t *testing.T, name string) {
+		forEachStep(t, 20, func(t *testing.T, step *trigger) {
+			f := openFixture(t, name)
+			_ = f.withHook(newKillHook(step)).upgrade()
+			isMarked := f.hasMarkedFormat()
+			if f.sendWrites(f.LatePush...); !isMarked && countTrue(f.findLatePush()) != len(f.URLs) {
+				t.Error("a server has refused the old push before the format file was marked")
+			}
+			f.finishUpgrade()
 		})
-	}
+	})
 }
 
-func hasMarkedFormat(servers *Remote) (isMarked bool) {
-	for _, root := range servers.Roots {
-		format, _ := os.ReadFile(filepath.Join(root, "format")) // an empty disk has none
-		isMarked = isMarked || strings.Contains(string(format), `"bkv_format":3`)
-	}
-	return isMarked
+func TestLateRequestOfAKilledUpgradeIsHarmless(t *testing.T) {
+	t.Parallel()
+	forEachStep(t, 40, func(t *testing.T, step *trigger) {
+		f := openFixture(t, "small-0.4")
+		var held []oldRequest
+		_ = f.withHook(func(next request) error {
+			fires, hasFired := step.count(isUpgradeStep(next))
+			if fires {
+				held = append(held, oldRequest{Server: next.server, Operation: next.operation, Path: next.path, Body: bytes.Clone(next.data)})
+			}
+			if hasFired {
+				return transport.ErrRejected
+			}
+			return next.send()
+		}).upgrade()
+		f.sendWrites(f.LatePush...)
+		MustSucceed(f.upgrade())
+		lab := f.openClone("lab")
+		SaveNewCommit(t, lab, "later/")
+		f.sendWrites(held...)
+		SaveNewCommit(t, lab, "last/")
+		f.removeOldFiles()
+		f.expectContent(lab)
+	})
 }
 
 func TestSurvivorContinuesAfterAKillAtEachStep(t *testing.T) {
@@ -73,152 +105,235 @@ func TestSurvivorContinuesAfterAKillAtEachStep(t *testing.T) {
 		t.Run(fmt.Sprint(survivor), func(t *testing.T) {
 			t.Parallel()
 			forEachStep(t, 40, func(t *testing.T, step *trigger) {
-				ctx := t.Context()
-				servers, lab := startUsedRemote(t, 2, 2)
-				_ = runUpgrade(t, withHook(servers, newKillHook(step)))
-				servers.ReplaceDisk(1-survivor, "")
-				MustSucceed(openOperator(t, servers).ConvertRemote(ctx, "", servers.URLs[survivor]))
-				deleteOldFiles(servers.Roots[survivor])
-				CommitKey(t, lab, "late", "1")
+				f := openFixture(t, "small-0.4")
+				_ = f.withHook(newKillHook(step)).upgrade()
+				f.ReplaceDisk(1-survivor, "")
+				MustSucceed(f.upgradeWith(bkv.ConvertOptions{SurvivorURL: f.URLs[survivor]}))
+				f.removeOldFiles()
+				lab := f.openClone("lab")
 				ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
 				ExpectRepair(t, lab, bkv.RepairOptions{Admit: true}, nil)
-				expectContent(t, servers, lab)
+				f.expectContent(lab)
 			})
 		})
 	}
 }
 
-func TestPausedOldPushIsConvertedOrFails(t *testing.T) {
+// The power loss cuts off one write of the upgrade, and removes the entry of an old push that the upgrade has read and no append has
+// synced. An append leaves a prefix or zeros. The server returns within the retry timeout at even steps, and after the run at odd ones.
+func TestUpgradeContinuesAfterAPowerLossAtEachStep(t *testing.T) {
 	t.Parallel()
-	for _, serverCount := range []int{1, 2} {
-		t.Run(fmt.Sprintf("%d servers", serverCount), func(t *testing.T) {
+	for _, scope := range []struct {
+		name  string
+		index int
+	}{{"small-single", 0}, {"small-0.4", 0}, {"small-0.4", 1}} {
+		t.Run(fmt.Sprint(scope), func(t *testing.T) {
 			t.Parallel()
-			forEachStep(t, 8*serverCount, func(t *testing.T, step *trigger) {
-				servers, lab := startUsedRemote(t, serverCount, 2)
-				commit, options := CommitKey(t, lab, "late", "1"), *GetOptions(lab)
-				hook := newPauseHook(step, func(request) bool { return true }, func() { MustSucceed(runUpgrade(t, servers)) })
-				GetOptions(lab).Remote = withHook(servers, hook).Options.Remote
-				pushErr := pushInOldFormat(t.Context(), lab)
-				*GetOptions(lab) = options
-				completeUpgrade(t, servers)
-				expectSavedPush(t, servers, lab, commit, pushErr)
-			})
-		})
-	}
-}
-
-// A repair starts epochs, clears stale flags and replaces the format file.
-func TestPausedOldRepairDoesNotReturnTheOldFormatToService(t *testing.T) {
-	t.Parallel()
-	for _, serverCount := range []int{1, 2} {
-		t.Run(fmt.Sprintf("%d servers", serverCount), func(t *testing.T) {
-			t.Parallel()
-			forEachStep(t, 8*serverCount, func(t *testing.T, step *trigger) {
-				ctx := t.Context()
-				servers, lab := startUsedRemote(t, serverCount, 2)
-				flagAsStale(servers, 0)
-				hook := newPauseHook(step, func(next request) bool { return next.isWrite() || next.path == "format" }, func() {
-					_ = repairInOldFormat(ctx, openOperator(t, servers)) // it may be overtaken by a request in progress
-					MustSucceed(runUpgrade(t, servers))
+			forEachStep(t, 20, func(t *testing.T, step *trigger) {
+				synctest.Test(t, func(t *testing.T) {
+					f, stepIndex := openFixture(t, scope.name), step.remaining
+					lengthsPath := filepath.Join(f.Roots[scope.index], oldformat.LengthsPath)
+					syncedSize := MustReturn(os.Stat(lengthsPath)).Size()
+					// The old writer waits for the reply to its entry on that server.
+					isEntry := func(next oldRequest) bool {
+						return next.Server == scope.index && bytes.Contains(next.Body, []byte("heads/main"))
+					}
+					f.sendWrites(f.LatePush[:slices.IndexFunc(f.LatePush, isEntry)+1]...)
+					var mutex sync.Mutex
+					var restartTime time.Time
+					_ = f.withHook(func(next request) error {
+						if next.server != scope.index {
+							return next.send()
+						}
+						mutex.Lock()
+						defer mutex.Unlock()
+						if fires, _ := step.count(isUpgradeStep(next)); fires {
+							restartTime = time.Now().Add([]time.Duration{100 * time.Millisecond, time.Hour}[stepIndex%2])
+							if syncedSize > 0 {
+								MustSucceed(os.Truncate(lengthsPath, syncedSize))
+							}
+							remains := [][]byte{next.data[:len(next.data)/3], make([]byte, len(next.data)), next.data[:len(next.data)*2/3]}[stepIndex%3]
+							if next.operation == "append" {
+								f.sendWrites(oldRequest{Server: next.server, Operation: "append", Path: next.path, Body: remains})
+							}
+							return errConnectionReset
+						} else if time.Now().Before(restartTime) {
+							return transport.ErrNoConnection
+						} else if next.operation == "append" && next.path == oldformat.LengthsPath {
+							syncedSize = 0
+						}
+						return next.send()
+					}).upgrade()
+					f.finishUpgrade()
 				})
-				_ = repairInOldFormat(ctx, openOperator(t, withHook(servers, hook)))
-				_ = repairInOldFormat(ctx, openOperator(t, servers))
-				commit := CommitKey(t, lab, "late", "1")
-				pushErr := pushInOldFormat(ctx, lab)
-				completeUpgrade(t, servers)
-				expectSavedPush(t, servers, lab, commit, pushErr)
 			})
 		})
+	}
+}
+
+var errConnectionReset = errors.New("connection reset by the server")
+
+// One request in five fails, before or after the server has applied it. A single run must succeed.
+func TestUpgradeSurvivesLostRequestsAndReplies(t *testing.T) {
+	forEachFixture(t, faultFixtures, func(t *testing.T, name string) {
+		for seed := range uint64(20) {
+			synctest.Test(t, func(t *testing.T) {
+				f, random, lostCount := openFixture(t, name), rand.New(rand.NewPCG(seed, 0)), 0
+				f.Options.Remote.RetryTimeout = time.Minute
+				var mutex sync.Mutex
+				if err := f.withHook(func(next request) error {
+					mutex.Lock()
+					defer mutex.Unlock()
+					draw := random.IntN(10)
+					if draw > 1 {
+						return next.send()
+					} else if lostCount++; draw == 1 {
+						_ = next.send()
+					}
+					return errConnectionReset
+				}).upgrade(); err != nil || lostCount < 10 {
+					t.Fatalf("seed %d: upgrade = %v after %d failed requests, expected nil after at least 10", seed, err, lostCount)
+				}
+				f.removeOldFiles()
+				f.expectReflog()
+				f.expectOldContent()
+			})
+		}
+	})
+}
+
+// The old writer pauses before each of its writes, for a whole upgrade.
+func TestPausedOldPushIsConvertedOrFails(t *testing.T) {
+	forEachFixture(t, smallFixtures, func(t *testing.T, name string) {
+		for sentCount, writeCount := 0, 1; sentCount <= writeCount; sentCount++ {
+			f := openFixture(t, name)
+			writeCount = len(f.LatePush)
+			f.sendWrites(f.LatePush[:sentCount]...)
+			MustSucceed(f.upgrade())
+			f.sendWrites(f.LatePush[sentCount:]...)
+			if count := countTrue(f.findLatePush()); sentCount == 0 && count > 0 || sentCount == writeCount && count < len(f.URLs) {
+				t.Errorf("after %d of %d writes before the upgrade, %d servers have accepted the push", sentCount, writeCount, count)
+			}
+			f.finishUpgrade()
+		}
+	})
+}
+
+// The whole old push arrives before each write of an upgrade that is not interrupted.
+func TestOldPushDuringTheUpgradeIsConvertedOrFails(t *testing.T) {
+	t.Parallel()
+	forEachStep(t, 40, func(t *testing.T, step *trigger) {
+		f := openFixture(t, "small-0.4")
+		MustSucceed(f.withHook(newPauseHook(step, isUpgradeStep, func() { f.sendWrites(f.LatePush...) })).upgrade())
+		f.finishUpgrade()
+	})
+}
+
+// Another repair has overtaken the paused one, which then starts an epoch, clears the stale flag and replaces the format file.
+func TestPausedOldRepairDoesNotReturnTheOldFormatToService(t *testing.T) {
+	forEachFixture(t, smallFixtures, func(t *testing.T, name string) {
+		for sentCount, writeCount := 0, 1; sentCount < writeCount; sentCount++ {
+			f := openFixture(t, name)
+			writeCount = len(f.LateRepair)
+			lateWrites := slices.Clone(f.LateRepair[sentCount:])
+			for index, root := range f.Roots {
+				lateWrites = append(lateWrites, oldRequest{Server: index, Operation: "replace", Path: "format", Body: MustReturn(os.ReadFile(filepath.Join(root, "format")))},
+					oldRequest{Server: index, Operation: "delete", Path: oldformat.SyncFailurePath})
+			}
+			f.sendWrites(f.LateRepair...)
+			MustSucceed(f.upgrade())
+			f.sendWrites(slices.Concat(lateWrites, f.LatePush)...)
+			if countTrue(f.findLatePush()) > 0 || len(f.GlobFiles(0, oldformat.SyncFailurePath)) == 0 {
+				t.Error("the old format is in service again")
+			}
+			lab := f.openClone("lab")
+			ExpectPush(t, lab, bkv.PushSaved, nil)
+			if MustSucceed(f.upgrade()); strings.Count(f.readFormats(), `"bkv_format":3`) != len(f.Roots) {
+				t.Errorf("the format files are %s, expected version 3", f.readFormats())
+			}
+			f.expectContent(lab)
+		}
+	})
+}
+
+func (f fixture) readFormats() (text string) {
+	for _, root := range f.Roots {
+		text += string(MustReturn(os.ReadFile(filepath.Join(root, "format"))))
+	}
+	return text
+}
+
+// The stale flag follows the last check, and precedes the fence.
+func TestServerThatLeavesServiceDuringTheUpgradeGetsTheRefsOfItsPeer(t *testing.T) {
+	t.Parallel()
+	for _, staleIndexes := range [][]int{{0}, {1}, {0, 1}} {
+		f := openFixture(t, "small-0.1")
+		var once sync.Once
+		err := f.withHook(func(next request) error {
+			if next.operation == "replace" && next.path == "format" {
+				once.Do(func() {
+					for _, index := range staleIndexes {
+						f.flagAsStale(index)
+					}
+				})
+			}
+			return next.send()
+		}).upgrade()
+		if len(staleIndexes) == 2 {
+			if err == nil || !strings.Contains(err.Error(), "--survivor") {
+				t.Fatalf("upgrade without a server in service = %v, expected the advice to name a survivor", err)
+			}
+			f.ReplaceDisk(1, "")
+			err = f.upgradeWith(bkv.ConvertOptions{SurvivorURL: f.URLs[0]})
+			ExpectRepair(t, f.openOperator(), bkv.RepairOptions{Admit: true}, nil)
+		}
+		MustSucceed(err)
+		f.removeOldFiles()
+		f.expectOldContent()
 	}
 }
 
 func TestPausedUpgradeDoesNotHarmARemoteInUse(t *testing.T) {
 	t.Parallel()
 	forEachStep(t, 40, func(t *testing.T, step *trigger) {
-		servers, lab := startUsedRemote(t, 2, 2)
-		_ = runUpgrade(t, withHook(servers, newPauseHook(step, isUpgradeStep, func() {
-			if err := runUpgrade(t, servers); err != nil {
-				MustSucceed(runUpgrade(t, servers)) // a request in progress can make one run fail
+		f := openFixture(t, "small-0.4")
+		lab := f.openClone("lab")
+		_ = f.withHook(newPauseHook(step, isUpgradeStep, func() {
+			if err := f.upgrade(); err != nil {
+				MustSucceed(f.upgrade()) // a request in progress can make one run fail
 			}
 			SaveNewCommit(t, lab, "late/")
-		})))
-		deleteOldFiles(servers.Roots...)
+		})).upgrade()
+		f.removeOldFiles()
+		MustReturn(lab.Push(t.Context(), bkv.PushOptions{}))
 		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
-		expectContent(t, servers, lab)
+		f.expectContent(lab)
 	})
 }
 
-func measureDirectory(root string) (size int64) {
-	_ = filepath.WalkDir(root, func(_ string, entry os.DirEntry, err error) error { // a concurrent replace removes a temporary file
-		if err == nil && !entry.IsDir() {
-			if info, err := entry.Info(); err == nil {
-				size += info.Size()
-			}
-		}
-		return nil
-	})
-	return size
-}
-
-// smallDisk rejects a write that would make its directory exceed capacity.
-type smallDisk struct {
-	transport.Transport
-	root     string
-	capacity *atomic.Int64
-}
-
-func (d smallDisk) Append(ctx context.Context, path string, data []byte) error {
-	if measureDirectory(d.root)+int64(len(data)) > d.capacity.Load() {
-		return transport.ErrNoSpace
-	}
-	return d.Transport.Append(ctx, path, data)
-}
-
-func (d smallDisk) Replace(ctx context.Context, path string, data []byte) error {
-	if measureDirectory(d.root)+int64(len(data)) > d.capacity.Load() {
-		return transport.ErrNoSpace
-	}
-	return d.Transport.Replace(ctx, path, data)
-}
-
-// reportingDisk is a smallDisk that reports its free space.
-type reportingDisk struct{ smallDisk }
-
-func (d reportingDisk) ReadSpace(context.Context) (transport.Space, error) {
-	return transport.Space{FreeBytes: d.capacity.Load() - measureDirectory(d.root), TotalBytes: d.capacity.Load()}, nil
-}
-
-func TestFullDiskLeavesTheOldFormatWorking(t *testing.T) {
-	t.Parallel()
-	for _, freeBytes := range []int64{16 << 10, 200 << 10, 400 << 10, 500 << 10} {
-		for _, reportsSpace := range []bool{false, true} {
-			t.Run(fmt.Sprint(freeBytes, reportsSpace), func(t *testing.T) {
-				t.Parallel()
-				servers, lab := startUsedRemote(t, 2, 2)
-				CommitRandomValues(t, lab, "more/", 100, 3<<10)
-				MustReturn(lab.Push(t.Context(), bkv.PushOptions{}))
-				disk := smallDisk{root: servers.Roots[1], capacity: &atomic.Int64{}}
-				disk.capacity.Store(measureDirectory(disk.root) + freeBytes)
-				servers = servers.WithTransport(1, func(server transport.Transport) transport.Transport {
-					limited := smallDisk{server, disk.root, disk.capacity}
-					if reportsSpace {
-						return reportingDisk{limited}
-					}
-					return limited
-				})
-				if err := runUpgrade(t, servers); !errors.Is(err, transport.ErrNoSpace) || hasMarkedFormat(servers) {
-					t.Fatalf("upgrade = %v, expected ErrNoSpace before the fence", err)
+// Each request of two upgrades has a random delay, and an old push arrives at a random time.
+func TestConcurrentUpgradesGiveOneRemote(t *testing.T) {
+	forEachFixture(t, faultFixtures, func(t *testing.T, name string) {
+		for seed := range uint64(40) {
+			synctest.Test(t, func(t *testing.T) {
+				f, random := openFixture(t, name), rand.New(rand.NewPCG(seed, 0))
+				f.Options.Remote.RetryTimeout = time.Minute
+				var mutex sync.Mutex
+				sleepRandomly := func(maxMilliseconds int) {
+					mutex.Lock()
+					delay := time.Duration(random.IntN(maxMilliseconds*1000)) * time.Microsecond
+					mutex.Unlock()
+					time.Sleep(delay)
 				}
-				if packs := servers.GlobFiles(1, "store-*/packs/*/*"); reportsSpace && len(packs) > 0 {
-					t.Errorf("the upgrade has written %d files, expected none", len(packs))
+				delayed := f.withHook(func(next request) error { sleepRandomly(10); return next.send() })
+				var group sync.WaitGroup
+				for range 2 {
+					group.Go(func() { sleepRandomly(1 + int(seed*seed/2)); _ = delayed.upgrade() })
 				}
-				GetOptions(lab).Remote = servers.Options.Remote
-				CommitRandomValues(t, lab, "late/", int(min(freeBytes/2, 128<<10)>>12), 2<<10)
-				ExpectPush(t, lab, bkv.PushSaved, nil)
-				disk.capacity.Store(1 << 30)
-				completeUpgrade(t, servers)
-				expectContent(t, servers, lab)
+				group.Go(func() { sleepRandomly(800); f.sendWrites(f.LatePush...) })
+				group.Wait()
+				f.finishUpgrade()
 			})
 		}
-	}
+	})
 }

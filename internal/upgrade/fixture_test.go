@@ -1,221 +1,343 @@
 package upgrade_test
 
 import (
-	"context"
+	"archive/tar"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/backend/selector"
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/leaktest"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/local"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 func TestMain(m *testing.M) { leaktest.RunTests(m) }
 
-// request is one operation of a hookedTransport. send performs it.
-type request struct {
-	operation, path string
-	send            func() error
+// The archive has a directory for each scenario of TestWriteFixtures, with the servers, the clones and a manifest.
+const archivePath, manifestName = "testdata/fixtures.tar.zst", "manifest.json"
+
+// manifest describes a fixture.
+type manifest struct {
+	// FixtureURLs are those that its clones have stored. A test maps them to directories, and opens no socket.
+	FixtureURLs []string
+	// Reflog, Branches and Contents are what release 0.4 reads. Contents has the result of summarizeContent for Keys.
+	Reflog   []bkv.ReflogEntry
+	Branches []namedCommit
+	Keys     []string
+	Contents map[bkv.Hash]string
+	// Heads are the commits that the scenario singles out.
+	Heads []bkv.Hash
+	// LatePush has the writes with which lab would push Heads[0], and LateRepair those of a repair of the first server.
+	LatePush, LateRepair []oldRequest
 }
 
-func (r request) isWrite() bool {
-	return !slices.Contains([]string{"list", "stat", "read"}, r.operation)
+type namedCommit struct {
+	Name   string
+	Commit bkv.Hash
 }
 
-// hookedTransport passes each request to hook, which decides whether and when to send it.
-type hookedTransport struct {
-	transport.Transport
-	hook func(request) error
+// fixture is a remote of format 1 or 2 that released programs have written, and their clones.
+type fixture struct {
+	*Remote
+	manifest
+	name, directory string
 }
 
-func (h hookedTransport) List(ctx context.Context, path string) (entries []transport.FileInfo, _ error) {
-	err := h.hook(request{"list", path, func() (err error) { entries, err = h.Transport.List(ctx, path); return err }})
-	return entries, err
-}
-
-func (h hookedTransport) Stat(ctx context.Context, path string) (info transport.FileInfo, _ error) {
-	err := h.hook(request{"stat", path, func() (err error) { info, err = h.Transport.Stat(ctx, path); return err }})
-	return info, err
-}
-
-func (h hookedTransport) Read(ctx context.Context, path string, offset, length int64) (data []byte, _ error) {
-	err := h.hook(request{"read", path, func() (err error) { data, err = h.Transport.Read(ctx, path, offset, length); return err }})
-	return data, err
-}
-
-func (h hookedTransport) Append(ctx context.Context, path string, data []byte) error {
-	return h.hook(request{"append", path, func() error { return h.Transport.Append(ctx, path, data) }})
-}
-
-func (h hookedTransport) Replace(ctx context.Context, path string, data []byte) error {
-	return h.hook(request{"replace", path, func() error { return h.Transport.Replace(ctx, path, data) }})
-}
-
-func (h hookedTransport) Mkdir(ctx context.Context, path string) error {
-	return h.hook(request{"mkdir", path, func() error { return h.Transport.Mkdir(ctx, path) }})
-}
-
-func (h hookedTransport) Truncate(ctx context.Context, path string, size int64) error {
-	return h.hook(request{"truncate", path, func() error { return h.Transport.Truncate(ctx, path, size) }})
-}
-
-func (h hookedTransport) Delete(ctx context.Context, path string) error {
-	return h.hook(request{"delete", path, func() error { return h.Transport.Delete(ctx, path) }})
-}
-
-// withHook returns a copy of servers whose clones pass their requests to hook.
-func withHook(servers *Remote, hook func(request) error) *Remote {
-	for index := range servers.URLs {
-		servers = servers.WithTransport(index, func(server transport.Transport) transport.Transport { return hookedTransport{server, hook} })
+// readArchive returns the content of each file by path, and nil for a directory.
+var readArchive = sync.OnceValue(func() map[string][]byte {
+	decompressor := MustReturn(zstd.NewReader(nil))
+	defer decompressor.Close()
+	files, archive := map[string][]byte{}, tar.NewReader(strings.NewReader(string(MustReturn(decompressor.DecodeAll(MustReturn(os.ReadFile(archivePath)), nil)))))
+	for {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return files
+		} else if files[header.Name] = nil; MustReturn(header, err).Typeflag != tar.TypeDir {
+			files[header.Name] = MustReturn(io.ReadAll(archive))
+		}
 	}
-	return servers
+})
+
+// extractDirectory copies the directory source of the archive.
+func extractDirectory(source, destination string) {
+	for name, data := range readArchive() {
+		if relative, found := strings.CutPrefix(name, source+"/"); found && data == nil {
+			MustSucceed(os.MkdirAll(filepath.Join(destination, relative), 0o777))
+		} else if path := filepath.Join(destination, relative); found {
+			MustSucceed(errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, data, 0o666)))
+		}
+	}
+}
+
+// openFixture returns a copy of the named fixture.
+func openFixture(t *testing.T, name string) fixture { return openFixtureStage(t, name, "server") }
+
+// openFixtureStage is openFixture with the servers that site.copyServers has stored under the name stage.
+func openFixtureStage(t *testing.T, name, stage string) fixture {
+	f := fixture{Remote: &Remote{T: t}, directory: t.TempDir()}
+	MustSucceed(json.Unmarshal(readArchive()[name+"/"+manifestName], &f.manifest))
+	f.URLs, f.name = f.FixtureURLs, name
+	for index := range f.URLs {
+		f.Roots = append(f.Roots, filepath.Join(f.directory, fmt.Sprint("server-", index)))
+		extractDirectory(fmt.Sprint(name, "/", stage, "-", index), f.Roots[index])
+	}
+	f.configure()
+	return f
+}
+
+// forEachFixture runs a parallel subtest for each of names.
+func forEachFixture(t *testing.T, names []string, run func(t *testing.T, name string)) {
+	t.Parallel()
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(t, name)
+		})
+	}
+}
+
+// configure makes new clones live in memory, and reach the servers' directories. The packs of an upgrade are small.
+func (f fixture) configure() {
+	f.Options = WithFileSystem(bkv.Options{Author: "lab@machine"}, vfs.NewMemory())
+	f.Options.Remote.RetryTimeout = time.Second
+	AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) {
+		environment.GetProbe, environment.Sizes.Pack, environment.Sizes.Reserve = nil, 2<<10, 1<<10
+		environment.Dial = func(url string, onReceive func(int)) (transport.Transport, error) {
+			return local.NewUnsynced(f.Roots[slices.Index(f.URLs, url)], transport.Options{OnReceive: onReceive}), nil
+		}
+	})
+}
+
+// openClone opens a clone of the fixture with a program that has only the protocol of format 3.
+func (f fixture) openClone(name string) *bkv.Repository {
+	clone := f.openUnselectedClone(name)
+	MustSucceed(selector.WriteVersion(GetStore(clone), bkv.DefaultRemote, 3))
+	return clone
+}
+
+// openUnselectedClone is openClone with a program that has yet to find the remote's format.
+func (f fixture) openUnselectedClone(name string) *bkv.Repository {
+	directory := filepath.Join(f.directory, name)
+	if _, err := os.Stat(directory); err != nil {
+		extractDirectory(f.name+"/"+name, directory)
+	}
+	clone := MustReturn(bkv.Open(directory, WithFileSystem(f.Options, nil)))
+	f.T.Cleanup(func() { MustSucceed(clone.Close()) })
+	return clone
 }
 
 // openOperator returns an empty repository with the remote, which has not contacted it.
-func openOperator(t *testing.T, servers *Remote) *bkv.Repository {
-	operator := MustReturn(bkv.Init(t.TempDir(), servers.Options))
-	t.Cleanup(func() { MustSucceed(operator.Close()) })
-	MustSucceed(operator.AddRemote(t.Context(), bkv.DefaultRemote, servers.URLs...))
+func (f fixture) openOperator() *bkv.Repository {
+	operator := MustReturn(bkv.Init(f.T.TempDir(), f.Options))
+	f.T.Cleanup(func() { MustSucceed(operator.Close()) })
+	MustSucceed(operator.AddRemote(f.T.Context(), bkv.DefaultRemote, f.URLs...))
 	return operator
 }
 
-func runUpgrade(t *testing.T, servers *Remote) error {
-	return openOperator(t, servers).ConvertRemote(t.Context(), "", "")
+func (f fixture) upgradeWith(options bkv.ConvertOptions) error {
+	return f.openOperator().ConvertRemote(f.T.Context(), options)
 }
 
-// completeUpgrade upgrades the remote, and deletes the old files as an operator may.
-func completeUpgrade(t *testing.T, servers *Remote) {
-	t.Helper()
-	if err := runUpgrade(t, servers); err != nil {
-		t.Fatalf("upgrade = %v", err)
+func (f fixture) upgrade() error { return f.upgradeWith(bkv.ConvertOptions{}) }
+
+// completeUpgrade upgrades the remote, and removes every old file, so that no later step can depend on one.
+func (f fixture) completeUpgrade() {
+	f.T.Helper()
+	if err := f.upgrade(); err != nil {
+		f.T.Fatalf("upgrade = %v", err)
 	}
-	deleteOldFiles(servers.Roots...)
+	f.removeOldFiles()
 }
 
-func deleteOldFiles(roots ...string) {
-	for _, root := range roots {
+func (f fixture) removeOldFiles() {
+	for _, root := range f.Roots {
 		for _, name := range []string{"lengths", "packs", "locks", "buckets", "claims", "reserve"} {
 			MustSucceed(os.RemoveAll(filepath.Join(root, name)))
 		}
 	}
 }
 
-func startRemote(t *testing.T, serverCount, version int) *Remote {
-	servers := NewLocalWithFormat(t, serverCount, version)
-	servers.Options.Remote.AllowPartial = false
-	return servers
+// GlobFiles matches pattern as it is, where the method of Remote would look into the store directory.
+func (f fixture) GlobFiles(index int, pattern string) []string {
+	return MustReturn(filepath.Glob(filepath.Join(f.Roots[index], pattern)))
 }
 
-// startUsedRemote returns a remote of the version with an upload in parts, a merge and a tag, and the clone that has pushed them.
-// An upgrade of it writes several batches.
-func startUsedRemote(t *testing.T, serverCount, version int) (*Remote, *bkv.Repository) {
-	ctx, servers := t.Context(), startRemote(t, serverCount, version)
-	AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) { environment.Sizes.Part, environment.Sizes.Pack = 4<<10, 4<<10 })
-	lab := servers.OpenClone(false)
-	CommitRandomValues(t, lab, "large/", 12, 2<<10)
-	CommitKey(t, lab, "a", "1")
-	MustReturn(lab.CreateTag(ctx, "v1", "main~1"))
-	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
-	MustSucceed(SwitchTo(ctx, lab, "lab/1"))
-	SaveNewCommit(t, lab, "b/")
-	MustSucceed(SwitchTo(ctx, lab, "main"))
-	SaveNewCommit(t, lab, "c/")
-	MustReturn(lab.Merge(ctx, []string{"lab/1"}, bkv.MergeOptions{}))
-	MustReturn(lab.Push(ctx, bkv.PushOptions{}))
-	return servers, lab
+// readFiles returns the names and digests of everything under the paths that match pattern, on all servers.
+func (f fixture) readFiles(pattern string) string {
+	var listing strings.Builder
+	for index := range f.Roots {
+		for _, root := range f.GlobFiles(index, pattern) {
+			MustSucceed(filepath.WalkDir(root, func(path string, _ os.DirEntry, err error) error {
+				data, _ := os.ReadFile(path) // a directory has none
+				fmt.Fprintln(&listing, path, codec.ComputeDigest(data))
+				return err
+			}))
+		}
+	}
+	return listing.String()
 }
 
-// readReflog returns the moves of the remote without their times, in no particular order.
-func readReflog(t *testing.T, servers *Remote) (lines []string) {
-	session := MustReturn(OpenBackend(servers.CloneLazily(), ""))
-	defer session.Close()
-	for _, move := range MustReturn(session.ListMoves(t.Context(), backend.Patterns{"*"}, 0)) {
+// takeBackups returns the function that restores every server to its current state.
+func (f fixture) takeBackups() (restoreBackups func()) {
+	var backups []string
+	for index := range f.Roots {
+		backups = append(backups, f.BackUp(index))
+	}
+	return func() {
+		for index, backup := range backups {
+			f.ReplaceDisk(index, backup)
+		}
+	}
+}
+
+func (r oldRequest) isWrite() bool { return request{operation: r.Operation}.isWrite() }
+
+// sendWrites applies writes as their servers would, and ignores the replies.
+func (f fixture) sendWrites(writes ...oldRequest) {
+	for _, next := range writes {
+		switch ctx, server := f.T.Context(), local.NewUnsynced(f.Roots[next.Server], transport.Options{}); next.Operation {
+		case "append":
+			_ = server.Append(ctx, next.Path, next.Body)
+		case "replace":
+			_ = server.Replace(ctx, next.Path, next.Body)
+		case "mkdir":
+			_ = server.Mkdir(ctx, next.Path)
+		case "delete":
+			_ = server.Delete(ctx, next.Path)
+		case "truncate":
+			_ = server.Truncate(ctx, next.Path, MustReturn(strconv.ParseInt(next.Length, 10, 64)))
+		}
+	}
+}
+
+// flagAsStale appends a stale flag in epoch 1, and returns that write.
+func (f fixture) flagAsStale(index int) oldRequest {
+	entry := oldformat.EncodeFrames([]byte{byte(oldformat.KindStale), 1, 2, 3, 4, 5, 6, 7, 8, 1, 0, 0})
+	write := oldRequest{Server: index, Operation: "append", Path: oldformat.LengthsPath, Body: entry}
+	f.sendWrites(write)
+	return write
+}
+
+// listRecords replays the whole length record of the server at index, also beyond a fence.
+func (f fixture) listRecords(index int) (records []*oldformat.Record) {
+	new(oldformat.Replay).Feed(MustReturn(os.ReadFile(filepath.Join(f.Roots[index], oldformat.LengthsPath))), func(record *oldformat.Record) bool {
+		records = append(records, record)
+		return true
+	})
+	return records
+}
+
+func (f fixture) listSlices(index int) (named []oldformat.Slice) {
+	for _, record := range f.listRecords(index) {
+		named = append(named, record.Slices...)
+	}
+	return slices.Compact(named)
+}
+
+// summarizeContent returns the number of f.Keys that clone can read at commit, and a digest of those with their values.
+func (f fixture) summarizeContent(clone *bkv.Repository, commit bkv.Hash) string {
+	count, digest := 0, sha256.New()
+	snapshot, err := clone.OpenSnapshot(f.T.Context(), commit.String())
+	for index := 0; err == nil && index < len(f.Keys); index++ {
+		if value, err := snapshot.Get(f.T.Context(), f.Keys[index]); err == nil {
+			count++
+			digest.Write(codec.AppendBytes(codec.AppendBytes(nil, f.Keys[index]), value))
+		}
+	}
+	return fmt.Sprintf("%d values, %.8x", count, digest.Sum(nil))
+}
+
+// formatReflog returns the moves without their times, in no particular order.
+func formatReflog(entries []bkv.ReflogEntry) (lines []string) {
+	for _, move := range entries {
 		lines = append(lines, fmt.Sprintf("%s %.8s..%.8s by %s on %d servers", move.Name, move.Previous, move.Commit, move.Author, len(move.URLs)))
 	}
 	slices.Sort(lines)
 	return lines
 }
 
-func expectReflog(t *testing.T, servers *Remote, expected []string) {
-	t.Helper()
-	if lines := readReflog(t, servers); !slices.Equal(lines, expected) {
-		t.Errorf("the reflog is\n%s\nexpected\n%s", strings.Join(lines, "\n"), strings.Join(expected, "\n"))
+func (f fixture) readReflog() []string {
+	return formatReflog(MustReturn(f.openOperator().ReadReflog(f.T.Context(), "")))
+}
+
+func (f fixture) expectReflog() {
+	f.T.Helper()
+	if lines, expected := f.readReflog(), formatReflog(f.Reflog); !slices.Equal(lines, expected) {
+		f.T.Errorf("the reflog is\n%s\nexpected\n%s", strings.Join(lines, "\n"), strings.Join(expected, "\n"))
+	}
+}
+
+// expectOldContent checks that new clones have the branches and values that release 0.4 has read.
+func (f fixture) expectOldContent() {
+	f.T.Helper()
+	for _, isLazy := range []bool{false, true} {
+		clone := f.OpenClone(isLazy)
+		if branches := MustReturn(clone.ListRemote(f.T.Context(), "")).Branches; !slices.EqualFunc(branches, f.Branches, func(a bkv.RemoteRef, b namedCommit) bool {
+			return a.Name == b.Name && a.Commit == b.Commit
+		}) {
+			f.T.Errorf("the branches are %v, expected %v", branches, f.Branches)
+		}
+		for commit, expected := range f.Contents {
+			if summary := f.summarizeContent(clone, commit); summary != expected {
+				f.T.Fatalf("a clone (lazy: %t) reads %s at %.8s, expected %s", isLazy, summary, commit, expected)
+			}
+		}
+		MustReturn(clone.Verify(f.T.Context()))
 	}
 }
 
 // expectContent checks that each server alone has the branches of source, and that a lazy clone reads the values of main.
-func expectContent(t *testing.T, servers *Remote, source *bkv.Repository) {
-	t.Helper()
-	servers.ExpectIntact(source)
-	if !maps.Equal(ReadAllValues(t, servers.OpenClone(true), "main"), ReadAllValues(t, source, "main")) {
-		t.Error("a lazy clone has other values than the source")
+func (f fixture) expectContent(source *bkv.Repository) {
+	f.T.Helper()
+	f.ExpectIntact(source)
+	if !maps.Equal(ReadAllValues(f.T, f.OpenClone(true), "main"), ReadAllValues(f.T, source, "main")) {
+		f.T.Error("a lazy clone has other values than the source")
 	}
 }
 
-// trigger fires at one request among those that it counts.
-type trigger struct {
-	mutex     sync.Mutex
-	remaining int
-}
-
-// count reports whether the trigger fires at this request, and whether it has fired by now.
-func (t *trigger) count(isCounted bool) (fires, hasFired bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if isCounted {
-		t.remaining--
-	}
-	return isCounted && t.remaining == -1, t.remaining < 0
-}
-
-// forEachStep calls run with 0, 1, 2 and so on, until its trigger has not fired.
-func forEachStep(t *testing.T, minCount int, run func(t *testing.T, step *trigger)) {
-	for index, hasFired := 0, true; hasFired && !t.Failed(); index++ {
-		step := &trigger{remaining: index}
-		t.Run(fmt.Sprint(index), func(t *testing.T) { run(t, step) })
-		if _, hasFired = step.count(false); !hasFired && index < minCount {
-			t.Fatalf("the operation has %d steps, expected at least %d", index, minCount)
+// expectSavedPush checks that each server for which hasAccepted is set has commit on main, and that lab can then save it.
+func (f fixture) expectSavedPush(lab *bkv.Repository, commit bkv.Hash, hasAccepted ...bool) {
+	f.T.Helper()
+	for index := range f.URLs {
+		if index < len(hasAccepted) && hasAccepted[index] {
+			f.ExpectHeads(index, map[string]bkv.Hash{"main": commit})
 		}
 	}
+	MustReturn(lab.Push(f.T.Context(), bkv.PushOptions{}))
+	f.expectContent(lab)
 }
 
-// isUpgradeStep selects the writes of an upgrade, except those that create the empty layout.
-func isUpgradeStep(next request) bool {
-	isLayout := next.operation == "mkdir" && strings.Contains(next.path, "/") && strings.HasPrefix(next.path, "store-")
-	return next.isWrite() && !isLayout && !strings.Contains(next.path, "/feeds/")
+func (f fixture) hasMarkedFormat() bool {
+	return slices.ContainsFunc(f.Roots, func(root string) bool {
+		format, _ := os.ReadFile(filepath.Join(root, "format")) // an empty disk has none
+		return strings.Contains(string(format), `"bkv_format":3`)
+	})
 }
 
-// newKillHook returns a hook that applies the request at step, loses its reply, and rejects every later one.
-func newKillHook(step *trigger) func(request) error {
-	return func(next request) error {
-		fires, hasFired := step.count(isUpgradeStep(next))
-		if !hasFired {
-			return next.send()
-		} else if fires {
-			_ = next.send()
-		}
-		return transport.ErrRejected
-	}
-}
-
-// newPauseHook returns a hook that calls duringPause before the request at step, and holds every later request until then.
-func newPauseHook(step *trigger, isCounted func(request) bool, duringPause func()) func(request) error {
-	resumed := make(chan struct{})
-	return func(next request) error {
-		if fires, hasFired := step.count(isCounted(next)); fires {
-			duringPause()
-			close(resumed)
-		} else if hasFired {
-			<-resumed
-		}
-		return next.send()
+// expectRefusal checks that an upgrade fails with text, and leaves the old format in place.
+func (f fixture) expectRefusal(text string) {
+	f.T.Helper()
+	if err := f.upgrade(); err == nil || !strings.Contains(err.Error(), text) || f.hasMarkedFormat() {
+		f.T.Fatalf("upgrade = %v, expected %q before the fence", err, text)
 	}
 }

@@ -51,6 +51,8 @@ type formatFile struct {
 	Count       int      `json:"count"`
 	Server      codec.ID `json:"server"`
 	IsUpgrading bool     `json:"is_upgrading"`
+	// RequiredFeatures is empty in the file of every release.
+	RequiredFeatures []string `json:"required_features,omitempty"`
 }
 
 func (f formatFile) isFinal() bool { return f.Version >= replica.FormatVersion && !f.IsUpgrading }
@@ -68,7 +70,9 @@ func (s *server) inspect(ctx context.Context) error {
 	if err != nil {
 		return oldformat.IgnoreAbsence(err)
 	}
-	err = json.Unmarshal(data, &s.format)
+	if err = json.Unmarshal(data, &s.format); len(s.format.RequiredFeatures) > 0 {
+		return failure.Errorf(transport.ErrRejected, "the remote requires the feature %.40q, which this program lacks; upgrade bkv", s.format.RequiredFeatures[0])
+	}
 	if f := s.format; err != nil || !f.isFinal() && (f.Index < 0 || f.Index >= f.Count || f.Count > 2 || f.Server != oldformat.ComputeServerID(f.Repository, f.Index, f.Count)) {
 		s.format = formatFile{}
 	}

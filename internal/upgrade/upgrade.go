@@ -2,8 +2,8 @@
 //
 // Every old slice that an accepted move reaches is copied into a new store directory, with the same records and translated
 // links. Earlier releases keep working meanwhile, since they ignore that directory. The upgrade then fences them out, converts
-// what they have added, writes the refs' records, and writes the snapshot last. It deletes no old file, and no other part of
-// format 3 reads one. docs/format/remote-3.md gives the steps, and journal/format-3-upgrade.md the reasons.
+// what they have added, writes the refs' records, and writes the snapshot last. Only DeleteOldFiles deletes an old file, and no other
+// part of format 3 reads one. docs/format/remote-3.md gives the steps, and journal/format-3-upgrade.md the reasons.
 package upgrade
 
 import (
@@ -25,6 +25,8 @@ import (
 // maxPassCount bounds the passes before the fence, in case the clients push faster than the upgrade converts.
 const maxPassCount = 8
 
+var errAlreadyFenced = failure.Errorf(failure.ErrInvalid, "the old format is no longer in service; run `bkv remote upgrade` without --prepare")
+
 // Options are the parameters of Run.
 type Options struct {
 	// URLs are all servers of the remote, unless IsSurvivor is set.
@@ -32,6 +34,8 @@ type Options struct {
 	Environment backend.Environment
 	// IsSurvivor states that the only URL has the best remaining copy. The other member of a pair is then vacant.
 	IsSurvivor bool
+	// StopsBeforeFence leaves the old format in service.
+	StopsBeforeFence bool
 }
 
 // upgrade is one call of Run.
@@ -43,16 +47,12 @@ type upgrade struct {
 }
 
 // Run upgrades the remote, or continues an interrupted upgrade from any machine. It succeeds on a remote of format 3.
-func Run(ctx context.Context, options Options) (err error) {
-	options.Environment = options.Environment.WithDefaults()
-	u := &upgrade{Options: options}
-	if u.session, err = u.openSession(); err != nil {
+func Run(ctx context.Context, options Options) error {
+	u, err := openUpgrade(options)
+	if err != nil {
 		return err
 	}
 	defer u.session.Close()
-	for _, m := range u.session.Members {
-		u.servers = append(u.servers, &server{Member: m, environment: u.Environment})
-	}
 	if err := u.runOnServers(ctx, (*server).inspect); err != nil {
 		return err
 	}
@@ -68,7 +68,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	case snapshot.Generation == 0 && slices.ContainsFunc(u.servers, func(s *server) bool { return s.format.isFinal() }):
 		return err
 	case snapshot.Generation == 0:
-		err = u.convertRemote(ctx)
+		if err = u.convertRemote(ctx); u.StopsBeforeFence {
+			return err
+		}
+	case u.StopsBeforeFence:
+		return errAlreadyFenced
 	case snapshot.Version == 1 && slices.ContainsFunc(u.servers, isMarked) &&
 		!slices.ContainsFunc(u.servers, func(s *server) bool { return snapshot.FindMember(s.GetDirectory()) < 0 }):
 		err = u.session.WriteFirstSnapshot(ctx, snapshot)
@@ -77,6 +81,18 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	return u.buildIndexes(ctx, published)
+}
+
+func openUpgrade(options Options) (u *upgrade, err error) {
+	options.Environment = options.Environment.WithDefaults()
+	u = &upgrade{Options: options}
+	if u.session, err = u.openSession(); err != nil {
+		return nil, err
+	}
+	for _, m := range u.session.Members {
+		u.servers = append(u.servers, &server{Member: m, environment: u.Environment})
+	}
+	return u, nil
 }
 
 func (u *upgrade) openSession() (*replica.Session, error) {
@@ -106,7 +122,11 @@ func (u *upgrade) convertRemote(ctx context.Context) error {
 		if err != nil {
 			_ = u.runOnServers(ctx, (*server).deleteReserve) // the first error is the cause
 			return fmt.Errorf("%w (the remote keeps its old format, and another `bkv remote upgrade` continues the work)", err)
+		} else if u.StopsBeforeFence {
+			return nil
 		}
+	} else if u.StopsBeforeFence {
+		return errAlreadyFenced
 	}
 	if err := u.convertAfterFence(ctx, c); err != nil {
 		return fmt.Errorf("%w (clients may be unable to push until `bkv remote upgrade` has been run again)", err)

@@ -2,367 +2,345 @@ package upgrade_test
 
 import (
 	"archive/zip"
-	"context"
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/legacy"
-	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/pack"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
-func newPushRequest(lab *bkv.Repository, branch string) backend.PushRequest {
-	return backend.PushRequest{Heads: []backend.Head{{Name: backend.BranchPrefix + branch, Commit: MustReturn(lab.Resolve(context.Background(), branch))}}}
-}
+const repairAdvice = "run `bkv repair` with release 0.4"
 
-func repairInOldFormat(ctx context.Context, operator *bkv.Repository) error {
-	session := MustReturn(legacy.Protocol{}.Open(GetBackendConfig(operator, bkv.DefaultRemote)))
-	defer session.Close()
-	_, err := session.Repair(ctx, backend.RepairRequest{})
-	return err
-}
-
-func flagAsStale(servers *Remote, index int) {
-	entry := MustReturn((&lengthlog.Entry{Kind: lengthlog.KindStale, Nonce: lengthlog.ID{1}, Epoch: 1}).Encode())
-	servers.EditFiles(index, "lengths", func(data []byte) []byte { return append(data, entry...) })
-}
-
-// expectRefusal checks that an upgrade fails with text, and leaves the old format in place.
-func expectRefusal(t *testing.T, servers *Remote, text string) {
-	t.Helper()
-	if err := runUpgrade(t, servers); err == nil || !strings.Contains(err.Error(), text) || hasMarkedFormat(servers) {
-		t.Fatalf("upgrade = %v, expected %q before the fence", err, text)
+// countRecords returns the numbers of deltas and of columnar records on the first server.
+func (f fixture) countRecords() (deltaCount, columnarCount int) {
+	for _, next := range f.listSlices(0) {
+		extent := MustReturn(os.ReadFile(filepath.Join(f.Roots[0], next.GetDataPath())))[next.DataOffset:][:next.DataLength]
+		for entry := range pack.ScanRecords(extent) {
+			if pack.IsDelta(extent[entry.Offset:]) {
+				deltaCount++
+			} else if pack.IsColumnar(extent[entry.Offset:]) {
+				columnarCount++
+			}
+		}
 	}
+	return deltaCount, columnarCount
 }
 
+func TestHistoryOfEachReleaseIsUpgraded(t *testing.T) {
+	forEachFixture(t, []string{"0.1", "0.2", "0.3", "0.4", "single", "mixed"}, func(t *testing.T, name string) {
+		ctx, f := t.Context(), openFixture(t, "history-"+name)
+		deltaCount, columnarCount := f.countRecords()
+		if len(f.listSlices(0)) <= len(f.Reflog)-1 || len(f.GlobFiles(0, "buckets/checkpoint")) == 0 || len(f.GlobFiles(0, "locks/*")) == 0 ||
+			name == "0.4" && (deltaCount == 0 || columnarCount == 0) {
+			t.Fatalf("the fixture has %d deltas and %d columnar records; expected some, and parts, a checkpoint and a lock", deltaCount, columnarCount)
+		}
+		f.completeUpgrade()
+		f.expectReflog()
+		f.expectOldContent()
+		// As release 0.4 reports: an earlier one has stored no evidence that the two fetched commits are saved.
+		unsavedCount := 3
+		if name == "0.4" || name == "single" {
+			unsavedCount = 1
+		}
+		for _, cloneName := range []string{"full", "lazy"} {
+			clone := f.openClone(cloneName)
+			if status := MustReturn(clone.GetStatus(ctx, "")); status.StagedCount != 1 || status.UnsavedCommitCount != unsavedCount {
+				t.Errorf("the status of %s is %+v, expected a staged change and an unsaved commit", cloneName, status)
+			}
+			MustReturn(clone.Commit(ctx, "Commit the staged change"))
+			ExpectPush(t, clone, bkv.PushSaved, nil)
+			MustReturn(clone.Fetch(ctx, bkv.FetchOptions{}))
+			ExpectValue(t, clone, "origin/main", "key", "a value that rots")
+			fresh := f.OpenClone(true)
+			ExpectValue(t, fresh, "origin/unsaved/"+cloneName, "unsaved", cloneName)
+			ExpectValue(t, fresh, "origin/unsaved/"+cloneName, "staged", cloneName)
+		}
+		// Its push was killed between the upload and the entry.
+		abandoned := f.openClone("abandoned")
+		MustReturn(abandoned.Sync(ctx, bkv.SyncOptions{}))
+		f.expectContent(abandoned)
+		ExpectValue(t, f.OpenClone(true), "main", "abandoned", "1")
+	})
+}
+
+// These clones have stored other URLs than their servers have now.
 func TestReleasedFixturesAreUpgraded(t *testing.T) {
-	t.Parallel()
-	for _, version := range []int{1, 2} {
-		ctx, root := t.Context(), t.TempDir()
-		archive := MustReturn(zip.OpenReader(fmt.Sprintf("../../testdata/format-%d.zip", version)))
-		MustSucceed(errors.Join(os.CopyFS(root, archive), archive.Close()))
-		urls := []string{filepath.Join(root, "server-0"), filepath.Join(root, "server-1")}
-		servers, lab := &Remote{T: t, Roots: urls, URLs: urls}, MustReturn(bkv.Open(filepath.Join(root, "clone"), bkv.Options{}))
-		defer lab.Close()
-		MustSucceed(lab.SetRemoteURLs(ctx, bkv.DefaultRemote, urls...))
-		reflog := readReflog(t, servers)
-		completeUpgrade(t, servers)
-		expectReflog(t, servers, reflog)
+	forEachFixture(t, []string{"format-1", "format-2"}, func(t *testing.T, name string) {
+		ctx, f := t.Context(), fixture{Remote: &Remote{T: t}, directory: t.TempDir()}
+		archive := MustReturn(zip.OpenReader("../../testdata/" + name + ".zip"))
+		MustSucceed(errors.Join(os.CopyFS(f.directory, archive), archive.Close()))
+		f.Roots = []string{filepath.Join(f.directory, "server-0"), filepath.Join(f.directory, "server-1")}
+		f.URLs = f.Roots
+		f.configure()
+		lab := f.openClone("clone")
+		MustSucceed(lab.SetRemoteURLs(ctx, bkv.DefaultRemote, f.URLs...))
+		f.completeUpgrade()
 		MustReturn(lab.Commit(ctx, "Commit the staged change"))
 		ExpectPush(t, lab, bkv.PushSaved, nil)
-		expectContent(t, servers, lab)
-		fresh := servers.OpenClone(false)
+		f.expectContent(lab)
+		fresh := f.OpenClone(false)
 		ExpectValue(t, fresh, "main", "staged", "not committed")
 		ExpectRevision(t, fresh, "days", MustReturn(lab.Resolve(ctx, "days")))
-	}
+	})
 }
 
 // Its moves take several entries, and the kill follows the first.
 func TestLongHistoryIsContinuedAfterItsLastEntry(t *testing.T) {
 	t.Parallel()
-	servers := startRemote(t, 2, 2)
-	lab := servers.OpenClone(false)
-	PushCommits(t, lab, "day/", 200, 1)
-	reflog := readReflog(t, servers)
+	f := openFixture(t, "long-2")
 	var appendCount atomic.Int64
-	if err := runUpgrade(t, withHook(servers, func(next request) error {
+	if err := f.withHook(func(next request) error {
 		if next.operation == "append" && strings.Contains(next.path, "/heads/") && appendCount.Add(1) > 4 {
 			return transport.ErrRejected
 		}
 		return next.send()
-	})); err == nil {
+	}).upgrade(); err == nil {
 		t.Fatal("the interrupted upgrade has succeeded")
 	}
+	lab := f.openClone("lab")
 	if _, err := lab.Fetch(t.Context(), bkv.FetchOptions{}); !errors.Is(err, bkv.ErrUnreachable) || !strings.Contains(err.Error(), "being upgraded") {
 		t.Errorf("fetch = %v, expected ErrUnreachable", err)
 	}
-	completeUpgrade(t, servers)
-	expectReflog(t, servers, reflog)
-	expectContent(t, servers, lab)
+	f.completeUpgrade()
+	f.expectReflog()
+	f.expectContent(lab)
 }
 
 func TestRepeatedUpgradeWritesNoPackAgain(t *testing.T) {
 	t.Parallel()
-	servers, _ := startUsedRemote(t, 2, 2)
-	_ = runUpgrade(t, withHook(servers, func(next request) error {
-		if next.operation == "replace" && next.path == "format" {
-			return transport.ErrRejected
-		}
-		return next.send()
-	}))
-	packCount := len(servers.GlobFiles(0, "store-*/packs/*/*.data"))
-	completeUpgrade(t, servers)
-	completeUpgrade(t, servers)
-	if count := len(servers.GlobFiles(0, "store-*/packs/*/*.data")); count != packCount || count < 5 {
-		t.Errorf("the store has %d packs, and had %d", count, packCount)
+	f := openFixture(t, "small-0.4")
+	lengths := MustReturn(os.ReadFile(filepath.Join(f.Roots[0], oldformat.LengthsPath)))
+	MustSucceed(f.upgradeWith(bkv.ConvertOptions{Prepare: true}))
+	if f.hasMarkedFormat() || !bytes.Equal(lengths, MustReturn(os.ReadFile(filepath.Join(f.Roots[0], oldformat.LengthsPath)))) {
+		t.Error("the preparation has changed a file of the old format")
+	}
+	packCount := len(f.GlobFiles(0, "store-*/packs/*/*.data"))
+	f.completeUpgrade()
+	before := f.readFiles("store-*/state")
+	f.completeUpgrade()
+	if count := len(f.GlobFiles(0, "store-*/packs/*/*.data")); count != packCount || count < 4 || before != f.readFiles("store-*/state") {
+		t.Errorf("the store has %d packs, and had %d; expected as many, and the same snapshot", count, packCount)
+	}
+	if err := f.upgradeWith(bkv.ConvertOptions{Prepare: true}); !errors.Is(err, bkv.ErrInvalid) {
+		t.Errorf("a preparation after the upgrade = %v, expected ErrInvalid", err)
 	}
 }
 
 func TestLostPackOfAnEarlierRunIsRefused(t *testing.T) {
 	t.Parallel()
-	servers, lab := startUsedRemote(t, 2, 2)
-	_ = runUpgrade(t, withHook(servers, func(next request) error {
-		if next.operation == "replace" && next.path == "format" {
-			return transport.ErrRejected
-		}
-		return next.send()
-	}))
-	MustSucceed(os.Remove(servers.GlobFiles(1, "store-*/packs/*/*.data")[0]))
-	expectRefusal(t, servers, "delete the directory store-")
-	for index := range servers.Roots {
-		MustSucceed(os.RemoveAll(servers.GlobFiles(index, "store-*")[0]))
+	f := openFixture(t, "small-0.4")
+	MustSucceed(f.upgradeWith(bkv.ConvertOptions{Prepare: true}))
+	MustSucceed(os.Remove(f.GlobFiles(1, "store-*/packs/*/*.data")[0]))
+	f.expectRefusal("delete the directory store-")
+	for index := range f.Roots {
+		MustSucceed(os.RemoveAll(f.GlobFiles(index, "store-*")[0]))
 	}
-	completeUpgrade(t, servers)
-	expectContent(t, servers, lab)
-}
-
-// pushDuringOutage commits a key on the current branch, and pushes it while the server at index is down.
-func pushDuringOutage(t *testing.T, servers *Remote, lab *bkv.Repository, index int, key string) bkv.Hash {
-	servers.Servers[index].IsDown.Store(true)
-	defer servers.Servers[index].IsDown.Store(false)
-	commit := CommitKey(t, lab, key, "1")
-	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
-	return commit
+	f.completeUpgrade()
+	f.expectOldContent()
 }
 
 func TestEachServerKeepsItsPartialPushes(t *testing.T) {
 	t.Parallel()
-	ctx := t.Context()
-	servers, lab := startUsedRemote(t, 2, 2)
-	other := servers.OpenClone(false)
-	MustSucceed(SwitchTo(ctx, other, "lab/2"))
-	onlySecond := pushDuringOutage(t, servers, other, 0, "second")
-	MustSucceed(SwitchTo(ctx, other, "main"))
-	first, second := pushDuringOutage(t, servers, lab, 1, "x"), pushDuringOutage(t, servers, other, 0, "y")
-	reflog := readReflog(t, servers)
-	completeUpgrade(t, servers)
-	expectReflog(t, servers, reflog)
-	servers.ExpectHeads(0, map[string]bkv.Hash{"main": first})
-	servers.ExpectHeads(1, map[string]bkv.Hash{"main": second, "lab/2": onlySecond})
-	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	f := openFixture(t, "partial")
+	f.completeUpgrade()
+	f.expectReflog()
+	f.ExpectHeads(0, map[string]bkv.Hash{"main": f.Heads[0]})
+	f.ExpectHeads(1, map[string]bkv.Hash{"main": f.Heads[1], "lab/2": f.Heads[2]})
+	lab := f.openClone("lab")
+	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
-	expectContent(t, servers, lab)
+	f.expectContent(lab)
 	ExpectValue(t, lab, "main", "y", "1")
 }
 
 func TestRestoredAndRepairedPairIsUpgraded(t *testing.T) {
 	t.Parallel()
 	for index := range 2 {
-		servers, lab := startUsedRemote(t, 2, 2)
-		other, backup := servers.OpenClone(false), servers.BackUp(index)
-		first := pushDuringOutage(t, servers, lab, 1, "x")
-		second := pushDuringOutage(t, servers, other, 0, "y")
-		_, _ = lab.Repair(t.Context(), bkv.RepairOptions{}) // it reports the diverged heads
-		MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
-		SaveNewCommit(t, lab, "later/")
-		servers.ReplaceDisk(index, backup)
-		expectRefusal(t, servers, servers.URLs[index])
-		ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
-		reflog := readReflog(t, servers)
-		completeUpgrade(t, servers)
-		expectReflog(t, servers, reflog)
-		expectContent(t, servers, lab)
-		if text := strings.Join(reflog, "\n"); !strings.Contains(text, fmt.Sprintf("recovered/main-%.8s", first)) && !strings.Contains(text, fmt.Sprintf("recovered/main-%.8s", second)) {
-			t.Errorf("the reflog has no recovered branch:\n%s", text)
+		name := fmt.Sprint("restored-", index)
+		for _, stage := range []string{"unnoticed", "stale"} {
+			f := openFixtureStage(t, name, stage)
+			f.expectRefusal(f.URLs[index])
+			// The intact server suffices, so the operator needs no earlier release.
+			MustSucceed(f.upgradeWith(bkv.ConvertOptions{SurvivorURL: f.URLs[1-index]}))
+			f.ReplaceDisk(index, "")
+			ExpectRepair(t, f.openOperator(), bkv.RepairOptions{Admit: true}, nil)
+			f.expectOldContent()
+		}
+		f := openFixture(t, name)
+		f.completeUpgrade()
+		f.expectReflog()
+		f.expectOldContent()
+		f.expectContent(f.openClone("lab"))
+		if !slices.ContainsFunc(f.Reflog, func(branch bkv.ReflogEntry) bool {
+			return strings.HasPrefix(branch.Name, "recovered/main-") && slices.Contains(f.Heads, branch.Commit)
+		}) {
+			t.Errorf("the reflog is %v, expected a recovered branch", f.Reflog)
 		}
 	}
 }
 
+// No entry of the restored server shows its loss.
+func TestUnnoticedLossIsRefused(t *testing.T) {
+	forEachFixture(t, []string{"small-0.4", "small-single"}, func(t *testing.T, name string) {
+		f := openFixture(t, name)
+		f.sendWrites(f.LatePush...)
+		records := f.listRecords(0)
+		f.EditFiles(0, oldformat.LengthsPath, func(data []byte) []byte { return data[:records[len(records)/2].Start] })
+		f.expectRefusal(repairAdvice)
+
+		f = openFixture(t, name)
+		MustSucceed(os.WriteFile(filepath.Join(f.Roots[0], oldformat.SyncFailurePath), nil, 0o666))
+		f.expectRefusal(repairAdvice)
+	})
+}
+
 func TestCorruptSlicesAreTakenFromThePeer(t *testing.T) {
-	t.Parallel()
-	for _, pattern := range []string{"packs/*.data", "packs/*.index"} {
-		for index := range 2 {
-			servers, lab := startUsedRemote(t, 2, 2)
-			servers.EditFiles(index, pattern, ZeroMiddle)
-			completeUpgrade(t, servers)
-			expectContent(t, servers, lab)
+	forEachFixture(t, []string{"small-0.1", "small-0.4"}, func(t *testing.T, name string) {
+		for _, pattern := range []string{"packs/*.data", "packs/*.index"} {
+			for index := range 2 {
+				f := openFixture(t, name)
+				f.EditFiles(index, pattern, ZeroMiddle)
+				f.completeUpgrade()
+				f.expectOldContent()
+			}
 		}
-	}
+	})
+}
+
+func TestCorruptTableIsRebuiltFromTheRecords(t *testing.T) {
+	forEachFixture(t, []string{"small-0.1", "small-single"}, func(t *testing.T, name string) {
+		f := openFixture(t, name)
+		for index := range f.URLs {
+			first := f.listSlices(index)[0]
+			f.EditFiles(index, first.GetIndexPath(), func(data []byte) []byte { data[first.IndexOffset+first.HeaderLength] ^= 1; return data })
+		}
+		f.completeUpgrade()
+		f.expectOldContent()
+	})
 }
 
 func TestCorruptValueNeedsARepairFirst(t *testing.T) {
 	t.Parallel()
-	ForEachServerCount(t, func(t *testing.T, counted *Remote) {
-		servers, lab := startUsedRemote(t, len(counted.URLs), 2)
-		CommitKey(t, lab, "key", "a value that rots")
-		SaveNewCommit(t, lab, "d/")
-		SaveNewCommit(t, lab, "e/")
-		for index := range servers.URLs {
-			CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), "a value that rots")
+	for index, name := range []string{"small-single", "small-0.4"} {
+		f := openFixture(t, name)
+		for index := range f.URLs {
+			CorruptValue(t, f.GlobFiles(index, "packs/*.data"), "a value that rots")
 		}
-		expectRefusal(t, servers, "run `bkv repair`")
-		ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
-		completeUpgrade(t, servers)
-		expectContent(t, servers, lab)
-	})
+		f.expectRefusal(repairAdvice)
+		f = openFixture(t, fmt.Sprint("replaced-slice-", 1+index))
+		f.completeUpgrade()
+		f.expectOldContent()
+		f.expectContent(f.openClone("lab"))
+	}
 }
 
 // Clients start at the checkpoint. A replay without the entry refuses every later move of its ref.
 func TestCorruptEntryBeforeTheCheckpointIsRefused(t *testing.T) {
 	t.Parallel()
-	servers := startRemote(t, 1, 2)
-	lab := servers.OpenClone(false)
-	PushCommits(t, lab, "day/", 20, 1)
-	MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
-	servers.EditFiles(0, "lengths", func(data []byte) []byte {
-		copy(data[len(data)/3:], strings.Repeat("x", 1000))
+	openFixtureStage(t, "corrupt-entry", "corrupt").expectRefusal(repairAdvice)
+	f := openFixture(t, "corrupt-entry")
+	f.completeUpgrade()
+	f.expectOldContent()
+	f.expectContent(f.openClone("lab"))
+}
+
+// The lost reply to an append may have reported a failed fsync, after which its bytes turn into zeros.
+func TestEntryCopyReplacesZerosInTheLengthRecord(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, "small-single")
+	records := slices.DeleteFunc(f.listRecords(0), func(record *oldformat.Record) bool { return len(record.Updates) == 0 })
+	var body []byte
+	f.EditFiles(0, oldformat.LengthsPath, func(data []byte) []byte {
+		frames := data[records[1].Start : 2*records[1].End-records[1].Start]
+		body = MustReturn(json.Marshal(map[string]any{"Offset": records[1].Start, "Data": frames, "Durable": records[2].After.Position}))
+		clear(frames)
 		return data
 	})
-	expectRefusal(t, servers, "run `bkv repair`")
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
-	completeUpgrade(t, servers)
-	expectContent(t, servers, lab)
+	f.expectRefusal(repairAdvice)
+	MustSucceed(os.WriteFile(filepath.Join(f.Roots[0], "packs/lengths-copies-0"), fmt.Appendf(nil, "\n%s %s\n", codec.ComputeDigest(body), body), 0o666))
+	f.completeUpgrade()
+	f.expectReflog()
 }
 
 func TestIncompleteOrMismatchedURLsAreRefused(t *testing.T) {
 	t.Parallel()
-	servers, _ := startUsedRemote(t, 2, 2)
-	half := *servers
-	half.URLs = servers.URLs[:1]
-	expectRefusal(t, &half, "--survivor")
-	expectRefusal(t, servers.WithReadHook(1, func(string) error { return transport.ErrRejected }), servers.URLs[1])
-	servers.ReplaceDisk(1, servers.BackUp(0))
-	expectRefusal(t, servers, "not the two servers of one pair")
-	servers.ReplaceDisk(1, "")
-	expectRefusal(t, servers, "no valid format file")
-	if err := openOperator(t, &half).ConvertRemote(t.Context(), "", servers.URLs[1]); !errors.Is(err, bkv.ErrInvalid) {
+	f := openFixture(t, "small-0.4")
+	half := f
+	half.Remote = new(*f.Remote)
+	half.URLs = f.URLs[:1]
+	half.expectRefusal("--survivor")
+	before := f.readFiles("*")
+	if f.withOutage(1).expectRefusal(f.URLs[1]); f.readFiles("*") != before {
+		t.Error("the upgrade has changed a file while a server was unreachable")
+	}
+	f.ReplaceDisk(1, f.BackUp(0))
+	f.expectRefusal("not the two servers of one pair")
+	f.ReplaceDisk(1, "")
+	f.expectRefusal("no valid format file")
+	if err := half.upgradeWith(bkv.ConvertOptions{SurvivorURL: f.URLs[1]}); !errors.Is(err, bkv.ErrInvalid) {
 		t.Errorf("upgrade with a foreign survivor = %v, expected ErrInvalid", err)
 	}
 }
 
-func TestOldCloneSendsOnlyItsNewCommits(t *testing.T) {
+func TestUnknownFeatureOrCorruptFormatFileIsRefused(t *testing.T) {
 	t.Parallel()
-	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
-		ctx := t.Context()
-		servers, lab := startUsedRemote(t, 2, 2)
-		clone := servers.OpenClone(isLazy)
-		SaveNewCommit(t, lab, "later/")
-		completeUpgrade(t, servers)
-		// The first push gives the clone a seen head that is no ancestor of main.
-		MustSucceed(SwitchTo(ctx, clone, "lab/2", "v1"))
-		SaveNewCommit(t, clone, "d/")
-		MustSucceed(SwitchTo(ctx, clone, "lab/3", "main"))
-		CommitKey(t, clone, "e", "1")
-		if count := ExpectPush(t, clone, bkv.PushSaved, nil).ObjectCount; count > 8 {
-			t.Errorf("the push has sent %d objects, expected at most 8", count)
+	for _, edit := range [][3]string{{`[]`, `["deltas"]`, "upgrade bkv"}, {`"index":0,"count":1`, `"index":0,"count":2`, "no valid format file"}} {
+		f := openFixture(t, "small-single")
+		f.EditFiles(0, "format", func(data []byte) []byte { return bytes.Replace(data, []byte(edit[0]), []byte(edit[1]), 1) })
+		before := f.readFiles("*")
+		if f.expectRefusal(edit[2]); f.readFiles("*") != before {
+			t.Errorf("the upgrade has changed a file after %s", edit[1])
 		}
-		MustSucceed(SwitchTo(ctx, clone, "main"))
-		if status := MustReturn(clone.GetStatus(ctx, "")); !status.IsSaved {
-			t.Errorf("the save status of main is %+v, expected no unsaved commit", status)
-		}
-	})
-}
-
-func TestOldLazyCloneReadsItsDeferredHistory(t *testing.T) {
-	t.Parallel()
-	servers := startRemote(t, 2, 2)
-	AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) { environment.Sizes.EagerHistory = 1 })
-	lab := servers.OpenClone(false)
-	commits := PushCommits(t, lab, "day/", 30, 1)
-	lazy := servers.OpenClone(true)
-	if MustReturn(GetStore(lazy).Has(commits[0])) {
-		t.Fatal("the lazy clone has its whole history")
 	}
-	completeUpgrade(t, servers)
-	ExpectRevision(t, lazy, "main~29", commits[0])
-	if !maps.Equal(ReadAllValues(t, lazy, "main~10"), ReadAllValues(t, lab, "main~10")) {
-		t.Error("the lazy clone has other values than the source")
-	}
-}
-
-// The remote is upgraded from a backup, so only the old clone knows of its last push.
-func TestOldClonePushesBackASavedHeadThatTheUpgradeLacks(t *testing.T) {
-	t.Parallel()
-	servers, lab := startUsedRemote(t, 2, 2)
-	restoreBackups := servers.TakeBackups()
-	SaveNewCommit(t, lab, "later/")
-	MustReturn(lab.CreateTag(t.Context(), "v2", "main"))
-	MustReturn(lab.Push(t.Context(), bkv.PushOptions{Tags: true}))
-	restoreBackups(0, 1)
-	completeUpgrade(t, servers)
-	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
-	expectContent(t, servers, lab)
-	ExpectRevision(t, servers.OpenClone(false), "v2", MustReturn(lab.Resolve(t.Context(), "main")))
 }
 
 func TestRestoredOldBackupIsUpgradedAgain(t *testing.T) {
-	t.Parallel()
-	for _, serverCount := range []int{1, 2} {
-		servers, lab := startUsedRemote(t, serverCount, 2)
-		var backups []string
-		for index := range serverCount {
-			backups = append(backups, servers.BackUp(index))
-		}
-		completeUpgrade(t, servers)
+	forEachFixture(t, []string{"small-single", "small-0.4"}, func(t *testing.T, name string) {
+		f := openFixture(t, name)
+		restoreBackups, lab := f.takeBackups(), f.openClone("lab")
+		f.completeUpgrade()
 		MustReturn(lab.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{})) // it raises the version of the snapshot
 		SaveNewCommit(t, lab, "later/")
-		for index, backup := range backups {
-			servers.ReplaceDisk(index, backup)
-		}
+		restoreBackups()
 		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err == nil || !strings.Contains(err.Error(), "bkv remote upgrade") {
 			t.Errorf("sync = %v, expected the advice to upgrade", err)
 		}
-		completeUpgrade(t, servers)
+		f.completeUpgrade()
 		MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
-		expectContent(t, servers, lab)
-	}
+		f.expectContent(lab)
+	})
 }
 
-// Each seed pushes from clients with right and wrong clocks, some without the annotations of later releases, and through outages.
-func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
+func TestRepairGivesAnOldOrEmptyDiskTheFormatOfItsPeer(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(24) {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, random, isFaulty := t.Context(), rand.New(rand.NewPCG(seed, 0)), seed >= 4
-			servers := startRemote(t, 1+int(seed%2), 2)
-			var clockOffset atomic.Int64
-			AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) {
-				environment.Now = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
-			})
-			lab, heads := servers.OpenClone(false), map[time.Time]bkv.Hash{}
-			for index := range 12 {
-				var head bkv.Hash
-				if isFaulty {
-					clockOffset.Store(int64(time.Hour) * int64(random.IntN(7)-3) * int64(random.IntN(2)))
-					servers.StripsAnnotations.Store(random.IntN(4) == 0)
-				}
-				if isFaulty && len(servers.URLs) == 2 && random.IntN(4) == 0 {
-					head = pushDuringOutage(t, servers, lab, random.IntN(2), fmt.Sprint(index))
-				} else {
-					head = SaveNewCommit(t, lab, fmt.Sprint(index, "/"))
-				}
-				for range 3 {
-					time.Sleep(20 * time.Minute)
-					heads[time.Now().Add(-10*time.Minute)] = head
-				}
-			}
-			clockOffset.Store(0)
-			if seed%4 == 3 && isFaulty { // the survivor's record has gaps that no other record fills
-				SaveNewCommit(t, lab, "last/")
-				servers.ReplaceDisk(0, "")
-				MustSucceed(openOperator(t, servers).ConvertRemote(ctx, "", servers.URLs[1]))
-				ExpectRepair(t, lab, bkv.RepairOptions{Admit: true}, nil)
-			}
-			completeUpgrade(t, servers)
-			reader := servers.OpenClone(true)
-			for date, expected := range heads {
-				head, err := reader.Resolve(ctx, "main@{"+date.UTC().Format(time.RFC3339)+"}")
-				if head != expected && (err == nil || !isFaulty) {
-					t.Errorf("seed %d: main at %s is %.8s (%v), expected %.8s", seed, date, head, err, expected)
-				}
-			}
-		})
+	for index := range 2 {
+		f := openFixture(t, "small-0.1")
+		backup, lab := f.BackUp(index), f.openClone("lab")
+		f.completeUpgrade()
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+		f.ReplaceDisk(index, backup)
+		before := f.readFiles("store-*/heads")
+		_, repairErr := f.openClone("full").Repair(t.Context(), bkv.RepairOptions{Admit: true})
+		if err := f.upgrade(); !strings.Contains(fmt.Sprint(repairErr), "bkv remote upgrade") || !strings.Contains(fmt.Sprint(err), "empty its directory") {
+			t.Errorf("repair = %v and upgrade = %v, expected the advice to upgrade, and then to empty the server", repairErr, err)
+		}
+		if f.readFiles("store-*/heads") != before {
+			t.Error("a refused command has changed a record")
+		}
+		f.ReplaceDisk(index, "")
+		ExpectRepair(t, f.openClone("lazy"), bkv.RepairOptions{Admit: true}, nil)
+		f.expectContent(lab)
 	}
 }

@@ -78,7 +78,7 @@ func (s *Session) NewDownloader(cache backend.Cache) backend.Downloader {
 	return formatCheckingDownloader{fetch.NewDownloader(s.Servers, cache), s.Servers}
 }
 
-// formatCheckingDownloader reads the format file once an object is absent. A download reads none, so the remote could also have another format,
+// formatCheckingDownloader reads the format file once a download has failed. A download reads none, so the remote could also have another format,
 // or have been upgraded.
 type formatCheckingDownloader struct {
 	*fetch.Downloader
@@ -87,8 +87,12 @@ type formatCheckingDownloader struct {
 
 func (d formatCheckingDownloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
 	err := d.Downloader.Prefetch(ctx, hashes)
-	for index := 0; errors.Is(err, object.ErrMissing) && index < len(d.servers.Members); index++ {
-		_, formatErr := d.servers.Members[index].ReadFormat(ctx)
+	for _, m := range d.servers.Members {
+		// Another request to a silent server would double the wait of an outage.
+		if err == nil || !errors.Is(err, object.ErrMissing) && !m.Client.GetTiming().HasReplied() {
+			continue
+		}
+		_, formatErr := m.ReadFormat(ctx)
 		if other, isOther := errors.AsType[*backend.FormatError](formatErr); isOther {
 			return other
 		}

@@ -1,0 +1,90 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"path"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/heal"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+)
+
+// DeleteOldFiles deletes the old packs and derived files of an upgraded remote. They may be the last intact copy, so every member must
+// be in service and have a record for each old ref, and pass a verification, which uses temporaryDirectory.
+// The length record and the marker stay, as they are the fence.
+func DeleteOldFiles(ctx context.Context, options Options, temporaryDirectory string) error {
+	u, err := openUpgrade(options)
+	if err != nil {
+		return err
+	}
+	defer u.session.Close()
+	err = u.session.RunOperation(ctx, func(ctx context.Context) error {
+		if err := u.session.Refresh(ctx, nil); err != nil || !u.session.IsEveryServerUsable() {
+			return err
+		}
+		return u.runOnServers(ctx, (*server).checkConverted)
+	})
+	if err == nil && u.session.IsEveryServerUsable() {
+		if _, err = heal.New(u.session).Verify(ctx, backend.VerifyRequest{TemporaryDirectory: temporaryDirectory}); errors.Is(err, heal.ErrOnlyAcceptedLosses) {
+			err = nil
+		}
+	}
+	if err == nil && !u.session.IsEveryServerUsable() {
+		err = failure.Errorf(failure.ErrUnreachable, "not every server is in service in format 3; see `bkv remote status`")
+	}
+	if err != nil {
+		return fmt.Errorf("%w (no old file was deleted)", err)
+	}
+	return u.runOnServers(ctx, func(s *server, ctx context.Context) error {
+		for _, directory := range []string{oldformat.PacksDirectory, "buckets", "locks"} {
+			if err := s.emptyDirectory(ctx, directory); err != nil {
+				return err
+			}
+		}
+		return s.Client.Delete(ctx, "reserve")
+	})
+}
+
+// checkConverted fails if the old length record has a ref of which the store directory has no move, or has lost its fence.
+func (s *server) checkConverted(ctx context.Context) error {
+	s.old = oldformat.Server{Client: s.Client}
+	if err := s.readHistory(ctx); err != nil {
+		return err
+	} else if len(s.history.moves) > 0 && !s.history.isFenced {
+		return failure.Errorf(failure.ErrCorrupt, "%q has no fence, so the old files are not those that were converted", oldformat.LengthsPath)
+	}
+	return replica.RunParallel(ctx, slices.Collect(maps.Keys(s.history.refs)), func(ctx context.Context, name string) error {
+		for _, err := range s.IterateMoves(ctx, commitlog.GetRefID(name), math.MaxInt64) {
+			return err
+		}
+		return failure.Errorf(failure.ErrCorrupt, "%s has no record in format 3; run `bkv repair`", name)
+	})
+}
+
+// emptyDirectory deletes everything in directory, except the marker of the fence.
+func (s *server) emptyDirectory(ctx context.Context, directory string) error {
+	entries, err := s.Client.List(ctx, directory)
+	if err != nil {
+		return oldformat.IgnoreAbsence(err)
+	}
+	return replica.RunParallel(ctx, entries, func(ctx context.Context, entry transport.FileInfo) error {
+		name := path.Join(directory, entry.Name)
+		if name == oldformat.SyncFailurePath || path.Dir(name) != directory { // a listing is untrusted
+			return nil
+		} else if entry.IsDir {
+			if err := s.emptyDirectory(ctx, name); err != nil {
+				return err
+			}
+		}
+		return s.Client.Delete(ctx, name)
+	})
+}

@@ -1,0 +1,124 @@
+package upgrade_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/codec"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+)
+
+// recordWriter writes the pushes of a fixture's server into a new length record, as release 0.4 would at other times.
+type recordWriter struct {
+	pushes []*oldformat.Record
+	data   []byte
+	replay oldformat.Replay
+	token  codec.ID
+	// hasMissedPush is set from an outage until the next entry.
+	hasMissedPush bool
+}
+
+func newRecordWriter(f fixture, index int) *recordWriter {
+	w := &recordWriter{pushes: slices.DeleteFunc(f.listRecords(index), func(record *oldformat.Record) bool { return record.Outcome != oldformat.Accepted })}
+	w.appendEntry([]byte{byte(oldformat.KindEpoch), 1, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0})
+	return w
+}
+
+func (w *recordWriter) appendEntry(payload []byte) {
+	frames := oldformat.EncodeFrames(payload)
+	w.data = append(w.data, frames...)
+	w.replay.Feed(frames, func(*oldformat.Record) bool { return true })
+}
+
+func appendPosition(buffer []byte, p oldformat.Position) []byte {
+	if buffer = codec.AppendInt(buffer, p.Offset); p.Offset == 0 {
+		return buffer
+	}
+	return slices.Concat(codec.AppendInt(buffer, p.Epoch), p.Hash[:], p.Anchor[:])
+}
+
+// appendPush appends the push at index and its receipt. peer is zero if the push has not reached another server.
+func (w *recordWriter) appendPush(index int, serverTime, clientTime int64, peer oldformat.Position, isAnnotated bool) {
+	var nonce, push codec.ID
+	binary.BigEndian.PutUint64(nonce[:], uint64(index+1)<<32|1<<17|1<<1)
+	bits := uint64(serverTime-clientTime+0x1_5555_5555)<<4 | 1<<3
+	if peer.Offset == 0 {
+		bits |= uint64(oldformat.FlagSingleCopy)
+	}
+	if w.hasMissedPush {
+		bits |= uint64(oldformat.FlagCatchUp)
+	}
+	if !isAnnotated {
+		bits = 1
+	}
+	binary.BigEndian.PutUint64(push[:], bits)
+	update := w.pushes[index].Updates[0]
+	payload := appendPosition(appendPosition(slices.Concat([]byte{byte(oldformat.KindCommit)}, nonce[:], []byte{1}), w.replay.Position), peer)
+	payload = codec.AppendBytes(codec.AppendInt(append(payload, push[:]...), clientTime), "lab@machine")
+	payload = codec.AppendBytes(append(update.Slice.Append(append(payload, 0, 1)), 1), update.Name)
+	w.appendEntry(slices.Concat(payload, w.token[:], update.Head[:], []byte{1}))
+	w.appendEntry(append([]byte{byte(oldformat.KindBarrier)}, oldformat.ListReceiptNonces(nonce, oldformat.ReceiptPrompt)[0][:]...))
+	w.token, w.hasMissedPush = nonce, false
+}
+
+// Each seed pushes from clients with right and wrong clocks, some without the annotations of later releases, and through outages.
+func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		random, isFaulty := rand.New(rand.NewPCG(seed, 0)), seed >= 4
+		f, heads, isSurvivor := openFixture(t, fmt.Sprint("long-", 1+seed%2)), map[time.Time]bkv.Hash{}, seed%4 == 3 && seed >= 4
+		var writers []*recordWriter
+		for index := range f.URLs {
+			writers = append(writers, newRecordWriter(f, index))
+		}
+		now := time.Now().Add(-12 * time.Hour)
+		for index := 0; index < 12 || index == 12 && isSurvivor; index, now = index+1, now.Add(time.Hour) {
+			clientTime, isAnnotated, downIndex := now.Unix(), true, -1
+			if isFaulty && index < 12 {
+				clientTime, isAnnotated = clientTime+3600*int64(random.IntN(7)-3)*int64(random.IntN(2)), random.IntN(4) != 0
+				if len(writers) == 2 && random.IntN(4) == 0 {
+					downIndex = random.IntN(2)
+				}
+			}
+			peers := []oldformat.Position{writers[len(writers)-1].replay.Position, writers[0].replay.Position}
+			for serverIndex, w := range writers {
+				if downIndex >= 0 || len(writers) == 1 {
+					peers[serverIndex] = oldformat.Position{}
+				}
+				if serverIndex == downIndex {
+					w.hasMissedPush = true
+				} else {
+					w.appendPush(index, now.Unix(), clientTime, peers[serverIndex], isAnnotated)
+				}
+			}
+			for minutes := 10; minutes < 60 && index < 12; minutes += 20 {
+				heads[now.Add(time.Duration(minutes)*time.Minute)] = f.Heads[index]
+			}
+		}
+		for index, w := range writers {
+			MustSucceed(os.WriteFile(filepath.Join(f.Roots[index], oldformat.LengthsPath), w.data, 0o666))
+			MustSucceed(os.RemoveAll(filepath.Join(f.Roots[index], "buckets")))
+		}
+		if isSurvivor { // its record has gaps that no other record fills
+			f.ReplaceDisk(0, "")
+			MustSucceed(f.upgradeWith(bkv.ConvertOptions{SurvivorURL: f.URLs[1]}))
+			ExpectRepair(t, f.openOperator(), bkv.RepairOptions{Admit: true}, nil)
+		}
+		f.completeUpgrade()
+		reader := f.OpenClone(true)
+		for date, expected := range heads {
+			head, err := reader.Resolve(t.Context(), "main@{"+date.UTC().Format(time.RFC3339)+"}")
+			if head != expected && (err == nil || !isFaulty) {
+				t.Errorf("seed %d: main at %s is %.8s (%v), expected %.8s", seed, date, head, err, expected)
+			}
+		}
+	}
+}
