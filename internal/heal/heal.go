@@ -267,7 +267,7 @@ func (t *task) finish(ctx context.Context, err error, action string) ([]backend.
 	case len(usable) == 0:
 		return nil, t.GetFailure(ctx)
 	case !t.IsEveryServerUsable():
-		if peer := usable[0].GetPeer(); peer != nil && errors.Is(peer.GetError(), transport.ErrNoSpace) {
+		if peer := usable[0].GetPeer(); peer != nil && (errors.Is(peer.GetError(), transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected)) {
 			return nil, peer.GetError()
 		}
 		return nil, t.NewPartialError(usable[0], "%s only %s", action, usable[0].URL)

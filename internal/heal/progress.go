@@ -2,9 +2,11 @@ package heal
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/replica"
 )
 
@@ -49,6 +51,11 @@ func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result
 	result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: scrub.LastHashEnd, MissingCommitCount: scrub.LostCount}
 	if scrub.IsHashing {
 		result.MissingCommitCount = max(scrub.LostCount, scrub.LastLostCount)
+	}
+	if err == nil && scrub.LostCount > 0 { // A late write of the file can follow the repair of those slices.
+		var absent *catchup.Absent
+		absent, err = catchup.ReadAbsent(ctx, m)
+		result.MissingCommitCount -= len(scrub.Lost) - len(slices.DeleteFunc(scrub.Lost, absent.HasSlice))
 	}
 	if err != nil || !isBehind {
 		result.ReplicatedPercent = 100

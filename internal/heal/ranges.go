@@ -2,6 +2,7 @@ package heal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -10,9 +11,11 @@ import (
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -172,4 +175,24 @@ func selectDamaged(sourceTime time.Time, lockTimeout time.Duration) packFilter {
 	return func(source, target packstore.Pack) bool {
 		return len(target.Paths) > 0 && sourceTime.Sub(source.ModTime) >= lockTimeout
 	}
+}
+
+// checkLastSlices is the quick check of a server without a peer to compare with. It adds a problem for each head whose slice lacks
+// its header or its trailer.
+func (t *task) checkLastSlices(ctx context.Context, m *replica.Member) error {
+	records, err := listRecords(ctx, m)
+	absent, absentErr := catchup.ReadAbsent(ctx, m)
+	if err != nil || absentErr != nil {
+		return cmp.Or(err, absentErr)
+	}
+	addresses := sliceutil.Map(records, func(record replica.Record) slice.Address { return record.GetMove().Slice })
+	addresses = slices.DeleteFunc(addresses, func(address slice.Address) bool { return address.IsZero() || absent.HasSlice(address) })
+	addresses = slices.Compact(slices.SortedFunc(slices.Values(addresses), catchup.CompareLocations))
+	headers, err := catchup.FindWholeSlices(ctx, t.Session, m, addresses, func(slice.Address) bool { return true })
+	for index, header := range headers {
+		if header == nil && err == nil {
+			t.addProblem(m, getDataPath(m, addresses[index]), object.Hash{}, "%s is missing; run `bkv repair`", addresses[index])
+		}
+	}
+	return err
 }

@@ -26,7 +26,7 @@ import (
 func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (result backend.RepairResult, err error) {
 	losses := map[*replica.Member]string{}
 	h.copiers = nil
-	hasAdmitted := false
+	hasAdmitted, isInPlace := false, request.Admits
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
 		t.request = request
 		for _, m := range t.Members {
@@ -41,15 +41,18 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 			}
 			hasAdmitted = true
 		}
+		isInPlace = isInPlace && !slices.ContainsFunc(t.GetSnapshot().Members, func(member commitlog.Membership) bool {
+			return member.StaleReasons&commitlog.StaleAdmission != 0
+		})
 		if request.Mode == backend.RepairStart {
 			return nil
 		}
 		if err := t.runOn(ctx, t.ListUsable(), checkWitnesses); err != nil && (isFatal(ctx, err) || errors.Is(err, failure.ErrServerLost)) {
 			return err
 		}
-		// An admission that finds no loss follows a restore of every server in place. New epochs make the clones push back what that
+		// An admission without a new directory follows a restore of every server in place. New epochs make the clones push back what that
 		// has lost, where they would otherwise take the remote out of service.
-		if t.isRestoredInPlace = request.Admits && len(losses) == 0 && t.IsEveryServerUsable(); t.isRestoredInPlace {
+		if t.isRestoredInPlace = isInPlace && (len(losses) == 0 || request.Mode == backend.RepairFull) && t.IsEveryServerUsable(); t.isRestoredInPlace {
 			if err := t.FinishRepair(ctx, t.GetSnapshot(), t.Members...); err != nil {
 				return err
 			}
@@ -58,13 +61,16 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 		if err := t.runOn(ctx, t.ListUsable(), fenceAllRecords); err != nil && isFatal(ctx, err) {
 			return err
 		}
+		hadIntactMember := len(t.ListUsable()) > 0
 		if err := t.heal(ctx, t.listMembers()); err != nil {
 			return err
+		} else if isInPlace && hadIntactMember && !t.isRestoredInPlace && request.Mode == backend.RepairFull && t.IsEveryServerUsable() {
+			return replica.ErrChanged // Only one member has shown its loss, and the other has kept its epoch.
 		}
 		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return t.tidyUp(ctx, m, true, false) })
 	})
 	if request.Mode != backend.RepairStart {
-		t.reportUnusable()
+		t.reportUnusable(replica.ErrRetired, replica.ErrWiped)
 	}
 	if request.Mode != backend.RepairStart || err != nil || len(t.listMembers()) < len(t.Members) {
 		result.Problems, err = t.finish(ctx, err, "repaired")
@@ -78,9 +84,13 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 	return result, err
 }
 
-// reportUnusable adds a problem for each server that answers and is out of service, unless it has one.
-func (t *task) reportUnusable() {
+// reportUnusable adds a problem for each server that answers and is out of service, unless it has one. Beside a server in service,
+// one whose error matches any of tolerated only makes the result partial.
+func (t *task) reportUnusable(tolerated ...error) {
 	for _, m := range t.Members {
+		if len(t.ListUsable()) > 0 && slices.ContainsFunc(tolerated, func(target error) bool { return errors.Is(m.GetError(), target) }) {
+			continue
+		}
 		hasProblem := slices.ContainsFunc(t.problems, func(problem backend.Problem) bool { return problem.URL == m.URL })
 		if err := m.GetError(); err != nil && !m.HasFailed() && !hasProblem && t.GetSnapshot().Generation > 0 {
 			t.addProblem(m, "", object.Hash{}, "%v", errors.Unwrap(err))
@@ -211,6 +221,9 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 		return nil, err
 	}
 	c, err := t.getCopier(ctx, m)
+	if err == nil && m.GetMembership().StaleReasons&commitlog.StaleAdmission != 0 {
+		err = m.RestoreReserve(ctx) // A fill must leave room for the snapshots.
+	}
 	if err == nil {
 		err = copyAbsent(ctx, m, c)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -156,6 +157,9 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 		}
 		return m.UseReserve(ctx, func() error {
 			_, err := packs.RollBackFrom(ctx, packID, offset)
+			if errors.Is(err, transport.ErrRejected) { // The file is append-only, so the bytes stay.
+				return closePack(ctx, packID)
+			}
 			return err
 		})
 	})
@@ -185,7 +189,7 @@ func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount i
 		return 0, err
 	}
 	next := noteSweep{Epoch: m.GetMembership().Epoch, Generation: t.GetSnapshot().FeedGeneration}
-	if previous.Epoch != next.Epoch || previous.Generation != next.Generation || len(previous.Refs) != len(previous.Sizes) {
+	if previous.Epoch != next.Epoch || previous.Generation != next.Generation || len(previous.Refs) != len(previous.Sizes) || slices.Min(previous.FeedSizes[:]) < 0 {
 		previous = noteSweep{}
 	}
 	type notedEntry struct {

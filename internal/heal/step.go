@@ -115,7 +115,11 @@ func (t *task) returnBoth(ctx context.Context, step backend.Step) (err error) {
 		}
 	}
 	t.duration = 0
-	return t.heal(ctx, members)
+	if err = t.heal(ctx, members); len(t.problems) > 0 && step.Kind != backend.StepComplete {
+		members[0].Warnf("stays out of service: %s", t.problems[0].Message)
+		t.problems = nil
+	}
+	return err
 }
 
 // listUnsavedLosses follows a scrub of m that has found a slice without an intact copy. If older moves that only m has reach one,
@@ -176,9 +180,9 @@ func (h *Healer) RunStep(ctx context.Context, step backend.Step) (hasMore bool, 
 		return t.hasMore.Load(), nil
 	}
 	if step.Kind == backend.StepComplete {
-		t.reportUnusable()
+		t.reportUnusable(replica.ErrRetired, replica.ErrEmpty)
 	}
-	if _, err = t.finish(ctx, err, "maintained"); errors.Is(err, failure.ErrPartial) && step.Kind != backend.StepComplete {
+	if _, err = t.finish(ctx, err, "maintained"); step.Kind != backend.StepComplete && (errors.Is(err, failure.ErrPartial) || errors.Is(err, failure.ErrServerLost) && t.canReturnBoth()) {
 		err = nil
 	}
 	return t.hasMore.Load() && err == nil, err
@@ -312,7 +316,10 @@ const sweepsFileName = "sweeps"
 // tidyUp rewrites on m what this clone has found corrupt, rolls back abandoned pushes, adds missing notes, and updates the object
 // index. isComplete also runs the sweeps that are not due. mayWait is backend.Step.MayWait.
 func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete, mayWait bool) error {
-	if err := t.checkCorruptions(ctx, m, true); err != nil {
+	// The rollbacks may be what frees a full disk.
+	if err := m.UseReserve(ctx, func() error { return m.ProbeStorage(ctx) }); err != nil {
+		return err
+	} else if err := t.checkCorruptions(ctx, m, true); err != nil {
 		return err
 	}
 	previous, err := readDerivedFile[sweepTimes](ctx, m, sweepsFileName)

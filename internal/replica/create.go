@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"slices"
@@ -139,6 +140,10 @@ func (m *Member) createDirectory(ctx context.Context, mayHaveFormat bool) error 
 	directories, hasFormat, err := m.listRoot(ctx)
 	if err != nil || (hasFormat && !mayHaveFormat) {
 		return cmp.Or(err, errRemoteExists)
+	}
+	// Without a store directory, only an intact file shows that the name is not that of somebody's document.
+	if data, err := m.readFormat(ctx); err != nil || (hasFormat && len(directories) == 0 && !json.Valid(data)) {
+		return cmp.Or(err, failure.Errorf(failure.ErrInvalid, "the directory holds %q; choose an empty one", FormatPath))
 	}
 	if len(directories) == 0 {
 		name := StorePrefix + m.GenerateID().String()

@@ -25,7 +25,7 @@ var (
 	ErrUnadmitted = failure.Errorf(failure.ErrServerLost, "its store directory is restored or new; run `bkv repair --admit`")
 	ErrRetired    = failure.Errorf(failure.ErrServerLost, "another server has replaced it; run `bkv remote set-url` with the current URLs")
 	errCopy       = failure.Errorf(ErrRetired, "it is a copy of the other server; check the URL, or rename its store directory and run `bkv repair --admit`")
-	errWiped      = failure.Errorf(ErrEmpty, "its directory has no store, and %v", ErrRetired)
+	ErrWiped      = failure.Errorf(ErrEmpty, "its directory has no store, and %v", ErrRetired)
 )
 
 var errOtherRemote = failure.Errorf(failure.ErrInvalid, "the directory holds another remote than before; check the URL, or add it under another name")
@@ -299,6 +299,9 @@ func (s *Session) evaluate() error {
 		return failure.Errorf(failure.ErrInvalid, "%s is a remote of one server, and takes no second URL; for two copies, create a pair with "+
 			"`bkv remote init URL URL`, add it as another remote, and push to it", s.Members[max(0, slices.IndexFunc(s.Members, (*Member).hasCountingSnapshot))].URL)
 	}
+	// Each new epoch extends the losses, so a snapshot with only the earlier ones has returned to an epoch that the clone may not have seen.
+	previous := s.snapshot
+	isEarlier := len(newest.Losses) < len(previous.Losses) && slices.Equal(newest.Losses, previous.Losses[:len(newest.Losses)])
 	s.snapshot = newest
 	for _, m := range s.Members {
 		// The identity of a retired directory belongs to its copy, or to a snapshot from before the admission.
@@ -309,13 +312,14 @@ func (s *Session) evaluate() error {
 		if m.staleness, m.evaluatedID = m.findStaleness(), m.snapshot.ID; hasConflict {
 			m.staleness = failure.Errorf(failure.ErrServerLost, "the two servers name different members; rename the store directory of one, and run `bkv repair --admit`")
 		}
-		m.enterEpoch()
+		index := previous.FindMember(m.directory)
+		m.enterEpoch(isEarlier && index >= 0 && previous.Members[index].EpochCount > m.getMembership().EpochCount && newest.FindMember(m.directory) >= 0)
 	}
 	return nil
 }
 
 // enterEpoch keeps only the positions and the finding of the member's current epoch.
-func (m *Member) enterEpoch() {
+func (m *Member) enterEpoch(isEarlier bool) {
 	membership := m.getMembership()
 	isCurrent := func(f finding) bool { return f.Directory == m.directory && f.Epoch == membership.Epoch }
 	if m.finding == nil || !isCurrent(*m.finding) {
@@ -324,7 +328,8 @@ func (m *Member) enterEpoch() {
 		}
 	}
 	// A power loss can undo the start of an epoch, but leaves the member stale.
-	if m.hasSeenEpoch(membership.Epoch) && m.epochs[len(m.epochs)-1] != membership.Epoch && membership.StaleReasons == 0 {
+	isEarlier = isEarlier || (m.hasSeenEpoch(membership.Epoch) && m.epochs[len(m.epochs)-1] != membership.Epoch)
+	if isEarlier && membership.StaleReasons == 0 {
 		m.finding = &finding{m.directory, membership.Epoch, commitlog.StaleLoss, "it has returned to an earlier epoch"}
 	}
 	if len(m.epochs) > 0 && m.epochs[len(m.epochs)-1] != membership.Epoch {
@@ -342,7 +347,7 @@ func (m *Member) findStaleness() error {
 	case !isNamed && (m.hasCountingSnapshot() || m.hasRetirementNotice()):
 		return ErrRetired
 	case m.directory == "" && m.previousDirectory != "" && newest.Generation > 1 && newest.FindMember(m.previousDirectory) < 0:
-		return errWiped
+		return ErrWiped
 	case m.directory == "":
 		return ErrEmpty
 	case !isNamed:

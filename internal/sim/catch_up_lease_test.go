@@ -12,7 +12,9 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 )
 
-func isCopyLeaseRequest(r *request) bool { return strings.HasSuffix(r.path, "/lease-copy") }
+var copyLeasePath = "buckets/lease-copy-" + codec.ComputeDigest([]byte(sharedRef)).String()
+
+func isCopyLeaseRequest(r *request) bool { return strings.HasSuffix(r.path, copyLeasePath) }
 
 // holdLargeCopy gives lagging a backlog that needs the lease. It returns the first copy by the lease's holder, and other clones.
 func (w *world) holdLargeCopy(lagging *server) (upload *request, others []*client) {
@@ -23,7 +25,7 @@ func (w *world) holdLargeCopy(lagging *server) (upload *request, others []*clien
 	w.syncDuringOutage(clients, lagging)
 	isCopy := func(r *request) bool { return matchRequest(operationReplace, "packs/")(r) && len(r.data) > 0 }
 	upload = w.holdRequest(w.startCommand(clients[0], "sync", syncBranch), matchServer(lagging.index, isCopy))
-	w.require(lagging.getStoreView().readFile("buckets/lease-copy") != nil, "%s has no lease", upload)
+	w.require(lagging.getStoreView().readFile(copyLeasePath) != nil, "%s has no lease", upload)
 	return upload, clients[1:]
 }
 
@@ -38,14 +40,14 @@ func TestSyncsUseTheOtherServerDuringALongCatchUp(t *testing.T) {
 			var renewClaim func()
 			renewClaim = func() {
 				if isRenewed {
-					binary.BigEndian.PutUint64(lagging.getStoreView().readFile("buckets/lease-copy")[codec.IDSize:], uint64(time.Now().UnixMilli()))
+					binary.BigEndian.PutUint64(lagging.getStoreView().readFile(copyLeasePath)[2*codec.IDSize:], uint64(time.Now().UnixMilli()))
 					w.scheduleEvent(time.Second, renewClaim)
 				}
 			}
 			renewClaim()
 			for _, p := range w.startSyncs(others) {
 				w.requireStatus(p, bkv.PushPartial)
-				w.require(errors.Is(p.err, bkv.ErrPartial) && strings.Contains(p.err.Error(), "is copying"), "%s ended with %v", p.name, p.err)
+				w.require(errors.Is(p.err, bkv.ErrPartial) && strings.Contains(p.err.Error(), "still copying"), "%s ended with %v", p.name, p.err)
 			}
 			w.require(lagging.getDurableHead(sharedRef) == laggingHead, "a sync without the lease has pushed to the lagging server")
 			isRenewed = false
@@ -54,7 +56,7 @@ func TestSyncsUseTheOtherServerDuringALongCatchUp(t *testing.T) {
 }
 
 func TestCatchUpDoesNotWaitForAHungLeaseServer(t *testing.T) {
-	for hungRequestIndex := range 4 { // the read of the expired lease, its deletion, the claim and its read
+	for hungRequestIndex := range 4 { // the read of the lease, and the first polls
 		runOnFormat3(t, 2, func(w *world, _ *client) {
 			upload, others := w.holdLargeCopy(w.servers[0])
 			w.killProcess(upload.process)

@@ -143,7 +143,11 @@ func (p *push) getRefResult(ctx context.Context, index int, refusal error) (back
 	if len(p.session.Members) == 1 {
 		return backend.Unknown, failure.Errorf(failure.ErrInvalid, format, tag, "this clone has only one URL of the pair; give it both with `bkv remote set-url`")
 	}
-	return backend.Unknown, failure.Errorf(failure.ErrUnreachable, format, tag, p.session.GetFailure(ctx))
+	cause, class := p.session.GetFailure(ctx), failure.ErrUnreachable
+	if errors.Is(cause, failure.ErrServerLost) {
+		class = failure.ErrServerLost
+	}
+	return backend.Unknown, failure.Errorf(class, format, tag, cause)
 }
 
 func newUncertainError(cause error) error {
