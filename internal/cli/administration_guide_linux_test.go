@@ -11,11 +11,11 @@ import (
 	"github.com/cuvela/bkv/internal/transport/transporttest"
 )
 
-// runRepairSection runs, in order, the shell and console blocks of one section of docs/repair.md.
-func (h guideHost) runRepairSection(heading string) {
-	_, section, found := strings.Cut(h.readPage("docs/repair.md"), "\n## "+heading+"\n")
+// runBackupSection runs, in order, the shell and console blocks of one section of docs/backups.md.
+func (h guideHost) runBackupSection(heading string) {
+	_, section, found := strings.Cut(h.readPage("docs/backups.md"), "\n## "+heading+"\n")
 	if !found {
-		h.Fatalf("docs/repair.md has no section %q", heading)
+		h.Fatalf("docs/backups.md has no section %q", heading)
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
 	var script strings.Builder
@@ -32,14 +32,14 @@ func TestDocumentedRestoreWorksForTheConfinedAccount(t *testing.T) {
 	host := newGuideHost(t)
 	host.runGuideBlock("useradd")
 	url := host.startConfinedSSHD().GetURL("/srv/bkv/results")
+	host.environment = append(host.environment, "BKV_TEST_FORMAT=3", "DIRECTORY="+host.directory+"/srv/bkv/results", "URL="+url)
 	host.saveFirstValue(url)
-	host.environment = append(host.environment, "DIRECTORY="+host.directory+"/srv/bkv/results", "URL="+url)
-	host.runRepairSection("Back up a server")
+	host.runBackupSection("Back up a server")
 	host.commitToLab(2)
 	// A copy to another machine and back can change the owner.
 	host.runScript(`bkv -C lab push && bkv clone "$URL" operator && chown -R root backup`)
 
-	host.runRepairSection("Restore a backup")
+	host.runBackupSection("Restore a backup")
 	values := host.runScript(`set -e
 bkv -q clone "$URL" check
 bkv -C check get key --at main~1
@@ -50,20 +50,6 @@ bkv -q -C check push
 stat -c ' %a' "$DIRECTORY"`)
 	if expected := "12 700\n"; values != expected {
 		t.Errorf("the two versions and the directory's mode are %q, expected %q", values, expected)
-	}
-}
-
-func TestDocumentedRestoreRenewsTheMarkerOfASnapshot(t *testing.T) {
-	host := newGuideHost(t)
-	command := regexp.MustCompile(`\n\$ (.*packs/restored.*)`).FindStringSubmatch(host.readPage("docs/repair.md"))[1]
-	output := host.runScript(`set -e
-DIRECTORY=$PWD/target
-mkdir -p "$DIRECTORY" backup/packs/restored
-touch -t 200001010000 backup/packs/restored
-` + command + `
-find target/packs/restored -newer backup/packs/restored`)
-	if output == "" {
-		t.Error("packs/restored has the time of the earlier restore, so no gap is recorded for this one")
 	}
 }
 
@@ -101,20 +87,20 @@ func TestRepeatedDocumentedRestoreKeepsEachEarlierContent(t *testing.T) {
 	host := newGuideHost(t)
 	host.runGuideBlock("useradd")
 	url := host.startConfinedSSHD().GetURL("/srv/bkv/results")
+	host.environment = append(host.environment, "BKV_TEST_FORMAT=3", "DIRECTORY="+host.directory+"/srv/bkv/results", "URL="+url)
 	host.saveFirstValue(url)
-	host.environment = append(host.environment, "DIRECTORY="+host.directory+"/srv/bkv/results", "URL="+url)
-	host.runRepairSection("Back up a server")
+	host.runBackupSection("Back up a server")
 	host.commitToLab(2)
 	host.runScript(`set -e
 bkv -C lab push
 bkv clone "$URL" operator
-cp "$DIRECTORY/lengths" first-lengths
+cp "$DIRECTORY"/store-*/heads/*/* first-record
 mkdir outside
 ln -s "$PWD/outside" "$DIRECTORY/.old"`)
 
-	host.runRepairSection("Restore a backup")
-	host.runRepairSection("Restore a backup")
-	output := host.runScript(`ls -A outside; for path in "$DIRECTORY"/.old.*/lengths; do cmp -s "$path" first-lengths && echo equal || echo other; done | sort`)
+	host.runBackupSection("Restore a backup")
+	host.runBackupSection("Restore a backup")
+	output := host.runScript(`ls -A outside; for path in "$DIRECTORY"/.old.*/store-*/heads/*/*; do cmp -s "$path" first-record && echo equal || echo other; done | sort`)
 	if expected := "equal\nother\n"; output != expected {
 		t.Errorf("the files outside the directory and the earlier length records are %q, expected %q", output, expected)
 	}

@@ -106,6 +106,7 @@ func TestOpenSSHGuides(t *testing.T) {
 		shell.runScript(fmt.Sprintf("cat %q %q >> known_hosts", first.KnownHostsPath, second.KnownHostsPath))
 	}
 	shell.environment = []string{
+		"BKV_TEST_FORMAT=3",
 		"STORE1=" + first.GetURL(filepath.Join(shell.directory, "store1")),
 		"BKV_SSH_KEY=" + first.KeyPath, "BKV_KNOWN_HOSTS=" + filepath.Join(shell.directory, "known_hosts"),
 	}
@@ -130,7 +131,7 @@ bkv push`)
 
 	useSecondServer("replacement")
 	shell.environment = append(shell.environment, "DIRECTORY="+filepath.Join(shell.directory, "replacement"))
-	shell.runPage("docs/repair.md", ".")
+	shell.runPage("docs/backups.md", ".")
 	shell.environment = append(shell.environment, "OLD=main@{"+old.Format(time.RFC3339)+"}")
 	shell.runScript(`bkv -C admin remote set-url origin "$STORE1" "$STORE2"`)
 	shell.runPage("docs/going-back.md", "admin")
