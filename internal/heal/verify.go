@@ -387,7 +387,7 @@ const maxListedDirectoryCount = 256
 func (t *task) compareQuickly(ctx context.Context) (*backend.Comparison, error) {
 	usable := t.ListUsable()
 	if len(usable) < 2 {
-		return nil, nil
+		return nil, t.runOn(ctx, usable, t.checkLastSlices)
 	}
 	var names [2][]string
 	var digests [2]map[string]codec.ID

@@ -380,7 +380,7 @@ func TestHealingOfASmallPushReadsNoTableOfAnEarlierLargeUpload(t *testing.T) {
 	lab := servers.CloneFrom()
 	CommitRandomValues(t, lab, "import", 150_000, 8)
 	ExpectPush(t, lab, bkv.PushSaved, nil)
-	tableBytes := int64(pack.GetTableSize(len(servers.ListRecords(0))))
+	tableBytes := pack.GetTableSize(len(servers.ListRecords(0)))
 	MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) // It scrubs and indexes the upload.
 	for stepIndex := range 3 {
 		servers.Servers[0].IsDown.Store(true)

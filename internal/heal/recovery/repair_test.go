@@ -204,8 +204,10 @@ func TestCloneFromARestoredServerCostsNoMore(t *testing.T) {
 		MustSucceed(errors.Join(err, clone.Close()))
 		clones = append(clones, result)
 	}
+	// The one pack is in a range file there. A reader finds that after the data file, the side file and the list of names.
+	const lookupRequestCount = 3
 	// The hedge of a slow read counts as a request and as a retry.
-	if clones[1].DataBytes != clones[0].DataBytes || clones[1].RequestCount-clones[1].RetryCount > clones[0].RequestCount {
+	if clones[1].DataBytes != clones[0].DataBytes || clones[1].RequestCount-clones[1].RetryCount > clones[0].RequestCount+lookupRequestCount {
 		t.Errorf("cloning one branch took %+v from the restored server, and %+v from the other", clones[1].TransferCounters, clones[0].TransferCounters)
 	}
 }

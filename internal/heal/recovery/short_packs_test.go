@@ -4,11 +4,43 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
+
+func TestAppendOfAKilledPushDoesNotHideAShortPack(t *testing.T) {
+	servers := startRemote(t, 1)
+	var isArmed, isKilled atomic.Bool
+	lab := withWriteHook(servers, 0, func(_, path string, write func() error) error {
+		if isKilled.Load() {
+			return errKilled
+		}
+		err := write()
+		if isArmed.Load() && strings.HasSuffix(path, ".data") {
+			isKilled.Store(true)
+		}
+		return err
+	}).CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	backup := servers.BackUp(0)
+	SaveNewCommit(t, lab, "second")
+	operator := servers.CloneFrom()
+	servers.RestoreFiles(0, backup, "packs/*.data")
+	CommitRandomValues(t, lab, "killed", 4, 2000)
+	isArmed.Store(true)
+	if _, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil || !isKilled.Load() {
+		t.Fatalf("Push = %v, expected it to be killed after its append", err)
+	}
+	if _, err := operator.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{Quick: true}); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Errorf("a quick verify = %v, although a saved push is unreadable", err)
+	}
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
+	servers.ExpectIntact(operator)
+}
 
 // forEachUnfinishedPack calls check for each file of a pack on the first server of a pair, after an uncommitted append. With
 // isShort, that has followed the loss of the file's last bytes. No ref's last move names the pack.
