@@ -140,6 +140,12 @@ func (*storeAuditor) isCommitAppend(r *request) bool {
 	return r.operation == operationAppend && isRecordPath(r.path) && len(r.data) > 2*windowSize
 }
 
+func (a *storeAuditor) getHeadPath(name string) string { return a.store + "/" + getRecordPath(name) }
+
+func (a *storeAuditor) movesRef(r *request, name string) bool {
+	return a.isCommitAppend(r) && r.path == a.getHeadPath(name)
+}
+
 // The snapshot of a stale member shows that its heads do not count.
 func (a *storeAuditor) showsHeads(name string) bool {
 	isFeed := strings.HasPrefix(trimStore(name), "feeds/") && !strings.Contains(name, "witness")

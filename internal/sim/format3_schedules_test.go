@@ -11,10 +11,13 @@ import (
 
 // The first seeds of the schedules of format 3.
 const (
-	firstFormat3Seed           = 5_000_000_000_000
-	firstFormat3FailedSyncSeed = 6_000_000_000_000
-	firstFormat3LossSeed       = 7_000_000_000_000
-	firstFormat3ReportSeed     = 8_000_000_000_000
+	firstFormat3Seed              = 5_000_000_000_000
+	firstFormat3FailedSyncSeed    = 6_000_000_000_000
+	firstFormat3LossSeed          = 7_000_000_000_000
+	firstFormat3ReportSeed        = 8_000_000_000_000
+	firstFormat3RestoreReportSeed = 8_500_000_000_000
+	firstFormat3LastCopySeed      = 9_000_000_000_000
+	firstFormat3CorruptRecordSeed = 9_500_000_000_000
 )
 
 // listFormat3Schedules returns the kinds of schedule of format 3, by ascending first seed.
@@ -37,6 +40,10 @@ func listFormat3Schedules() []scheduleKind {
 			"recovery: healed by a new clone", "recovery: server destroyed after healing",
 		}, quickSeedCount},
 		{firstFormat3ReportSeed, format3Faults{losesData: true}.wrapScript(runReportSchedule), reportCoverage, quickSeedCount},
+		{firstFormat3RestoreReportSeed, format3Faults{losesData: true}.wrapScript(runRestoreReportSchedule), reportCoverage, quickSeedCount},
+		{firstFormat3LastCopySeed, format3Faults{losesData: true}.wrapScript(runLastCopySchedule),
+			[]string{"fault: lost end of the record", "fault: objects lost on every server"}, quickSeedCount},
+		{firstFormat3CorruptRecordSeed, format3Faults{losesData: true}.wrapScript(runCorruptRecordSchedule), []string{"fault: corrupt record on every server"}, 1},
 	}
 }
 

@@ -58,6 +58,9 @@ type diskReader interface {
 
 	// isCommitAppend matches the append of an entry that moves a ref.
 	isCommitAppend(r *request) bool
+	// getHeadPath returns the path of the record of the ref name, and movesRef matches the append of an entry that moves that ref.
+	getHeadPath(name string) string
+	movesRef(r *request, name string) bool
 	// showsHeads reports whether a reader learns from the file name where the refs are.
 	showsHeads(name string) bool
 	// listPrimaryPrefixes returns the prefixes of the files that cannot be recomputed.

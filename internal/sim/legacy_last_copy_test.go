@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"context"
 	"maps"
 	"slices"
 
@@ -10,12 +9,11 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/tree"
 )
 
-// runLastCopySchedule builds a random history under the usual faults. Every server then loses the end of its length record,
+// runLegacyLastCopySchedule builds a random history under the usual faults. Every server then loses the end of its length record,
 // or the same few objects, and an operator whose clone has seen nothing repairs the remote.
-func runLastCopySchedule(w *world) {
+func runLegacyLastCopySchedule(w *world) {
 	w.setUpSchedule()
 	for _, c := range w.clients {
 		c.isFirstRelease = false // earlier releases do not know retained packs
@@ -38,16 +36,16 @@ func runLastCopySchedule(w *world) {
 	}
 	w.runUntilIdle()
 	if w.drawBool(0.4) {
-		w.checkLostRecordEnd(operator, recordLength)
+		w.checkLostLengthsEnd(operator, recordLength)
 	} else {
-		intact := w.checkAcceptedLoss(operator)
+		intact := w.checkLegacyAcceptedLoss(operator)
 		w.checkClonesAfterAcceptedLoss(labs, intact)
 		w.checkWorkOnIncompleteCommits(labs, intact)
 	}
 }
 
-// checkLostRecordEnd cuts the record of the first server after minLength, and empties any other server.
-func (w *world) checkLostRecordEnd(operator *client, minLength int) {
+// checkLostLengthsEnd cuts the record of the first server after minLength, and empties any other server.
+func (w *world) checkLostLengthsEnd(operator *client, minLength int) {
 	w.countEvent("fault: lost end of the record")
 	s, analyst := w.servers[0], w.addClone(true)
 	saved, heads := s.disk.copyFiles(), s.getDurableRefs()
@@ -69,7 +67,7 @@ func (w *world) checkLostRecordEnd(operator *client, minLength int) {
 	for _, next := range []step{runRepair(bkv.RepairOptions{AcceptLoss: w.drawBool(0.5)}), runCompleteUpkeep, repairRemote(true)} {
 		w.expireLocks()
 		w.waitForExit(w.startCommand(operator, "repair or maintain", next))
-		w.checkSavedBytes(s, saved)
+		w.checkCommittedBytes(s, saved)
 	}
 	w.runCommand(analyst, "repair", repairRemote(false))
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
@@ -79,8 +77,8 @@ func (w *world) checkLostRecordEnd(operator *client, minLength int) {
 	}
 }
 
-// checkSavedBytes requires that s still has the pack bytes that the disk saved had, and that its record had committed.
-func (w *world) checkSavedBytes(s *server, saved disk) {
+// checkCommittedBytes requires that s still has the pack bytes that the disk saved had, and that its record had committed.
+func (w *world) checkCommittedBytes(s *server, saved disk) {
 	state := newLogState().applyPrefix(saved.getData(lengthsPath))
 	for _, name := range saved.listPaths() {
 		if id, isPack := parsePackPath(name); isPack {
@@ -91,14 +89,8 @@ func (w *world) checkSavedBytes(s *server, saved disk) {
 	}
 }
 
-// storedRecord is a record in a data file. data shares the memory of that file.
-type storedRecord struct {
-	pack.Entry
-	data []byte
-}
-
-// listStoredRecords returns the intact records of the slices that the length record of d names.
-func listStoredRecords(d disk) (records []storedRecord) {
+// listCommittedRecords returns the intact records of the slices that the length record of d names.
+func listCommittedRecords(d disk) (records []storedRecord) {
 	for _, record := range newLogState().extendTo(d.getData(lengthsPath)) {
 		for _, slice := range record.Slices {
 			index, data := d.getData(getIndexPath(slice.Pack)), d.getData(getDataPath(slice.Pack))
@@ -110,7 +102,7 @@ func listStoredRecords(d disk) (records []storedRecord) {
 				start := min(slice.DataOffset+entry.Offset, int64(len(data)))
 				stored := data[start:min(start+int64(entry.Length), int64(len(data)))]
 				if hash, _ := pack.IdentifyRecord(stored); hash == entry.Hash {
-					records = append(records, storedRecord{entry, stored})
+					records = append(records, storedRecord{entry, [][]byte{stored}})
 				}
 			}
 		}
@@ -118,11 +110,11 @@ func listStoredRecords(d disk) (records []storedRecord) {
 	return records
 }
 
-// checkAcceptedLoss destroys every record of a few objects, and requires that --accept-loss keeps each intact commit. It
+// checkLegacyAcceptedLoss destroys every record of a few objects, and requires that --accept-loss keeps each intact commit. It
 // returns those.
-func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
+func (w *world) checkLegacyAcceptedLoss(operator *client) (intact []object.Hash) {
 	w.countEvent("fault: objects lost on every server")
-	heads, records := w.servers[0].getDurableRefs(), listStoredRecords(w.servers[0].disk)
+	heads, records := w.servers[0].layout.getDurableHeads(), listCommittedRecords(w.servers[0].disk)
 	isLost := map[object.Hash]bool{}
 	for range 1 + w.random.IntN(3) {
 		isLost[drawElement(w, records...).Hash] = true
@@ -139,26 +131,26 @@ func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
 		if s.index == 1 && w.drawBool(0.5) {
 			contents = newDisk()
 		}
-		for _, stored := range listStoredRecords(contents) {
+		for _, stored := range listCommittedRecords(contents) {
 			if isLost[stored.Hash] {
-				clear(stored.data)
+				clear(stored.pieces[0])
 			}
 		}
 		saved, s.hasHadBitRot = append(saved, contents.copyFiles()), true
 		w.restoreServer(s, contents)
 	}
-	addUndecodableObjects(isLost, saved)
+	addUndecodableObjects(isLost, slices.Concat(listCommittedRecords(saved[0]), listCommittedRecords(saved[len(saved)-1])))
 	w.stopFaults()
 	p := w.waitForExit(w.startCommand(operator, "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
 	w.require(p.err == nil, "accepted loss: the repair fails: %v", p.err)
 	intact = w.listIntactCommits(heads, isLost)
 	for index, s := range w.servers {
-		w.checkSavedBytes(s, saved[index])
+		w.checkCommittedBytes(s, saved[index])
 		hasRecord := map[object.Hash]bool{}
-		for _, stored := range listStoredRecords(s.disk) {
+		for _, stored := range listCommittedRecords(s.disk) {
 			hasRecord[stored.Hash] = true
 		}
-		isReachable := w.walkCommits(s.getDurableRefs(), func(hash object.Hash) bool { return hasRecord[hash] })
+		isReachable := w.walkCommits(s.layout.getDurableHeads(), func(hash object.Hash) bool { return hasRecord[hash] })
 		for _, commit := range intact {
 			w.require(isReachable[commit], "accepted loss: no ref of server%d reaches the intact commit %.8s", index, commit)
 			w.require(w.hasWholeTree(commit, func(hash object.Hash) bool { return hasRecord[hash] }),
@@ -166,67 +158,10 @@ func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
 		}
 		w.require(maps.EqualFunc(s.getDurableRefs(), w.servers[0].getDurableRefs(), func(a, b lengthlog.Ref) bool { return a.Head == b.Head }),
 			"accepted loss: the servers have different heads")
-		for name, ref := range heads {
-			w.require(!slices.Contains(intact, ref.Head) || s.getDurableHead(name) == ref.Head,
+		for name, head := range heads {
+			w.require(!slices.Contains(intact, head) || s.getDurableHead(name) == head,
 				"accepted loss: %s on server%d has moved from its intact commit", name, index)
 		}
 	}
 	return intact
-}
-
-// addUndecodableObjects adds to isLost each object whose only records on disks are deltas against lost objects. The length
-// record can name the part with a delta before the part with its base.
-func addUndecodableObjects(isLost map[object.Hash]bool, disks []disk) {
-	bases := map[object.Hash][]object.Hash{} // a standalone record has the zero base
-	for _, d := range disks {
-		for _, stored := range listStoredRecords(d) {
-			bases[stored.Hash] = append(bases[stored.Hash], stored.Base)
-		}
-	}
-	for hasAdded := true; hasAdded; {
-		hasAdded = false
-		for hash := range bases {
-			if !isLost[hash] && !slices.ContainsFunc(bases[hash], func(base object.Hash) bool { return !isLost[base] }) {
-				isLost[hash], hasAdded = true, true
-			}
-		}
-	}
-}
-
-// walkCommits returns heads and those of their ancestors to which the commits that isReadable accepts lead.
-func (w *world) walkCommits(refs map[string]lengthlog.Ref, isReadable func(object.Hash) bool) map[object.Hash]bool {
-	var queue []object.Hash
-	for _, ref := range refs {
-		queue = append(queue, ref.Head)
-	}
-	isReached := map[object.Hash]bool{}
-	for ; len(queue) > 0; queue = queue[1:] {
-		commit, err := object.ReadCommit(context.Background(), &w.history.objects, queue[0])
-		if err == nil && !isReached[queue[0]] && isReadable(queue[0]) {
-			isReached[queue[0]], queue = true, append(queue, commit.Parents...)
-		}
-	}
-	return isReached
-}
-
-// listIntactCommits returns the ancestors of refs whose commit objects and trees have no object in isLost.
-func (w *world) listIntactCommits(refs map[string]lengthlog.Ref, isLost map[object.Hash]bool) []object.Hash {
-	commits := slices.SortedFunc(maps.Keys(w.walkCommits(refs, func(object.Hash) bool { return true })), object.Hash.Compare)
-	return slices.DeleteFunc(commits, func(commit object.Hash) bool {
-		return !w.hasWholeTree(commit, func(hash object.Hash) bool { return !isLost[hash] })
-	})
-}
-
-// hasWholeTree reports whether hasObject accepts commit and every object of its tree.
-func (w *world) hasWholeTree(commit object.Hash, hasObject func(object.Hash) bool) bool {
-	hasAll := hasObject(commit)
-	decoded, err := object.ReadCommit(context.Background(), &w.history.objects, commit)
-	if err == nil {
-		err = tree.WalkAdded(context.Background(), &w.history.objects, decoded.Tree, nil, func(hash object.Hash, _ object.Kind) error {
-			hasAll = hasAll && hasObject(hash)
-			return nil
-		})
-	}
-	w.require(err == nil, "the history lacks an object of commit %.8s: %v", commit, err)
-	return hasAll
 }

@@ -322,3 +322,7 @@ func (s legacyLayout) locateUpload(name string) uploadLocation {
 	last := s.getDurableRefs()[name].Slice
 	return uploadLocation{getDataPath(last.Pack), last.DataOffset}
 }
+
+func (legacyLayout) getHeadPath(string) string { return lengthsPath }
+
+func (legacyLayout) movesRef(r *request, _ string) bool { return isCommitAppend(r) && hasUpdate(r) }

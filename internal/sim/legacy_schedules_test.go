@@ -20,7 +20,7 @@ func listLegacySchedules() []scheduleKind {
 		}, 200},
 		{firstReportSeed, runReportSchedule, reportCoverage, 200},
 		{firstRestoreReportSeed, runRestoreReportSchedule, reportCoverage, 200},
-		{firstLastCopySeed, runLastCopySchedule, []string{"fault: lost end of the record", "fault: objects lost on every server"}, 200},
+		{firstLastCopySeed, runLegacyLastCopySchedule, []string{"fault: lost end of the record", "fault: objects lost on every server"}, 200},
 		{firstCorruptRecordSeed, runCorruptRecordSchedule, []string{"fault: corrupt record on every server"}, 1},
 	}
 }
