@@ -59,10 +59,15 @@ func (s Store) findRollbackLength(ctx context.Context, packID codec.ID, start, s
 // FindTornSlice returns the offset to which RollBack would now truncate a data file of size bytes, which is size if it would not.
 // It takes two round trips for a file that ends with a whole slice.
 func (s Store) FindTornSlice(ctx context.Context, packID codec.ID, size int64) (int64, error) {
-	if isWhole, err := s.endsWithSlice(ctx, packID, size); err != nil || isWhole {
-		return size, err
+	offset := size
+	isWhole, err := s.endsWithSlice(ctx, packID, size)
+	if err == nil && !isWhole {
+		offset, err = s.findRollbackLength(ctx, packID, 0, size)
 	}
-	return s.findRollbackLength(ctx, packID, 0, size)
+	if errors.Is(err, fs.ErrNotExist) {
+		return size, nil // a power loss, a restore or `remote gc` has removed the file since its size was read
+	}
+	return offset, err
 }
 
 // endsWithSlice reports whether a data file of size bytes ends with a whole slice that is at its address.

@@ -88,9 +88,23 @@ func (s Store) replaceFile(ctx context.Context, filePath string, data []byte) er
 func (s Store) replaceFileWhile(ctx context.Context, filePath string, data []byte, onInterruption func() error) error {
 	err := s.Client.ReplaceWhile(ctx, filePath, data, onInterruption)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = s.Client.Mkdir(ctx, path.Dir(filePath)); err == nil || errors.Is(err, fs.ErrExist) {
+		if err = s.createDirectory(ctx, path.Dir(filePath)); err == nil {
 			err = s.Client.ReplaceWhile(ctx, filePath, data, onInterruption)
 		}
+	}
+	return err
+}
+
+// createDirectory creates directory and its missing parents, but never the store directory. A restore may have omitted PackDirectory.
+func (s Store) createDirectory(ctx context.Context, directory string) error {
+	err := s.Client.Mkdir(ctx, directory)
+	if parent := path.Dir(directory); errors.Is(err, fs.ErrNotExist) && path.Base(parent) == PackDirectory {
+		if err = s.createDirectory(ctx, parent); err == nil {
+			err = s.Client.Mkdir(ctx, directory)
+		}
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil
 	}
 	return err
 }
