@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -49,6 +51,8 @@ type Record struct {
 	ModTime time.Time
 
 	view logView
+	// unacknowledged is the append of a Commit whose outcome is Unknown.
+	unacknowledged []byte
 }
 
 // GetOwnEnd returns the end of this clone's last acknowledged append to r, for a witness.
@@ -296,6 +300,7 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 	case view.hasAppended(read) && !view.contents.HasUndecided && view.extent.HasPosition(base.Base):
 		return record, Void, err
 	default:
+		record.unacknowledged = read.appended
 		return record, Unknown, err
 	}
 	if isSingle && err == nil {
@@ -316,16 +321,22 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 
 // MoveRef repeats Commit, with new bases and delays, until the update that decide returns for the record at the base is Accepted
 // without an error, or decide returns nil or an error. record needs no Base. The outcome is Accepted once any attempt was, and
-// otherwise Unknown if any attempt was. decide may find the move of such an attempt, and must then repeat it.
+// otherwise Unknown if any attempt was, unless a later read shows it behind its window. decide may find the move of such an attempt, and must then repeat it.
 func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record) (*commitlog.Update, error), probes ...*Probe,
 ) (_ Record, outcome Outcome, err error) {
 	ref, outcome := record.Ref, Void
+	// windowEnds has the end of the window of each append whose outcome is Unknown.
+	windowEnds := map[string]int64{}
 	for retry := m.StartRetry(); err == nil; record.Base = (commitlog.Position{}) {
 		if record.Base.IsZero() {
 			if record, err = m.TakeBase(ctx, ref, false); err != nil {
 				break
 			}
 		}
+		maps.DeleteFunc(windowEnds, func(appended string, end int64) bool {
+			index := bytes.Index(record.view.extent.Data, []byte(appended))
+			return index >= 0 && record.view.extent.Offset+int64(index) >= end
+		})
 		var update *commitlog.Update
 		if update, err = decide(record); update == nil || err != nil {
 			break
@@ -335,8 +346,11 @@ func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record)
 			continue
 		}
 		var last Outcome
-		if record, last, err = m.commit(ctx, record, *update, retry.failureCount, probes...); outcome == Void || last == Accepted {
+		windowEnd := record.Base.Offset + commitlog.WindowSize
+		if record, last, err = m.commit(ctx, record, *update, retry.failureCount, probes...); last == Accepted {
 			outcome = last
+		} else if last == Unknown {
+			windowEnds[string(record.unacknowledged)] = windowEnd
 		}
 		if err != nil {
 			err = retry.WaitAfterFailure(ctx, err)
@@ -345,6 +359,9 @@ func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record)
 		} else {
 			err = retry.WaitAfterRace(ctx)
 		}
+	}
+	if outcome == Void && len(windowEnds) > 0 {
+		outcome = Unknown
 	}
 	return record, outcome, err
 }

@@ -107,7 +107,9 @@ func (d *Downloader) start(ctx context.Context) (*Reader, *finder, error) {
 	}
 	servers := d.servers
 	d.mutex.Unlock()
-	if !slices.ContainsFunc(servers, func(s *server) bool { return s.GetDirectory() != "" }) {
+	if len(servers) == 0 { // The last usable member has failed before the caller has listed Options.Members.
+		return nil, nil, d.session.GetFailure(ctx)
+	} else if !slices.ContainsFunc(servers, func(s *server) bool { return s.GetDirectory() != "" }) {
 		if _, err := d.refreshServers(ctx, servers); err != nil {
 			return nil, nil, err
 		}

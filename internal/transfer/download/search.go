@@ -3,12 +3,14 @@ package download
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/catalog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
@@ -200,7 +202,15 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 	}
 	l.walk.Restore(l.unreadable)
 	l.unreadable = nil
-	err = l.runWalk(ctx, searched, others)
+	if err = l.runWalk(ctx, searched, others); err == nil && len(l.missing) > 0 && len(l.unreadable) > 0 {
+		// The links of a lost slice are lost too, so the heads and the index may not lead to the slice of an earlier move.
+		if err = l.reader.run(ctx, searched.server, func(ctx context.Context) (err error) {
+			others, err = listAllMoves(ctx, searched.server.Member)
+			return err
+		}); err == nil {
+			err = l.runWalk(ctx, searched, others)
+		}
+	}
 	l.hasCorruptCopy, l.isExhausted[searched] = l.hasCorruptCopy || len(l.unreadable) > 0, err == nil && len(l.missing) > 0
 	return err
 }
@@ -226,6 +236,25 @@ func (l *lookup) listUnindexed(ctx context.Context, searched boundary) (targets 
 		targets = append(targets, NewTarget(move.Ref, move.Move))
 	}
 	return targets, err
+}
+
+// listAllMoves returns the slice of every accepted move on m.
+func listAllMoves(ctx context.Context, m *replica.Member) ([]Target, error) {
+	var progress catalog.Progress
+	if err := progress.ReadFeeds(ctx, m, true); err != nil {
+		return nil, err
+	}
+	lists := make([][]Target, len(progress.Refs))
+	err := replica.RunParallel(ctx, sliceutil.ListIndexes(lists), func(ctx context.Context, index int) error {
+		for move, err := range m.IterateMoves(ctx, progress.Refs[index].RefID, math.MaxInt64) {
+			if err != nil {
+				return err
+			}
+			lists[index] = append(lists[index], NewTarget(progress.Refs[index].RefID, move))
+		}
+		return nil
+	})
+	return slices.Concat(lists...), err
 }
 
 // runWalk continues the walk, and adds heads to it. It prefers the links of the visited slices, since those were relevant to earlier lookups.

@@ -77,8 +77,8 @@ func (s *Sync) lead(ctx context.Context, q *queue, own *offer) (isDone bool, _ e
 			return true, nil
 		case len(l.fork.ListUsable()) == 0:
 			return true, cmp.Or(err, l.fork.GetFailure(ctx))
-		case !errors.Is(err, failure.ErrRefused):
-			return true, nil // the sync's own fetch and merge show the cause
+		case !errors.Is(err, failure.ErrRefused) || (l.getHost().GetError() != nil && !l.getHost().HasFailed()):
+			return true, nil // the sync's own fetch and merge show the cause, such as a host that has left service
 		case lossCount >= minFatalLossCount && time.Since(startTime) > maxLeadDuration:
 			return true, failure.Errorf(failure.ErrUnreachable, "other clients have moved %s during each of %d merges; sync again", s.name, lossCount)
 		}

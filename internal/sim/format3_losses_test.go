@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+)
+
+// The leader's session still has the server of the offers file in service, and only the fork that merges has read the flag.
+func TestSyncEndsIfAServerIsRestoredAtAnyRequest(t *testing.T) {
+	isMergeRequest := func(r *request) bool {
+		return r.server.index == 0 && r.operation != operationStat && (isRecordPath(r.path) || strings.Contains(r.path, "/offers/"))
+	}
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		for _, isFlagged := range []bool{false, true} {
+			forEachRequestOfFormat3(t, serverCount, isMergeRequest, func(w *world, first *client, hold func(*process) *request) {
+				s, backup := w.servers[0], w.servers[0].disk.copyFiles()
+				w.requireStatus(w.startPush(first, 1), bkv.PushSaved)
+				lab := w.addClone(false)
+				w.requireStatus(w.startPush(first, 1), bkv.PushSaved)
+				w.retryTimeout = 10 * time.Second
+				p := w.startCommand(lab, "commit, sync", w.commitKeys(1), syncBranch)
+				w.loseRace(p, first, w.commitKeys(1))
+				held, start := hold(p), w.getElapsed()
+				if held != nil {
+					w.pauseProcess(p, 2*time.Second)
+					maps.Copy(backup, s.disk.selectFiles("offers"))
+					s.replaceDisk(backup, 0)
+					w.history.exemptCount, w.history.lastExemptProcess = len(w.history.saved), w.processCount
+					if isFlagged {
+						w.waitForExit(w.startCommand(first, "fetch", fetchEverything))
+					}
+					w.deliverRequest(held, delivery{})
+				}
+				w.waitForExit(p)
+				w.require(w.getElapsed()-start < time.Minute, "the sync took %s, expected less than 1m", w.getElapsed()-start)
+			})
+		}
+	}
+}
+
+// selectFiles returns a copy of the files and directories whose path in the store directory begins with prefix.
+func (d disk) selectFiles(prefix string) disk {
+	selected := d.copyFiles()
+	maps.DeleteFunc(selected, func(name string, _ *file) bool { return !strings.HasPrefix(trimStore(name), prefix) })
+	return selected
+}
+
+// omitFiles returns a copy of d without the result of selectFiles.
+func (d disk) omitFiles(prefix string) disk {
+	remaining := d.copyFiles()
+	maps.DeleteFunc(remaining, func(name string, _ *file) bool { return strings.HasPrefix(trimStore(name), prefix) })
+	return remaining
+}
+
+func TestPushIsRefusedIfItsUnacknowledgedEntryIsBehindItsWindow(t *testing.T) {
+	runDirectedWithFormat(t, 2, format3, func(w *world, winner *client) {
+		p := w.startPush(w.addClone(false), 1)
+		held := w.holdRequest(p, isCommitAppend)
+		w.pauseProcess(p, time.Second)
+		w.requireStatus(w.startPush(winner, 1), bkv.PushSaved)
+		w.deliverRequest(held, delivery{isReplyLost: true})
+		w.requireStatus(p, bkv.PushRefused)
+	})
+}
+
+// After the repair only the first move of the branch "base" names the slice with its first commit: its last move has the substitute of
+// a lost slice of the branch "child", and that substitute lacks the lost links.
+func TestCloneFindsAnObjectThatOnlyAnEarlierMoveReaches(t *testing.T) {
+	runDirectedWithFormat(t, 1, format3, func(w *world, lab *client) {
+		s := w.servers[0]
+		w.killsBackgroundSteps = true
+		w.runCommand(lab, "commit, push", switchTo("base"), w.commitKeys(1), pushBranch)
+		w.runUntilIdle()
+		backup := s.disk.copyFiles()
+		w.runCommand(lab, "commit, push", w.commitKeys(1), pushBranch)
+		w.runCommand(lab, "commit, push", switchTo("child"), w.commitKeys(1), pushBranch)
+		w.runUntilIdle()
+		contents, record := combineDisks(s.disk, backup), s.layout.getHeadPath("heads/base")
+		contents[record] = backup[record]
+		w.restoreServer(s, contents)
+		w.stopFaults()
+		w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
+		s.disk = s.disk.omitFiles("buckets/")
+		for _, isLazy := range []bool{false, true} {
+			w.runCommand(w.addClone(isLazy), "read, verify", readValues(1), verifyClone)
+		}
+	})
+}
