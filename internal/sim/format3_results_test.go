@@ -201,22 +201,6 @@ func (w *world) writeBackRecords() {
 	}
 }
 
-// renameRetiredStores follows the advice of the error for a directory whose snapshot names other members than the newest one does.
-// An operator has restored it from before an admission, under its name of that time.
-func (w *world) renameRetiredStores() {
-	for _, s := range w.servers {
-		a, isFormat3 := s.layout.(*storeAuditor)
-		if !isFormat3 {
-			return
-		}
-		own, other := a.getVisible().getSnapshot(), a.getPeer().getVisible().getSnapshot()
-		if own.FindMember(a.store) >= 0 && other.FindMember(a.store) < 0 && other.Compare(own) >= 0 && other.FindMember(a.getPeer().store) >= 0 {
-			w.countEvent("recovery: retired directory renamed")
-			s.replaceDisk(renameStore(s.disk.copyFiles(), storePrefix+w.drawName()), 0)
-		}
-	}
-}
-
 // checkCollection requires that `remote gc` leaves only packs with a slice that an accepted move reaches on some server.
 func (w *world) checkCollection(operator *client) {
 	w.runCommand(operator, "remote gc", collectGarbage)

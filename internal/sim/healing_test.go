@@ -17,7 +17,6 @@ const maxHealingRoundCount = 8
 // checkHealing requires that work goes on against an intact server, and that the servers come to hold
 // verified copies of everything, also after the requests from before a restore have landed (I8, I9).
 func (w *world) checkHealing() {
-	w.renameRetiredStores()
 	var healers []*client
 	if w.hasIntactServer() {
 		healers = []*client{w.addHealer(w.drawBool(0.3) && !w.hasOnlyFullClones)}
@@ -38,7 +37,6 @@ func (w *world) checkHealing() {
 		}
 		w.runUntilIdle()
 	}
-	w.renameRetiredStores()
 	if len(healers) == 0 || w.findDefect(healers[0]) != nil {
 		w.healServers(healers)
 	}
@@ -84,9 +82,6 @@ func (w *world) healServers(healers []*client) {
 		w.repairManually() // only its clones can tell what a single server has lost
 		return
 	}
-	if w.initialFormat >= format3 && !w.hasIntactServer() {
-		w.repairManually() // a restore needs an admission, and without a member in service that is a whole repair
-	}
 	if len(healers) > 0 && w.runHealing(healers) {
 		w.countEvent("recovery: healed by a new clone")
 		return
@@ -113,12 +108,10 @@ func (w *world) listClones() []*client {
 func (w *world) runHealing(healers []*client) bool {
 	var defect error
 	for round := range maxHealingRoundCount {
-		if w.initialFormat >= format3 && round > 1 {
-			w.runForDays(8) // a scrub begins once a week
-		}
-		if slices.ContainsFunc(w.servers, func(s *server) bool { return s.layout.needsAdmission() }) {
+		if w.needsAdmission() {
 			w.countEvent("recovery: empty disk admitted")
 			w.runCommand(healers[0], "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+			w.require(w.initialFormat < format3 || !w.needsAdmission(), "liveness: a server needs a second admission")
 		}
 		for _, c := range healers {
 			w.waitForExit(w.startCommand(c, "sync", syncBranch))
@@ -136,6 +129,10 @@ func (w *world) runHealing(healers []*client) bool {
 	}
 	w.require(w.lacksCommits(healers[0]), "liveness: the pair has not healed: %v", defect)
 	return false
+}
+
+func (w *world) needsAdmission() bool {
+	return slices.ContainsFunc(w.servers, func(s *server) bool { return s.layout.needsAdmission() })
 }
 
 // findDefect returns why the servers are not verified copies of each other, or nil. Only a sync of its
@@ -192,9 +189,6 @@ func (w *world) repairManually() {
 	if err != nil {
 		w.countEvent("recovery: loss accepted")
 		w.waitForExit(w.startCommand(clones[0], "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
-		if w.initialFormat >= format3 {
-			_ = w.repairInClones(clones) // an admission beside a stale member needs that option before any clone can restore its objects
-		}
 	}
 	err = w.findDefect(clones[0])
 	w.require(err == nil, "liveness: the manual repair has not restored the remote: %v", err)

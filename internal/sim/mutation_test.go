@@ -50,7 +50,8 @@ func mustBuildMutant(t *testing.T, mutations []mutation) (executable string) {
 	return executable
 }
 
-// runMutations requires for each mutation a seed that fails with it, and not in the same way without it.
+// runMutations requires for each mutation a seed that fails with it, and passes without it. It searches a range, as any change
+// of the requests shifts every later draw.
 func runMutations(t *testing.T, mutationsByFirstSeed map[uint64][]mutation) {
 	const batchSize = 10
 	executable := mustBuildMutant(t, slices.Concat(slices.Collect(maps.Values(mutationsByFirstSeed))...))
@@ -61,7 +62,7 @@ func runMutations(t *testing.T, mutationsByFirstSeed map[uint64][]mutation) {
 				for seed := firstSeed; seed < firstSeed+maxMutationSeed; seed += batchSize {
 					for _, result := range runWorker(executable, []string{mutationVariable + "=" + m.name}, seed, seed+batchSize) {
 						if regexp.MustCompile(m.expected).MatchString(result.Violation) &&
-							runWorker(executable, nil, result.Seed, result.Seed+1)[0].Violation != result.Violation {
+							runWorker(executable, nil, result.Seed, result.Seed+1)[0].Violation == "" {
 							t.Logf("seed %d: %s", result.Seed, result.Violation)
 							return
 						}
