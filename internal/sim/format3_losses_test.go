@@ -57,7 +57,7 @@ func (d disk) omitFiles(prefix string) disk {
 }
 
 func TestPushIsRefusedIfItsUnacknowledgedEntryIsBehindItsWindow(t *testing.T) {
-	runDirectedWithFormat(t, 2, format3, func(w *world, winner *client) {
+	runOnFormat3(t, 2, func(w *world, winner *client) {
 		p := w.startPush(w.addClone(false), 1)
 		held := w.holdRequest(p, isCommitAppend)
 		w.pauseProcess(p, time.Second)
@@ -70,7 +70,7 @@ func TestPushIsRefusedIfItsUnacknowledgedEntryIsBehindItsWindow(t *testing.T) {
 // After the repair only the first move of the branch "base" names the slice with its first commit: its last move has the substitute of
 // a lost slice of the branch "child", and that substitute lacks the lost links.
 func TestCloneFindsAnObjectThatOnlyAnEarlierMoveReaches(t *testing.T) {
-	runDirectedWithFormat(t, 1, format3, func(w *world, lab *client) {
+	runOnFormat3(t, 1, func(w *world, lab *client) {
 		s := w.servers[0]
 		w.killsBackgroundSteps = true
 		w.runCommand(lab, "commit, push", switchTo("base"), w.commitKeys(1), pushBranch)
@@ -88,5 +88,17 @@ func TestCloneFindsAnObjectThatOnlyAnEarlierMoveReaches(t *testing.T) {
 		for _, isLazy := range []bool{false, true} {
 			w.runCommand(w.addClone(isLazy), "read, verify", readValues(1), verifyClone)
 		}
+	})
+}
+
+func TestAdmissionAcceptsARetiredDirectoryBesideAStaleMember(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, lab *client) {
+		backup := w.servers[0].disk.copyFiles()
+		for _, s := range w.servers {
+			s.replaceDisk(renameStore(s.disk.copyFiles(), storePrefix+w.drawName()), 0)
+		}
+		w.runCommand(lab, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+		w.servers[0].replaceDisk(backup, 0)
+		w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
@@ -180,7 +181,8 @@ func (a *storeAuditor) checkRecoveredRemote(reader *client) {
 		for _, lock := range a.getVisible().listFiles("locks/") {
 			id, _ := codec.ParseID(path.Base(lock))
 			data := a.getVisible().readFile(getPackStem(id) + ".data")
-			a.require(!hasIdleDay && findRollbackCopy(data) == len(data),
+			mayStayOpen := !hasIdleDay || s.clockResolution > time.Hour // only the file times show that a pack is idle
+			a.require(mayStayOpen && findRollbackCopy(data) == len(data),
 				"liveness: %s remains, with %d bytes of an incomplete slice,", lock, len(data)-findRollbackCopy(data))
 		}
 		if s.hasEverLostData || s.hasHadFailedSync {
