@@ -216,6 +216,8 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 	case last.Generation < head.Generation:
 		if isAhead, _, err = c.containsMove(ctx, c.target, ref, head, last); err != nil && !errors.Is(err, ErrNoCopy) {
 			return err
+		} else if err != nil && c.target.GetError() == nil {
+			return nil // The lost slice is the target's, so it blocks the catch-up in the other direction.
 		}
 	default:
 		var isInRecord bool

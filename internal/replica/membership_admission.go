@@ -12,11 +12,11 @@ import (
 
 // Admit follows a Refresh, and makes each server that is empty, restored or seeded a stale member, in place of the one that is
 // gone. It needs the URLs of all members, and returns the servers that it has admitted, which may be none. Only with isExplicit does
-// it replace one server of a pair while the other is out of service, or admit a retired directory beside a member in service.
+// it replace one server of a pair while the other is out of service, or admit a retired directory.
 func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Member, _ error) {
 	next := s.GetSnapshot()
 	for _, m := range s.Members {
-		isReadmissible := isExplicit && m.GetDirectory() != "" && len(s.ListUsable()) > 0
+		isReadmissible := isExplicit && m.GetDirectory() != ""
 		if err := m.GetError(); m.HasFailed() || (errors.Is(err, ErrRetired) && !isReadmissible) {
 			return nil, err
 		} else if m.GetIndex() < 0 {

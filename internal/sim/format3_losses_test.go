@@ -102,3 +102,23 @@ func TestAdmissionAcceptsARetiredDirectoryBesideAStaleMember(t *testing.T) {
 		w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
 	})
 }
+
+// The auditor requires that the intact server is not flagged.
+func TestStepFlagsTheServerThatHasLostTheHistoryOfItsDivergedHead(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, rival, operator := w.servers[1], w.addClone(false), w.addClone(false)
+		reconnect := w.refuseConnections(rival, s)
+		w.requireStatus(w.startPush(rival, 1), bkv.PushPartial)
+		reconnect()
+		reconnect = w.refuseConnections(lab, w.servers[0])
+		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+		upload := s.layout.locateUpload(sharedRef)
+		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+		reconnect()
+		s.replaceDisk(s.disk, 0)
+		clear(upload.getBytes(s.disk))
+		w.waitForExit(w.startCommand(operator, "maintenance step", runUpkeepStep))
+		w.require(s.layout.wasFlaggedAfterLoss(), "the step has not flagged server1")
+	})
+}
