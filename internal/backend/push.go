@@ -111,7 +111,8 @@ type BranchSync interface {
 	// WaitForMerge waits until the branch contains the offered commit, and merges the offers itself if it becomes the leader. It
 	// moves no local ref. After true, a Push without MayOffer shows whether the merge is saved. After false, the sync fetches again.
 	WaitForMerge(ctx context.Context, commit object.Hash) (isMerged bool, err error)
-	// CancelOffers follows a Fetch whose merge has failed, and withdraws the offers of commits.
+	// CancelOffers follows a Fetch whose merge has failed, and withdraws the offers of commits, which may be none, and those
+	// that the clone's interrupted syncs have left.
 	CancelOffers(ctx context.Context, commits []object.Hash) Cancellation
 	// HasServerReturned follows a Partial push, and reports whether a server that it has skipped answers again. The sync then
 	// makes another round. It returns true at most once.

@@ -99,13 +99,13 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 		if mayOffer && err == nil {
 			s.remote.PrepareOffer(ctx)
 		}
-		if len(s.offered) > 0 && (errors.Is(err, failure.ErrConflict) || errors.Is(err, failure.ErrInvalid)) {
+		if errors.Is(err, failure.ErrConflict) || (len(s.offered) > 0 && errors.Is(err, failure.ErrInvalid)) {
 			cancellation := s.remote.CancelOffers(ctx, s.offered)
 			if cancelCount++; cancellation == backend.CancellationOvertaken && cancelCount < maxCancelCount {
 				continue
 			} else if cancellation != backend.CancellationConfirmed {
 				s.result.Status = backend.Unknown
-				err = fmt.Errorf("%w; another sync may still merge the commit that this one has offered", err)
+				err = fmt.Errorf("%w; another sync may still merge the commit that this clone has offered", err)
 			}
 		}
 		if err != nil {

@@ -34,6 +34,8 @@ type ReadOptions struct {
 	// SkipsListing omits the listing of the pack's directory, for a caller that first tries the other server. ErrAbsent is then
 	// not certain.
 	SkipsListing bool
+	// OnRead, if not nil, gets the path of each file before its bytes are verified.
+	OnRead func(filePath string)
 }
 
 // RangeCache holds the names of the range files that reads have found on one server. Its zero value is ready for concurrent use.
@@ -53,7 +55,7 @@ func (s Store) ReadRangeWithOptions(
 	if options.Cache == nil {
 		options.Cache = &RangeCache{}
 	}
-	read := rangeRead{Store: s, start: address.Offset + offset, length: length, verify: verify, err: ErrAbsent}
+	read := rangeRead{Store: s, start: address.Offset + offset, length: length, verify: verify, onRead: options.OnRead, err: ErrAbsent}
 	cached, _ := options.Cache.filesByPack.Load(address.Pack)
 	files, _ := cached.([]RangeFile)
 	if read.tryRangeFiles(ctx, files) || read.tryFile(ctx, s.GetPackPath(address.Pack, DataSuffix), 0) {
@@ -100,6 +102,7 @@ type rangeRead struct {
 	Store
 	start, length int64
 	verify        func([]byte) error
+	onRead        func(filePath string)
 	triedFiles    []RangeFile
 	data          []byte
 	err           error
@@ -117,6 +120,9 @@ func (r *rangeRead) tryRangeFiles(ctx context.Context, files []RangeFile) (isDon
 
 // tryFile reads a file that starts at offset fileStart of the pack. It reports whether that has succeeded, or the request has failed.
 func (r *rangeRead) tryFile(ctx context.Context, filePath string, fileStart int64) (isDone bool) {
+	if r.onRead != nil {
+		r.onRead(filePath)
+	}
 	return r.tryRead(func() ([]byte, error) { return r.Client.ReadImmutable(ctx, filePath, r.start-fileStart, r.length) })
 }
 

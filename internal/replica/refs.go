@@ -113,8 +113,8 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 		slices.SortFunc(outdated, commitlog.RefID.Compare)
 		return RunParallel(ctx, outdated, func(ctx context.Context, ref commitlog.RefID) error {
 			record, err := readRecord(ctx, ref)
-			// Only a read that follows the notes is current. No note follows the power loss that removes a provisional entry.
-			isSettled := record.Name == "" || record.IsOwn || record.ArrivalTime != 0 || m.session.now().Sub(record.ModTime) > writebackDelay
+			// Only a read that follows the notes is current.
+			isSettled := m.isSettled(record)
 			defer m.lock()()
 			cached := m.records[ref]
 			cached.isOutdated = err != nil || !isSettled
@@ -124,6 +124,17 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 	})
 	maps.DeleteFunc(records, func(_ string, record Record) bool { return record.GetMove().Kind == commitlog.MoveRemoval })
 	return records, err
+}
+
+// isSettled reports whether the entry of record may stay cached until a note follows. No note follows the power loss that removes a
+// provisional entry. Its age is no proof, as a clock may be wrong or its fsync may have failed, so the head must also have another copy.
+func (m *Member) isSettled(record Record) bool {
+	if record.Name == "" || record.IsOwn || record.ArrivalTime != 0 {
+		return true
+	}
+	peer, move := m.GetPeer(), record.GetMove()
+	hasCopy := record.IsOnPeer || move.Kind == commitlog.MoveUpgrade || (peer != nil && peer.GetCachedRecord(record.Ref).GetMove().Head == move.Head)
+	return hasCopy && m.session.now().Sub(record.ModTime) > writebackDelay
 }
 
 // listSelectedKinds returns the values of RefID.IsTag that globs may select.

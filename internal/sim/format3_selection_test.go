@@ -14,17 +14,8 @@ import (
 
 // openOnFormat3 are the directed tests that apply to format 3, and still fail on it. journal/format-3-simulation.md has the causes.
 var openOnFormat3 = []string{
-	"TestFetchedTagSurvivesAPowerLoss",
-	"TestFetchPushesBackAHeadThatAPowerLossHasRemoved",
-	"TestImmediateRestoreOfAPushsOwnPackIsNoticed",
-	"TestLazySyncDownloadsNothingForAServerThatFailedItsPull",
 	"TestOneSyncCopiesTheCommitsOfAnOutage",
-	"TestReadsUseTheOtherServerIfAnUnsavedAncestorIsMissing",
-	"TestStatusReportsAPairWhoseHeadsCannotBeCompared",
 	"TestSyncCompletesOnTheIntactServerIfTheOtherIsEmptied",
-	"TestSyncEndsIfTheRefusingHeadCannotBeFetched",
-	"TestSyncOutsideTheQueueDoesNotStarve",
-	"TestZeroedPackIsReportedWithFileAndObject",
 }
 
 var runsOpenTestsFlag = flag.Bool("open", false, "also run the tests that are known to fail on format 3")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/slice"
 )
 
 // requireMergeRestored zeroes the slice of the head of s, which a repair in the clone of leader must restore.
@@ -54,7 +55,8 @@ func TestLazySyncDownloadsNothingForAServerThatFailedItsPull(t *testing.T) {
 		isDownload := matchRequest(operationRead, w.servers[0].layout.locateUpload(sharedRef).path)
 		p := w.startCommand(lab, "sync", syncBranch)
 		w.intercept = func(r *request) bool {
-			w.require(r.process != p || !isDownload(r), "%s downloads objects", r)
+			// A push reads the trailer of the slice that it links to, which holds no object.
+			w.require(r.process != p || !isDownload(r) || r.length == slice.TrailerSize, "%s downloads objects", r)
 			return false
 		}
 		w.requireStatus(p, bkv.PushPartial)

@@ -33,14 +33,18 @@ func TestPushWhoseLostEntryWasVisibleIsNotRefused(t *testing.T) {
 	}
 }
 
+// The killed writer leaves no note. A new clone lists the records and so must see the tag, and an earlier one may omit it.
 func TestFetchedTagSurvivesAPowerLoss(t *testing.T) {
 	const name = disputedTag + "0"
 	for _, test := range []struct {
-		serverCount   int
-		isPartitioned bool
-	}{{1, false}, {2, true}, {2, false}} {
+		serverCount               int
+		isPartitioned, isNewClone bool
+	}{{1, false, false}, {2, true, false}, {2, false, false}, {1, false, true}, {2, true, true}, {2, false, true}} {
 		runDirected(t, test.serverCount, func(w *world, writer *client) {
-			reader := w.addClone(false)
+			reader := w.addClient()
+			if !test.isNewClone {
+				w.runCommand(reader, "clone")
+			}
 			p := w.startCommand(writer, "commit, push a tag", w.commitKeys(1), pushContestedTag(writer, name))
 			entry := w.holdRequest(p, isCommitAppend)
 			w.killProcess(p)
@@ -55,7 +59,7 @@ func TestFetchedTagSurvivesAPowerLoss(t *testing.T) {
 			})
 			entry.server.losePower(nil, 0)
 			durable := entry.server.getDurableHead(backend.TagPrefix + name)
-			w.require(tagged == durable && !tagged.IsZero(), "%+v: the clone has the tag at %.8s, and the server at %.8s",
+			w.require(tagged == durable && (!tagged.IsZero() || !test.isNewClone), "%+v: the clone has the tag at %.8s, and the server at %.8s",
 				test, tagged, durable)
 		})
 	}

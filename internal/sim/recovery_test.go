@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 )
@@ -43,21 +44,33 @@ func TestPushCompletesOnTheIntactServerIfTheRefusingOneIsEmptied(t *testing.T) {
 	})
 }
 
+// The killed writer leaves no note, so only a read of the exact name or a listing shows its head. If the reader's clock is ahead, that
+// entry looks old enough to be durable.
 func TestFetchPushesBackAHeadThatAPowerLossHasRemoved(t *testing.T) {
-	runDirected(t, 1, func(w *world, first *client) {
-		reader := w.addClone(false)
-		p := w.startPush(first, 1)
-		held := w.holdRequest(p, isCommitAppend)
-		w.landUnsynced(held)
-		w.killProcess(p)
-		w.runCommand(reader, "fetch", fetchEverything)
-		held.server.losePower(nil, 0)
-		head := w.getLastCommit()
-		w.require(!held.server.holdsHead(head), "the head has survived the power loss")
+	for _, clockOffset := range []time.Duration{0, time.Hour} {
+		runDirected(t, 1, func(w *world, first *client) {
+			reader := w.addClone(false)
+			reader.clockOffset = clockOffset
+			p := w.startPush(first, 1)
+			held := w.holdRequest(p, isCommitAppend)
+			w.landUnsynced(held)
+			w.killProcess(p)
+			var tracked bkv.Hash
+			w.runCommand(reader, "fetch the branch, fetch", func(p *process, r *bkv.Repository) (err error) {
+				if _, err = r.Fetch(p.ctx, bkv.FetchOptions{Branches: []string{sharedBranch}}); err == nil {
+					tracked, err = r.Resolve(p.ctx, bkv.DefaultRemote+"/"+sharedBranch)
+				}
+				return err
+			}, fetchEverything)
+			held.server.losePower(nil, 0)
+			head := w.getLastCommit()
+			w.require(tracked == head.commit, "the reader has not seen the head")
+			w.require(!held.server.holdsHead(head), "the head has survived the power loss")
 
-		w.runCommand(reader, "fetch", fetchEverything)
-		w.require(held.server.holdsHead(head), "the fetch has not pushed the head back")
-	})
+			w.runCommand(reader, "fetch", fetchEverything)
+			w.require(held.server.holdsHead(head), "the fetch has not pushed the head back")
+		})
+	}
 }
 
 func TestPartialPushThatARepairLeftOutIsNoError(t *testing.T) {

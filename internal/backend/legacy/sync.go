@@ -99,6 +99,9 @@ func (s *branchSync) WaitForMerge(ctx context.Context, commit object.Hash) (isMe
 }
 
 func (s *branchSync) CancelOffers(ctx context.Context, commits []object.Hash) backend.Cancellation {
+	if len(commits) == 0 {
+		return backend.CancellationConfirmed
+	}
 	return map[mergequeue.Cancellation]backend.Cancellation{
 		mergequeue.HeadMoved: backend.CancellationOvertaken, mergequeue.Confirmed: backend.CancellationConfirmed,
 	}[s.queue.Cancel(ctx, commits)]

@@ -114,8 +114,9 @@ func (s *server) measureWindow(now func() time.Time) func() {
 func (r *Reader) readBatch(ctx context.Context, index, stage int, b batch) error {
 	s, first := r.servers[index], b.extents[0]
 	var consumeErr error
+	var filePath string
 	// The listing of a directory is long, and the slice is more likely to be on the other server.
-	options := packstore.ReadOptions{Cache: &s.ranges, SkipsListing: stage != stageWithinSlice}
+	options := packstore.ReadOptions{Cache: &s.ranges, SkipsListing: stage != stageWithinSlice, OnRead: func(path string) { filePath = path }}
 	_, err := s.GetPacks().ReadRangeWithOptions(ctx, first.Address, first.Offset, b.end-b.start, options, func(data []byte) (corruption error) {
 		for _, extent := range b.extents {
 			if extent.IsRead {
@@ -127,7 +128,7 @@ func (r *Reader) readBatch(ctx context.Context, index, stage int, b batch) error
 				return nil
 			}
 			extent.IsRead, extent.attempts[index].corruption, corruption = err == nil, err, cmp.Or(corruption, err)
-			if extent.IsRead {
+			if extent.attempts[index].filePath = filePath; extent.IsRead {
 				r.session.Config.Environment.OnProgress(extent.Length, 0)
 			}
 		}

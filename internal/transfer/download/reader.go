@@ -164,7 +164,9 @@ type Extent struct {
 	attempts [2]struct {
 		// isExhausted is set if every file that could hold the extent has been read.
 		isExhausted bool
-		corruption  error
+		// corruption is the result of Consume for the bytes of filePath.
+		corruption error
+		filePath   string
 	}
 }
 
@@ -228,7 +230,7 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 	for _, extent := range pending {
 		for index, s := range r.servers {
 			if err := extent.attempts[index].corruption; err != nil {
-				r.findings[s] = cmp.Or(r.findings[s], fmt.Errorf("pack %s is corrupt near offset %d: %w", extent.Address.Pack, extent.getStart(), err))
+				r.findings[s] = cmp.Or(r.findings[s], fmt.Errorf("%s is corrupt near offset %d of its pack: %w", extent.attempts[index].filePath, extent.getStart(), err))
 				r.corruptions = append(r.corruptions, replica.Corruption{URL: s.URL, Address: extent.Address})
 			}
 		}

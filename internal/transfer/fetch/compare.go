@@ -29,8 +29,10 @@ func (r *reading) compareHeads(ctx context.Context, expected []backend.Head) (re
 		return result, err
 	}
 	for usable := r.ListUsable(); len(usable) > 0; usable = r.ListUsable() {
-		result = comparison{}
-		if err = r.combineRefs(ctx, usable, &result); err == nil {
+		if result, err = (comparison{}), nil; !r.skipsServerComparison {
+			err = r.combineRefs(ctx, usable, &result)
+		}
+		if err == nil {
 			err = r.findMissingHeads(ctx, usable, expected, &result)
 		}
 		if len(r.ListUsable()) == len(usable) || errors.Is(err, replica.ErrChanged) {
@@ -40,13 +42,12 @@ func (r *reading) compareHeads(ctx context.Context, expected []backend.Head) (re
 	return result, r.GetFailure(ctx)
 }
 
-// containsHead is History.Contains for the ref of head on m.
-func (r *reading) containsHead(ctx context.Context, m *replica.Member, head backend.Head, generation int64) (bool, error) {
-	isContained, err := r.history.Contains(ctx, m, r.refs[m][head.Name], head.Commit, generation)
+// excludeIfCorrupt makes m unusable if err says that its history has no intact copy.
+func excludeIfCorrupt(m *replica.Member, err error) error {
 	if errors.Is(err, failure.ErrCorrupt) {
 		m.SetError(err)
 	}
-	return isContained, err
+	return err
 }
 
 func (r *reading) combineRefs(ctx context.Context, usable []*replica.Member, result *comparison) error {
@@ -76,11 +77,11 @@ func (r *reading) combineRefs(ctx context.Context, usable []*replica.Member, res
 			newer, older = older, newer
 		}
 		move := r.refs[older][ref.Name].GetMove()
-		isContained, err := r.containsHead(ctx, newer, backend.Head{Name: ref.Name, Commit: move.Head}, move.Generation)
+		isContained, err := r.history.IsAhead(ctx, newer, r.refs[newer][ref.Name], move)
 		if isContained {
 			ref.Head, ref.SplitHead, result.common[index] = r.refs[newer][ref.Name].GetMove().Head, object.Hash{}, move.Head
 		}
-		return err
+		return excludeIfCorrupt(newer, err)
 	})
 }
 
@@ -107,8 +108,8 @@ func (r *reading) findMissingHeads(ctx context.Context, usable []*replica.Member
 		isContained := false
 		for position, m := range usable {
 			if position == 0 || !r.hasOneHead(usable, heads[index].Name) {
-				if isContained, err = r.containsHead(ctx, m, heads[index], 0); err != nil {
-					return err
+				if isContained, err = r.history.Contains(ctx, m, r.refs[m][heads[index].Name], heads[index].Commit, 0); err != nil {
+					return excludeIfCorrupt(m, err)
 				}
 			}
 			if isContained {

@@ -45,7 +45,7 @@ func TestCostsDoNotFollowTheFleet(t *testing.T) {
 	counters, _ := f.updateIndexes(indexer.Options{})
 	t.Logf("bytes for each push to index it on both servers: %d", counters.IndexBytes/int64(getFleetSize()))
 	counters, _ = f.updateIndexes(indexer.Options{})
-	expectAtMost(t, "bytes of an update of both indexes with nothing to do", counters.IndexBytes, 10<<10+32*int64(getFleetSize()))
+	expectAtMost(t, "bytes of an update of both indexes with nothing to do", counters.IndexBytes, 10<<10)
 
 	analyst, lab := f.newClone(true), f.newClone(true)
 	analyst.mustFetch("*")

@@ -37,6 +37,8 @@ type reading struct {
 	refs     replica.Refs
 	// history downloads the commits that a comparison needs, and stores none.
 	history *History
+	// skipsServerComparison makes compareHeads find only the missing heads.
+	skipsServerComparison bool
 }
 
 // readRefs runs an operation that reads the selected refs, and then calls use.
@@ -76,6 +78,9 @@ func getHashes(heads []download.Target) []object.Hash {
 // Fetch implements backend.Fetcher. It records the moves that it returns as seen, so that a push can link to their slices.
 func (c Client) Fetch(ctx context.Context, patterns backend.Patterns, expected []backend.Head) (result backend.FetchResult, err error) {
 	err = c.readRefs(ctx, patterns, func(ctx context.Context, r *reading) error {
+		if err := r.syncProvisionalTags(ctx); err != nil {
+			return err
+		}
 		if err := r.storeUsableHeads(ctx); err != nil {
 			return err
 		}

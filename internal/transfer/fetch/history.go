@@ -46,6 +46,15 @@ func (h *History) Close() { h.overlay.Close() }
 // Contains reports whether the head of record, which is on m, is commit or descends from it. generation is that of commit, or 0.
 // A tag contains only its own commit.
 func (h *History) Contains(ctx context.Context, m *replica.Member, record replica.Record, commit object.Hash, generation int64) (bool, error) {
+	return h.contains(ctx, m, record, commit, generation, false)
+}
+
+// IsAhead is Contains for the head of the other server. It fails with failure.ErrCorrupt if commits that only m has are unreadable.
+func (h *History) IsAhead(ctx context.Context, m *replica.Member, record replica.Record, other commitlog.Move) (bool, error) {
+	return h.contains(ctx, m, record, other.Head, other.Generation, true)
+}
+
+func (h *History) contains(ctx context.Context, m *replica.Member, record replica.Record, commit object.Hash, generation int64, needsMirrored bool) (bool, error) {
 	head := record.GetMove()
 	if head.Head == commit || head.Head.IsZero() || record.Ref.IsTag {
 		return head.Head == commit || (backend.Head{Name: record.Name, Commit: commit}).IsEmptiedTag(), nil
@@ -57,20 +66,21 @@ func (h *History) Contains(ctx context.Context, m *replica.Member, record replic
 	if decoded, err := object.ReadCommit(ctx, h.overlay, commit); err == nil {
 		generation = decoded.Generation
 	}
-	if hasReplaced(ctx, m, record, commit, generation) {
+	if hasReplaced(ctx, m, record, commit, generation, needsMirrored) {
 		return true, nil
 	}
 	return remote.IsAncestor(ctx, commit, head.Head)
 }
 
 // hasReplaced reports whether consecutive pushes in record lead from commit to its head. A push is a fast-forward, so that
-// shows the ancestry without the commits in between, which may be those of a whole fleet.
-func hasReplaced(ctx context.Context, m *replica.Member, record replica.Record, commit object.Hash, generation int64) (found bool) {
+// shows the ancestry without the commits in between, which may be those of a whole fleet. With needsMirrored, both servers must
+// have acknowledged the slice of each push.
+func hasReplaced(ctx context.Context, m *replica.Member, record replica.Record, commit object.Hash, generation int64, needsMirrored bool) (found bool) {
 	_ = m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { // After a failure, the commits decide.
 		expected, count := slice.Abbreviate(record.GetMove().Head), 0
 		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
 			if count++; err != nil || slice.Abbreviate(move.Head) != expected || move.Kind != commitlog.MovePush ||
-				move.Generation <= generation || (generation == 0 && count > maxBlindMoveCount) {
+				move.Generation <= generation || (needsMirrored && !move.IsMirrored) || (generation == 0 && count > maxBlindMoveCount) {
 				break
 			}
 			if expected = move.Previous; expected == slice.Abbreviate(commit) {

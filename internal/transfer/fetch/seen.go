@@ -174,6 +174,7 @@ func (c Client) ListLostHeads(ctx context.Context, expected []backend.Head) (los
 	}
 	err = s.ContinueOperation(ctx, func(ctx context.Context) error {
 		return c.readRefsOnce(ctx, names, func(ctx context.Context, r *reading) error {
+			r.skipsServerComparison = true
 			compared, err := r.compareHeads(ctx, expected)
 			if lost = compared.missing; err != nil || len(lost) == 0 {
 				return err

@@ -46,6 +46,8 @@ type update struct {
 	races *replica.Retry
 	// sliceLimit bounds the next batch. It starts low, so that a slow link completes one.
 	sliceLimit int
+	// lastSliceCount is that of the update's last batch. An empty batch follows a long one, as every update reads the last for its progress.
+	lastSliceCount int
 }
 
 // Update adds the slices that the accepted moves of m reach to its object index, repairs the gaps of that, and does the merges that are
@@ -144,7 +146,7 @@ func (u *update) extendIndex(ctx context.Context) (hasWorked bool, err error) {
 		}
 	}
 	entries, err := u.planBatch(ctx, &batch)
-	if err != nil || (len(batch.Slices) == 0 && reflect.DeepEqual(batch.Progress, previous)) {
+	if err != nil || (len(batch.Slices) == 0 && reflect.DeepEqual(batch.Progress, previous) && u.lastSliceCount <= firstSliceLimit) {
 		u.hasReadFeeds = true
 		return false, err
 	}
@@ -161,7 +163,7 @@ func (u *update) extendIndex(ctx context.Context) (hasWorked bool, err error) {
 		}
 		return true, u.races.WaitAfterRace(ctx)
 	}
-	u.hasReadFeeds, u.races = true, nil
+	u.hasReadFeeds, u.races, u.lastSliceCount = true, nil, len(batch.Slices)
 	return true, u.index.Add(ctx, cursor, accepted.End, entries)
 }
 

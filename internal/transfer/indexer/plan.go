@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// A batch has up to firstSliceLimit slices, and each further one of an update four times as many, up to maxSliceLimit. Every update reads
-	// the last batch for its progress, at 27 bytes a slice.
+	// A batch has up to firstSliceLimit slices, and each further one of an update four times as many, up to maxSliceLimit.
 	firstSliceLimit = 64
 	maxSliceLimit   = 8 << 10
 	// entriesPerSlice, times that limit, bounds the objects of a batch. So does maxEntryCount, which takes about 50 MiB.

@@ -7,6 +7,7 @@
 package offers
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -60,8 +61,11 @@ type Sync struct {
 	fileName string
 
 	queues map[*replica.Member]*queue
-	// previous is what this clone's last sync of the branch has stored.
-	previous storedState
+	// previous is what this clone's last sync of the branch has stored, and stored is what the next one will read.
+	previous, stored storedState
+	encodedState     []byte
+	// isSaved is set once a server has the clone's branch, so that earlier offers can publish nothing new.
+	isSaved bool
 	// hasFetched is set by Fetch. isShared is set once the branch has shown another writer, and isCrowded once a race is likely.
 	hasFetched, isShared, isCrowded bool
 
@@ -79,12 +83,14 @@ type Sync struct {
 
 var _ backend.BranchSync = (*Sync)(nil)
 
-// storedState is a clone's hint about the other syncs of a branch.
+// storedState is what a clone remembers of the syncs of a branch. It gets no fsync.
 type storedState struct {
-	// Size is that of the offers file on the first server.
-	Size int64
+	// Sizes are those of the offers files, in commit order.
+	Sizes [2]int64
 	// WasCrowded is set if the last sync that made an offer has met several others.
 	WasCrowded bool
+	// Offers may be pending although their syncs have ended, as after a kill.
+	Offers []storedOffer `json:",omitempty"`
 }
 
 type sentOffer struct {
@@ -105,7 +111,8 @@ func New(session *replica.Session, pusher *push.Pusher, name string, mergeRules 
 	if stored, err := session.Config.Files.ReadFile(s.getStateName()); err == nil {
 		_ = json.Unmarshal(stored, &s.previous) // a wrong state only costs time
 	}
-	s.isCrowded = s.previous.WasCrowded
+	s.isCrowded, s.stored = s.previous.WasCrowded, s.previous
+	s.encodedState, _ = json.Marshal(s.previous) // no field can fail
 	return s
 }
 
@@ -139,27 +146,30 @@ func (s *Sync) HasMovedTo(commit object.Hash) bool {
 	return !s.hasCachedRecord(s.session.ListUsable(), func(record replica.Record) bool { return record.GetMove().Head != commit })
 }
 
-// Fetch implements backend.BranchSync. It reads the end of the offers file beside the fetch, if the clone knows where that is.
+// Fetch implements backend.BranchSync. It reads the end of each offers file beside the fetch, if the clone knows where that is.
 func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) error {
 	readContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var reads sync.WaitGroup
-	var host *replica.Member
-	var opened *queue
-	if index := slices.IndexFunc(s.session.Members, func(m *replica.Member) bool { return m.GetIndex() == 0 }); index >= 0 && !s.hasFetched {
-		host = s.session.Members[index]
-		reads.Go(func() {
-			if q, err := openQueue(readContext, host, s.fileName); err == nil && (q.initialSize == s.previous.Size || s.updateQueue(readContext, q, nil) == nil) {
-				opened = q
-			}
-		})
+	opened := make([]*queue, len(s.session.Members))
+	for position, m := range s.session.Members {
+		if index := m.GetIndex(); index >= 0 && !s.hasFetched {
+			reads.Go(func() {
+				if q, err := openQueue(readContext, m, s.fileName); err == nil && (q.initialSize == s.previous.Sizes[index] || s.updateQueue(readContext, q, nil) == nil) {
+					opened[position] = q
+				}
+			})
+		}
 	}
 	err := fetch(ctx)
 	// Those requests take fewer round trips than a fetch, so they are complete unless their server has stalled.
 	cancel()
-	if reads.Wait(); opened != nil && opened.path == host.GetPath(s.fileName) {
-		s.queues[host] = opened
-		s.isCrowded = s.isCrowded || opened.initialSize > s.previous.Size+crowdedGrowth || len(opened.listPending(getScope(s.session.GetSnapshot()))) > 0
+	reads.Wait()
+	for _, q := range opened {
+		if q != nil && q.path == q.member.GetPath(s.fileName) && q.member.GetIndex() >= 0 {
+			s.queues[q.member] = q
+			s.isCrowded = s.isCrowded || q.initialSize > s.previous.Sizes[q.member.GetIndex()]+crowdedGrowth || len(q.listPending(getScope(s.session.GetSnapshot()))) > 0
+		}
 	}
 	s.hasFetched = true
 	s.isShared = s.isShared || s.isCrowded || s.hasCachedRecord(s.session.ListUsable(), func(record replica.Record) bool { return record.Name != "" && !record.IsOwn })
@@ -194,7 +204,8 @@ func (s *Sync) ConfirmSaved(_ context.Context, commit object.Hash) bool {
 }
 
 // Push implements backend.BranchSync.
-func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (backend.PushResult, error) {
+func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (pushed backend.PushResult, _ error) {
+	defer func() { s.isSaved = s.isSaved || pushed.Status.IsAccepted() }()
 	head, mayOffer := request.Heads[0], request.MayOffer
 	if receipt := s.merged; receipt != nil && !mayOffer && head.Commit == s.upload.Head && len(replica.ListCorruptions(s.session.Config)) == 0 {
 		if result, err := s.acceptReceipt(ctx, head, receipt); result.Status != "" {
@@ -207,6 +218,12 @@ func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (backend.P
 		s.session.State.CommonHeads[s.name] = head.Commit
 	}
 	request.MayOffer, s.merged = false, nil
+	// A server whose head cannot be fetched still answers, so its refusal must keep the branch from diverging.
+	for _, m := range s.session.Members {
+		if m.HasFailed() && errors.Is(m.GetError(), failure.ErrCorrupt) && !m.HasSyncFailure() {
+			m.ClearError()
+		}
+	}
 	plain := push.Request{PushRequest: request, SkipsFailed: s.isShared}
 	if s.isShared {
 		s.startProbe(ctx)
@@ -253,11 +270,10 @@ func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (backend.P
 func (s *Sync) newOfferCheck() (replica.Step, func() bool) {
 	var hasNewItems atomic.Bool
 	return func(ctx context.Context, m *replica.Member) error {
-		if m.GetIndex() != 0 {
-			return nil
-		}
 		q, err := openQueue(ctx, m, s.fileName)
-		hasNewItems.Store(q.initialSize != s.previous.Size)
+		if index := m.GetIndex(); index >= 0 && err == nil && q.initialSize != s.previous.Sizes[index] {
+			hasNewItems.Store(true)
+		}
 		return err
 	}, func() bool { return !hasNewItems.Load() }
 }
@@ -278,9 +294,29 @@ func (s *Sync) acceptReceipt(ctx context.Context, head backend.Head, receipt *co
 	return backend.PushResult{Status: backend.Partial}, partial
 }
 
-// sendOffer offers s.upload on the first server that answers, and reports whether it may have done so.
+// listHosts returns the usable servers in the order in which their offers files are tried. A sync that reaches only the second server
+// would lose every race against those that use the first one's file. So they join its queue, unless a sync that reaches only the first
+// has waited longer.
+func (s *Sync) listHosts() []*replica.Member {
+	hosts, oldestTimes := s.session.ListUsable(), [2]int64{math.MaxInt64, math.MaxInt64}
+	for index, m := range hosts {
+		if q := s.queues[m]; q != nil {
+			for _, o := range q.listPending(s.scope) {
+				if !o.Servers[1-index] {
+					oldestTimes[index] = min(oldestTimes[index], o.UnixTime)
+				}
+			}
+		}
+	}
+	if oldestTimes[1] < oldestTimes[0] {
+		slices.Reverse(hosts)
+	}
+	return hosts
+}
+
+// sendOffer offers s.upload on the first host that answers, and reports whether it may have done so.
 func (s *Sync) sendOffer(ctx context.Context) bool {
-	for _, m := range s.session.ListUsable() {
+	for _, m := range s.listHosts() {
 		if q := s.queues[m]; q == nil || q.path != m.GetPath(s.fileName) {
 			if s.session.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) (err error) {
 				s.queues[m], err = openQueue(ctx, m, s.fileName)
@@ -297,6 +333,8 @@ func (s *Sync) sendOffer(ctx context.Context) bool {
 			UnixTime: max(0, now), RoundTripMilliseconds: m.Client.GetTiming().GetRoundTripTime().Milliseconds(),
 		}
 		s.sent = append(s.sent, sentOffer{s.queues[m], item.ID})
+		s.stored.Offers = append(slices.Clone(s.stored.Offers), storedOffer{s.queues[m].path, s.queues[m].extent.GetEnd(), item.ID})
+		s.saveState()
 		// After a lost reply, the next read shows whether the offer has arrived.
 		if err := s.sendItem(ctx, s.queues[m], &item); !reliable.IsDefinite(err) && m.GetError() == nil {
 			return true
@@ -370,50 +408,6 @@ func (s *Sync) WaitForMerge(ctx context.Context, commit object.Hash) (isMerged b
 	}
 }
 
-// CancelOffers implements backend.BranchSync. It withdraws every offer of this sync.
-func (s *Sync) CancelOffers(ctx context.Context, _ []object.Hash) backend.Cancellation {
-	idsByQueue, queues := map[*queue][]codec.ID{}, []*queue{}
-	for _, sent := range s.sent {
-		if idsByQueue[sent.queue] = append(idsByQueue[sent.queue], sent.id); !slices.Contains(queues, sent.queue) {
-			queues = append(queues, sent.queue)
-		}
-	}
-	result := backend.CancellationConfirmed
-	for _, q := range queues {
-		result = min(result, s.cancelIn(ctx, q, idsByQueue[q]))
-	}
-	return result
-}
-
-func (s *Sync) cancelIn(ctx context.Context, q *queue, ids []codec.ID) backend.Cancellation {
-	// A leader reads nothing before an offer, so only a cancellation after the offer counts.
-	isOpen := func(id codec.ID) bool { return q.byID[id] == nil || !q.byID[id].isCancelled }
-	for attemptCount := 0; attemptCount == 0 || slices.ContainsFunc(ids, isOpen); attemptCount++ {
-		if attemptCount == 3 || q.member.HasFailed() {
-			return backend.CancellationUnconfirmed
-		}
-		if s.sendItem(ctx, q, &commitlog.Item{Kind: commitlog.ItemCancellation, ID: q.member.GenerateID(), Offers: ids}) != nil {
-			q.reset(q.extent.Offset) // it may not be durable
-		}
-	}
-	for deadline := time.Now().Add(2 * getTakeoverDelay(q.member)); ; {
-		var isClaimed, isMerged bool
-		for _, id := range ids {
-			o := q.byID[id]
-			isClaimed = isClaimed || o == nil || o.isDoubtful || slices.ContainsFunc(o.claims, func(claim codec.ID) bool { return q.claims[claim] })
-			isMerged = isMerged || (o != nil && o.receipt != nil && o.Head == s.upload.Head)
-		}
-		switch {
-		case isMerged:
-			return backend.CancellationOvertaken
-		case !isClaimed:
-			return backend.CancellationConfirmed
-		case time.Now().After(deadline) || reliable.Sleep(ctx, minPollInterval) != nil || s.sendItem(ctx, q, nil) != nil:
-			return backend.CancellationUnconfirmed
-		}
-	}
-}
-
 // startProbe sets hasServerReturned once a server that the pushes skip accepts a write. A sync starts at most one probe.
 func (s *Sync) startProbe(ctx context.Context) {
 	for _, m := range s.session.Members {
@@ -439,18 +433,29 @@ func (s *Sync) Close() {
 		s.stopProbe()
 	}
 	s.tasks.Wait()
-	next := s.previous
 	for m, q := range s.queues {
 		// While an offer is pending, the next sync must look at the file again.
-		if m.GetIndex() == 0 && len(q.listPending(getScope(s.session.GetSnapshot()))) == 0 {
-			next.Size = max(q.initialSize, q.extent.GetEnd())
+		if m.GetIndex() >= 0 && len(q.listPending(getScope(s.session.GetSnapshot()))) == 0 {
+			s.stored.Sizes[m.GetIndex()] = max(q.initialSize, q.extent.GetEnd())
 		}
 	}
 	if len(s.sent) > 0 {
 		const minCrowdCount = 3
-		next.WasCrowded = s.sent[len(s.sent)-1].queue.newOfferCount >= minCrowdCount
+		s.stored.WasCrowded = s.sent[len(s.sent)-1].queue.newOfferCount >= minCrowdCount
 	}
-	if encoded, _ := json.Marshal(next); next != s.previous {
-		_ = s.session.Config.Files.WriteFile(s.getStateName(), encoded, false) // a wrong state only costs time
+	s.forgetOffers(func(stored storedOffer) bool {
+		return s.isSaved || slices.ContainsFunc(s.sent, func(sent sentOffer) bool {
+			o := sent.queue.byID[stored.ID]
+			return o != nil && (o.receipt != nil || (o.isCancelled && len(o.claims) == 0))
+		})
+	})
+	s.saveState()
+}
+
+// saveState ignores a failure, since a clone whose disk fails must still be able to sync.
+func (s *Sync) saveState() {
+	s.stored.Offers = s.stored.Offers[max(0, len(s.stored.Offers)-maxStoredOfferCount):]
+	if encoded, _ := json.Marshal(s.stored); !bytes.Equal(encoded, s.encodedState) && s.session.Config.Files.WriteFile(s.getStateName(), encoded, false) == nil {
+		s.encodedState = encoded
 	}
 }

@@ -80,6 +80,7 @@ func (a *attempt) checkSlices(ctx context.Context, s *server) error {
 		if absent, err := catchup.ReadAbsent(ctx, s.Member); err != nil || absent.HasSlice(address) {
 			return err
 		}
-		return s.ReportLoss(commitlog.StaleLoss, "%s is missing or incomplete", address)
+		return s.ReportLoss(commitlog.StaleLoss, "%s is missing or incomplete in %s, and has no other file", address,
+			s.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
 	})
 }

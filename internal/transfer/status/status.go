@@ -125,7 +125,7 @@ func (r Reporter) compareRefs(ctx context.Context, refs replica.Refs, statuses [
 		older, newer := refs[members[olderIndex]][name].GetMove(), members[1-olderIndex]
 		isBehind := older.Head.IsZero()
 		if !isBehind {
-			isBehind, err = history.Contains(ctx, newer, refs[newer][name], older.Head, older.Generation)
+			isBehind, err = history.IsAhead(ctx, newer, refs[newer][name], older)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
