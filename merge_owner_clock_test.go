@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -15,7 +15,7 @@ func TestExclusionKnowsTheOwnerAlthoughAClockIsBehind(t *testing.T) {
 	lab17 := servers.CloneFrom()
 	SaveNewCommit(t, lab17, "base")
 	lab18, analyst := servers.CloneFrom(), servers.CloneFrom()
-	AdjustEnvironment(&GetOptions(lab18).Remote, func(environment *remote.Environment) {
+	AdjustEnvironment(&GetOptions(lab18).Remote, func(environment *backend.Environment) {
 		environment.Now = func() time.Time { return time.Now().Add(-time.Hour) }
 	})
 	MustSucceed(SwitchTo(ctx, lab17, "lab/17"))

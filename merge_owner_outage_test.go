@@ -242,7 +242,7 @@ func TestOwnerIsKnownAfterTheAcceptedLossOfAnotherBranchsHead(t *testing.T) {
 			}
 		}
 	}
-	ExpectRepair(t, analyst, bkv.RepairOptions{AcceptLoss: true}, nil)
+	MustReturn(analyst.Repair(ctx, bkv.RepairOptions{AcceptLoss: true})) // no disk was replaced, so this needs no admission
 	SaveNewCommit(t, lab18, "run")
 
 	MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{}))

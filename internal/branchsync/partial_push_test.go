@@ -2,6 +2,7 @@ package branchsync_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -13,18 +14,31 @@ func TestSyncThatHasMovedTheBranchOnOneServerIsPartialIfItsMergeFails(t *testing
 	for name, expectedErr := range map[string]error{"conflict": bkv.ErrConflict, "fast-forward only": bkv.ErrInvalid} {
 		t.Run(name, func(t *testing.T) {
 			RunOnLinks(t, func(t *testing.T, r *Remote) {
-				owner := r.CloneThrough(NewFastLink())
+				// The colleague moves the branch on the second server just before the owner's entry arrives there.
+				var colleague *bkv.Repository
+				var isArmed, hasRaced atomic.Bool
+				raced := make(chan struct{})
+				owner := r.WithLinks(NewFastLink()).WithAppendHook(1, func(path string, data []byte) error {
+					if isArmed.Load() && IsEntryAppend(path, data) {
+						if !hasRaced.Swap(true) {
+							ExpectPush(t, colleague, bkv.PushPartial, bkv.ErrPartial)
+							close(raced)
+						}
+						<-raced
+					}
+					return nil
+				}).OpenClone(false)
 				PushCommits(t, owner, "base", 2, 1)
 				isDown := false
-				colleague := r.WithLinks(NewFastLink()).WithRequestErrors(0, func(transport.Request) error {
+				colleague = r.WithLinks(NewFastLink()).WithRequestErrors(0, func(transport.Request) error {
 					if isDown {
-						return transport.ErrNoConnection
+						return transport.ErrRejected
 					}
 					return nil
 				}).OpenClone(false)
 				isDown = true
 				CommitKey(t, colleague, "gain", "2")
-				ExpectPush(t, colleague, bkv.PushPartial, bkv.ErrPartial)
+				isArmed.Store(true)
 
 				commit := CommitKey(t, owner, "gain", "9")
 				options := bkv.SyncOptions{Merge: bkv.MergeOptions{FastForwardOnly: errors.Is(expectedErr, bkv.ErrInvalid)}}

@@ -92,6 +92,9 @@ func readParents(ctx context.Context, session *replica.Session, m *replica.Membe
 // decodeCommits decodes data, which is the slice at address up to the end of its commits.
 func decodeCommits(address slice.Address, data []byte) (*slice.Header, map[object.Hash]*object.Commit, error) {
 	header, err := slice.DecodeHeader(address, data)
+	if err == nil {
+		err = header.VerifyCommits(address, data)
+	}
 	commits := map[object.Hash]*object.Commit{}
 	for records := data[address.GetRecordsOffset():]; err == nil && len(records) > 0; {
 		var record, body []byte

@@ -120,7 +120,7 @@ func (t *task) reassemble(ctx context.Context, members []*replica.Member, addres
 	extents := make([]*download.Extent, len(entries))
 	for index, entry := range entries {
 		extents[index] = newExtent(start+entry.Offset, int64(entry.Length), func(record []byte) error {
-			if hash, base := pack.IdentifyRecord(record); hash != entry.Hash || base != entry.Base {
+			if !header.MatchesEntry(entry, record) {
 				return failure.ErrCorrupt
 			}
 			return nil

@@ -7,13 +7,12 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/push"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// An earlier command has committed the upload on the first server only, in entries that move no ref and have no flag.
+// An earlier command has left the upload on the first server only, where no move names it.
 func TestLazyCloneCanPushAfterPullingAnUploadOfAnEarlierCommand(t *testing.T) {
 	for _, course := range []string{"refused push", "offer"} {
 		t.Run(course, func(t *testing.T) {
@@ -28,13 +27,15 @@ func TestLazyCloneCanPushAfterPullingAnUploadOfAnEarlierCommand(t *testing.T) {
 				return nil
 			}).OpenClone(false)
 			lazy := pair.OpenClone(true)
-			head := remote.Head{Name: "heads/main", Commit: CommitRandomValues(t, writer, "unsaved", 4, UnsavedValueSize)}
+			head := backend.Head{Name: "heads/main", Commit: CommitRandomValues(t, writer, "unsaved", 4, UnsavedValueSize)}
 			isArmed.Store(true)
 			SaveNewCommit(t, other, "rival")
 			if course == "offer" {
-				session := MustReturn(OpenSession(writer, "origin"))
+				session := MustReturn(OpenBackend(writer, "origin"))
 				defer session.Close()
-				if _, err := push.Run(ctx, session, push.Request{Heads: []remote.Head{head}, Mode: push.Mergeable}); !errors.Is(err, bkv.ErrRefused) {
+				branchSync := session.BeginSync(head.Name, nil)
+				defer branchSync.Close()
+				if _, err := branchSync.Push(ctx, backend.PushRequest{Heads: []backend.Head{head}, MayOffer: true}); !errors.Is(err, bkv.ErrRefused) {
 					t.Fatalf("the offer returned %v, expected ErrRefused", err)
 				}
 			} else {

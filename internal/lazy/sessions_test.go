@@ -5,8 +5,9 @@ import (
 	"maps"
 	"testing"
 
+	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/legacy"
+	"github.com/cuvela/bkv/internal/backend/format3"
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/store"
@@ -43,13 +44,14 @@ func TestChangeOfURLsClosesTheDownloadSessions(t *testing.T) {
 		IsLazy:      func() bool { return true },
 		ListRemotes: func() ([]lazy.Remote, error) { return []lazy.Remote{{Name: "origin", URLs: urls}}, nil },
 		OpenSession: func(string) (backend.Session, error) {
-			return legacy.Protocol{}.Open(backend.Config{URLs: urls, Environment: environment})
+			return format3.Protocol{}.Open(backend.Config{URLs: urls, Environment: environment})
 		},
 	})
 	for range 5 {
 		urls = []string{t.TempDir()}
+		transporttest.MustSucceed(t, bkv.InitRemoteWithFormat(t.Context(), urls, format3.Version, bkv.RemoteOptions{}))
 		if _, _, err := objects.Read(t.Context(), object.Hash{1}); !errors.Is(err, object.ErrMissing) {
-			t.Fatalf("Read from an empty directory = %v, expected %v", err, object.ErrMissing)
+			t.Fatalf("Read from an empty remote = %v, expected %v", err, object.ErrMissing)
 		}
 		if !maps.Equal(isOpen, map[string]bool{urls[0]: true}) {
 			t.Fatalf("the open transports are %v, expected only that of %s", isOpen, urls[0])

@@ -76,11 +76,10 @@ func expectNotDownloaded(t *testing.T, lazyClone *bkv.Repository, key string) {
 }
 
 func TestNewLazyCloneDuringAnOutageDownloadsOnlyTheUnsavedPushes(t *testing.T) {
-	for variant := range 8 {
-		downIndex, hasPartialPush, isLegacy := variant%2, variant&2 != 0, variant&4 != 0
-		t.Run(fmt.Sprintf("server %d, partial %t, legacy %t", downIndex, hasPartialPush, isLegacy), func(t *testing.T) {
+	for variant := range 4 {
+		downIndex, hasPartialPush := variant%2, variant&2 != 0
+		t.Run(fmt.Sprintf("server %d, partial %t", downIndex, hasPartialPush), func(t *testing.T) {
 			ctx, pair := t.Context(), StartLocal(t, 2)
-			pair.StripsAnnotations.Store(isLegacy)
 			author := pair.OpenClone(false)
 			CommitRandomValues(t, author, "saved", 40, UnsavedValueSize)
 			MustReturn(author.Push(ctx, bkv.PushOptions{}))

@@ -10,16 +10,17 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
+// A step is due after every pushesPerStep pushes, whose notes add stepLagBytes to the lag of the index.
+const pushesPerStep, stepLagBytes = 16, 16 * commitlog.NoteSize
+
 func TestLongPushLeavesMaintenanceToTheBackground(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
-		AdjustEnvironment(&r.Options.Remote, func(environment *remote.Environment) {
-			environment.Sizes.CheckpointInterval = 500
-		})
 		lab := r.CloneThrough(&Link{BytesPerSecond: 125_000, RoundTripTime: 40 * time.Millisecond})
 		startCount := 0
 		GetOptions(lab).Remote.StartUpkeep = func(string, string, time.Duration) error {
@@ -37,17 +38,17 @@ func TestLongPushLeavesMaintenanceToTheBackground(t *testing.T) {
 // The fixture's StartUpkeep starts nothing, like a container that kills the detached process.
 func TestOverdueMaintenanceRunsInThePush(t *testing.T) {
 	t.Parallel()
-	const maxLagBytes = 4 * remote.DefaultCheckpointInterval
+	const maxLagBytes = 4 * stepLagBytes
 	lab := StartOnHTTP(t, 2).CloneFrom()
 	var highestLagBytes int64
 	for index := range 100 {
 		CommitRandomValues(t, lab, fmt.Sprint("push", index), 1, 10)
 		ExpectPush(t, lab, bkv.PushSaved, nil)
 		for _, status := range MustReturn(lab.GetRemoteStatus(t.Context(), "")) {
-			if status.CheckpointLagBytes > maxLagBytes || status.IndexLagBytes > maxLagBytes {
+			if status.IndexLagBytes > maxLagBytes {
 				t.Fatalf("after push %d, status = %+v; expected lags of at most %d bytes", index, status, maxLagBytes)
 			}
-			highestLagBytes = max(highestLagBytes, min(status.CheckpointLagBytes, status.IndexLagBytes))
+			highestLagBytes = max(highestLagBytes, status.IndexLagBytes)
 		}
 	}
 	if highestLagBytes < maxLagBytes/4 {
@@ -55,7 +56,7 @@ func TestOverdueMaintenanceRunsInThePush(t *testing.T) {
 	}
 }
 
-// stallingTransport never answers the write of a checkpoint.
+// stallingTransport never answers the write of a file of the object index.
 type stallingTransport struct {
 	transport.Transport
 	onStall func()
@@ -64,14 +65,14 @@ type stallingTransport struct {
 }
 
 func (s stallingTransport) Delete(ctx context.Context, path string) error {
-	if strings.HasPrefix(path, "buckets/lease-") {
+	if strings.Contains(path, "/buckets/lease-") {
 		s.hasReleased.Store(true)
 	}
 	return s.Transport.Delete(ctx, path)
 }
 
 func (s stallingTransport) Replace(ctx context.Context, path string, data []byte) error {
-	if !strings.HasPrefix(path, "buckets/checkpoint") {
+	if !strings.Contains(path, "/buckets/objects/") {
 		return s.Transport.Replace(ctx, path, data)
 	}
 	s.onStall()
@@ -87,9 +88,8 @@ func TestCloseCancelsBackgroundMaintenance(t *testing.T) {
 	var hasReleased atomic.Bool
 	var hasWarned atomic.Bool // a step that ran until its retry timeout would warn
 	options := bkv.Options{Remote: bkv.RemoteOptions{OnWarning: func(string) { hasWarned.Store(true) }}}
-	AdjustEnvironment(&options.Remote, func(environment *remote.Environment) {
+	AdjustEnvironment(&options.Remote, func(environment *backend.Environment) {
 		dial := environment.Dial
-		environment.Sizes.CheckpointInterval = 200
 		environment.Dial = func(url string, onReceive func(int)) (transport.Transport, error) {
 			server, err := dial(url, onReceive)
 			return stallingTransport{server, onStall, &hasReleased}, err
@@ -97,8 +97,7 @@ func TestCloseCancelsBackgroundMaintenance(t *testing.T) {
 	})
 	lab, _, err := bkv.Clone(t.Context(), servers.URLs, t.TempDir(), bkv.CloneOptions{Options: options})
 	MustSucceed(err)
-	CommitRandomValues(t, lab, "first", 1, 10)
-	ExpectPush(t, lab, bkv.PushSaved, nil)
+	PushCommits(t, lab, "first", pushesPerStep, 1)
 	<-stalled
 	MustSucceed(lab.Close())
 	if hasWarned.Load() {
@@ -111,20 +110,20 @@ func TestCloseCancelsBackgroundMaintenance(t *testing.T) {
 
 func TestPushAfterABurstLeavesMaintenanceToTheBackground(t *testing.T) {
 	t.Parallel()
-	servers := StartOnHTTP(t, 2)
-	lab := servers.CloneFrom()
-	for index := range 6 {
-		CommitRandomValues(t, lab, fmt.Sprint("burst", index), 1, 10)
-		ExpectPush(t, lab, bkv.PushSaved, nil)
+	servers := NewLocal(t, 2)
+	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+	for index := range 10 { // each clone requests one step, so the remote is then ten steps behind
+		PushCommits(t, servers.CloneFrom(), fmt.Sprint("burst", index), pushesPerStep, 1)
+	}
+	PushCommits(t, servers.CloneFrom(), "last", pushesPerStep-1, 1)
+	if lag := MustReturn(bkv.GetRemoteStatus(t.Context(), servers.URLs, servers.Options.Remote))[0].IndexLagBytes; lag < 10*stepLagBytes {
+		t.Fatalf("the lag is %d bytes, expected at least %d", lag, 10*stepLagBytes)
 	}
 	startCount := 0
 	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error {
 		startCount++
 		return nil
 	}
-	AdjustEnvironment(&servers.Options.Remote, func(environment *remote.Environment) {
-		environment.Sizes.CheckpointInterval = 200 // the remote is then about ten steps behind
-	})
 	next := servers.CloneFrom()
 	CommitRandomValues(t, next, "next", 1, 10)
 	ExpectPush(t, next, bkv.PushSaved, nil)

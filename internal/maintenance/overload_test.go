@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -28,35 +27,40 @@ func cloneLabs(t *testing.T, r *Remote, labCount int, roundTripTime time.Duratio
 	return labs
 }
 
-func TestCheckpointsContinueWhileEveryCloneIsAlwaysPushing(t *testing.T) {
+// Every step yields to the pushes, so no push may depend on one.
+func TestPushesStayCheapWhileEveryCloneIsAlwaysPushing(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
-		const pushCount, maxLagBytes = 60, 8 * remote.DefaultCheckpointInterval
+		const pushCount, maxCost = 60, 16 << 10
 		var pushes sync.WaitGroup
-		for _, lab := range cloneLabs(t, r, 4, 300*time.Millisecond) {
+		labs := cloneLabs(t, r, 4, 300*time.Millisecond)
+		for _, lab := range labs {
 			pushes.Go(func() {
 				for index := range pushCount {
 					CommitKey(t, lab, "key", fmt.Sprint(index))
-					ExpectPush(t, lab, bkv.PushSaved, nil)
-				}
-				for _, status := range MustReturn(lab.GetRemoteStatus(t.Context(), "")) {
-					if status.CheckpointLagBytes > maxLagBytes {
-						t.Errorf("CheckpointLagBytes = %d, expected at most %d", status.CheckpointLagBytes, maxLagBytes)
+					if cost := ExpectPush(t, lab, bkv.PushSaved, nil).IndexBytes; cost > maxCost {
+						t.Errorf("push %d reads %d bytes, expected at most %d", index, cost, maxCost)
 					}
 				}
 			})
 		}
 		pushes.Wait()
+		time.Sleep(5 * time.Minute)
+		for _, status := range MustReturn(labs[0].GetRemoteStatus(t.Context(), "")) {
+			if status.IndexLagBytes > 8*stepLagBytes {
+				t.Errorf("after the pushes IndexLagBytes = %d, expected at most %d", status.IndexLagBytes, 8*stepLagBytes)
+			}
+		}
 	})
 }
 
-// slowCheckpointTransport counts and delays the writes of checkpoint files.
-type slowCheckpointTransport struct {
+// slowIndexTransport counts and delays the writes of runs of the object index.
+type slowIndexTransport struct {
 	transport.Transport
 	writeCount *atomic.Int64
 }
 
-func (s slowCheckpointTransport) Replace(ctx context.Context, path string, data []byte) error {
-	if strings.HasPrefix(path, "buckets/checkpoint-") {
+func (s slowIndexTransport) Replace(ctx context.Context, path string, data []byte) error {
+	if strings.Contains(path, "/buckets/objects/") && !strings.HasSuffix(path, "manifest") {
 		if err := reliable.Sleep(ctx, 6*time.Second); err != nil {
 			return err
 		}
@@ -65,13 +69,13 @@ func (s slowCheckpointTransport) Replace(ctx context.Context, path string, data 
 	return s.Transport.Replace(ctx, path, data)
 }
 
-func TestSlowCheckpointIsNotRepeatedByLaterPushes(t *testing.T) {
+func TestSlowIndexUpdateIsNotRepeatedByLaterPushes(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		var writeCount atomic.Int64
 		labs := cloneLabs(t, r, 20, 40*time.Millisecond)
 		for _, lab := range labs {
 			WrapTransport(&GetOptions(lab).Remote, r.URLs[0], func(server transport.Transport) transport.Transport {
-				return slowCheckpointTransport{server, &writeCount}
+				return slowIndexTransport{server, &writeCount}
 			})
 		}
 		for index := range 120 {
@@ -79,10 +83,51 @@ func TestSlowCheckpointIsNotRepeatedByLaterPushes(t *testing.T) {
 			CommitKey(t, lab, "key", fmt.Sprint(index))
 			ExpectPush(t, lab, bkv.PushSaved, nil)
 		}
-		_, summary := r.ReplayRecord(0)
-		intervalCount := summary.Position.Offset / remote.DefaultCheckpointInterval
+		const intervalCount = 120 / pushesPerStep
 		if count := writeCount.Load(); count == 0 || count > intervalCount {
-			t.Errorf("%d checkpoints were written, expected 1 to %d", count, intervalCount)
+			t.Errorf("%d runs were written, expected 1 to %d", count, intervalCount)
+		}
+	})
+}
+
+// The labs share one slow link.
+func TestOverloadDoesNotRaiseTheCostOfEachPush(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		const labCount, roundCount, maxCost = 32, 3, 16 << 10
+		link := &Link{BytesPerSecond: 250_000, RoundTripTime: 40 * time.Millisecond}
+		r.Options.Remote.StartUpkeep = nil // maintenance runs in the background
+		var labs []*bkv.Repository
+		for index := range labCount {
+			labs = append(labs, r.CloneThrough(link))
+			CommitKey(t, labs[index], "first", fmt.Sprint(index))
+			MustSucceed(SwitchTo(t.Context(), labs[index], fmt.Sprint("lab/", index), "main"))
+		}
+		commitCount := 0
+		// measurePushes returns the bytes that one push reads, while each of active pushes roundCount times.
+		measurePushes := func(active []*bkv.Repository) int64 {
+			var byteCount atomic.Int64
+			firstValue := commitCount
+			commitCount += roundCount
+			var pushes sync.WaitGroup
+			for _, lab := range active {
+				pushes.Go(func() {
+					for round := range roundCount {
+						CommitKey(t, lab, "key", fmt.Sprint(firstValue+round))
+						byteCount.Add(ExpectPush(t, lab, bkv.PushSaved, nil).IndexBytes)
+					}
+				})
+			}
+			pushes.Wait()
+			return byteCount.Load() / int64(len(active)*roundCount)
+		}
+		if cost := measurePushes(labs); cost > maxCost {
+			t.Errorf("a push reads %d bytes under overload, expected at most %d", cost, maxCost)
+		}
+
+		measurePushes(labs[:1])
+		time.Sleep(time.Minute)
+		if cost := measurePushes(labs[:1]); cost > maxCost {
+			t.Errorf("a push reads %d bytes after the overload, expected at most %d", cost, maxCost)
 		}
 	})
 }

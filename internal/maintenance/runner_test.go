@@ -8,14 +8,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // transferStore is a Store whose locks are held while isLocked is set.
 type transferStore struct {
-	mirror.Files
+	backend.Files
 	isLocked atomic.Bool
 }
 

@@ -59,6 +59,9 @@ func (m *Member) iterateEntries(ctx context.Context, ref commitlog.RefID, last E
 		}
 		// No entry fits before one that starts in the first window.
 		for end, size := last.Start, firstSize; end > 0 && last.Start >= commitlog.WindowSize; end, size = end-size, min(4*size, maxScanSize) {
+			if end-size < size/2 { // the rest would cost a round trip of its own
+				size = max(size, end)
+			}
 			entries, err := m.readEntries(ctx, ref, max(0, end-size), end)
 			if err != nil {
 				yield(Entry{}, err)

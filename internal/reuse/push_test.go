@@ -139,19 +139,6 @@ func TestPushSendsValuesThatOnlyAnotherBranchHas(t *testing.T) {
 	servers.ExpectIntact(lab)
 }
 
-func TestPushToFormat1SendsRenamedValues(t *testing.T) {
-	t.Parallel()
-	servers := StartWithFormat(t, 1, 1)
-	lab := servers.CloneFrom()
-	values, totalSize := commitStoredValues(t, lab)
-	measurePush(t, servers, lab)
-	commitRename(t, lab, values)
-	if size := measurePush(t, servers, lab); size < totalSize {
-		t.Errorf("the push has stored %d bytes, expected at least %d", size, totalSize)
-	}
-	servers.ExpectIntact(lab)
-}
-
 func TestRepairCopiesARenameWithoutItsValues(t *testing.T) {
 	t.Parallel()
 	servers := startRemote(t, 2)

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/reuse"
 )
 
@@ -39,20 +40,44 @@ func ReadLink(decoder *codec.Decoder) Link {
 // Header describes a slice.
 type Header struct {
 	// Nonce is random, so that a writer cannot take another writer's equal but unsynced bytes for its own.
-	Nonce       codec.ID
-	TableDigest codec.ID
+	Nonce codec.ID
+	// CommitDigest is that of the commit records, which a walk of the history reads without the table.
+	TableDigest, CommitDigest codec.ID
 	// The sections follow the header in this order. Nodes include chunk lists.
 	CommitLength, NodeLength, BlobLength, TableLength int64
 	Links                                             []Link
 	// ReusePaths are keyed by the start of the hash of a commit of the upload.
 	ReusePaths map[codec.ID]reuse.Path
+	// DeltaDigests are those of the delta records, in ascending order. Only with its base could a delta be checked against its hash.
+	DeltaDigests []codec.ID
+}
+
+func compareIDs(a, b codec.ID) int { return bytes.Compare(a[:], b[:]) }
+
+// VerifyCommits checks the commit records in data, which is the slice of h at address, at least up to their end.
+func (h *Header) VerifyCommits(address Address, data []byte) error {
+	if codec.ComputeDigest(data[address.GetRecordsOffset():][:h.CommitLength]) != h.CommitDigest {
+		return failure.Errorf(failure.ErrCorrupt, "the commits of %s do not match their digest", address)
+	}
+	return nil
+}
+
+// MatchesEntry reports whether record is the one that entry lists in the slice of h.
+func (h *Header) MatchesEntry(entry pack.Entry, record []byte) bool {
+	if hash, base := pack.IdentifyRecord(record); hash != entry.Hash || base != entry.Base {
+		return false
+	} else if base.IsZero() {
+		return true
+	}
+	_, found := slices.BinarySearchFunc(h.DeltaDigests, codec.ComputeDigest(record), compareIDs)
+	return found
 }
 
 // GetRecordsLength returns the total length of the records, which is also the offset of the table from the first one.
 func (h *Header) GetRecordsLength() int64 { return h.CommitLength + h.NodeLength + h.BlobLength }
 
 func (h *Header) encode() []byte {
-	buffer := slices.Concat(h.Nonce[:], h.TableDigest[:])
+	buffer := slices.Concat(h.Nonce[:], h.TableDigest[:], h.CommitDigest[:])
 	for _, length := range []int64{h.CommitLength, h.NodeLength, h.BlobLength, h.TableLength} {
 		buffer = codec.AppendInt(buffer, length)
 	}
@@ -61,11 +86,14 @@ func (h *Header) encode() []byte {
 		buffer = AppendLink(buffer, link)
 	}
 	buffer = codec.AppendInt(buffer, len(h.ReusePaths))
-	for _, commit := range slices.SortedFunc(maps.Keys(h.ReusePaths), func(a, b codec.ID) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, commit := range slices.SortedFunc(maps.Keys(h.ReusePaths), compareIDs) {
 		buffer = codec.AppendInt(append(buffer, commit[:]...), len(h.ReusePaths[commit]))
 		for _, member := range h.ReusePaths[commit] {
 			buffer = append(buffer, member[:]...)
 		}
+	}
+	for _, digest := range h.DeltaDigests {
+		buffer = append(buffer, digest[:]...)
 	}
 	return buffer
 }
@@ -79,13 +107,16 @@ func DecodeHeader(address Address, data []byte) (*Header, error) {
 	}
 	decoder := codec.NewDecoder(data[MarkerSize:end])
 	h := &Header{
-		Nonce: decoder.ReadID(), TableDigest: decoder.ReadID(),
+		Nonce: decoder.ReadID(), TableDigest: decoder.ReadID(), CommitDigest: decoder.ReadID(),
 		CommitLength: decoder.ReadInt(), NodeLength: decoder.ReadInt(), BlobLength: decoder.ReadInt(), TableLength: decoder.ReadInt(),
 	}
 	for range decoder.ReadCount(2 * codec.IDSize) {
 		h.Links = append(h.Links, ReadLink(decoder))
 	}
 	h.ReusePaths = readReusePaths(decoder)
+	for decoder.Len() >= codec.IDSize && !decoder.HasFailed() {
+		h.DeltaDigests = append(h.DeltaDigests, decoder.ReadID())
+	}
 	if h.CommitLength != address.CommitLength || end+h.GetRecordsLength()+h.TableLength+TrailerSize != address.Length {
 		decoder.Fail()
 	}

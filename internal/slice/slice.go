@@ -30,7 +30,7 @@ type Slice struct {
 // Encode returns the slice with records, and with the nonce, links and reuse paths of header. The caller then
 // chooses its location with SetLocation.
 func Encode(header Header, records []Record) (*Slice, error) {
-	header.CommitLength, header.NodeLength, header.BlobLength = 0, 0, 0
+	header.CommitLength, header.NodeLength, header.BlobLength, header.DeltaDigests = 0, 0, 0, nil
 	entries, sorted := make([]pack.Entry, 0, len(records)), make([][]byte, 0, len(records))
 	for _, section := range []struct {
 		length *int64
@@ -44,12 +44,19 @@ func Encode(header Header, records []Record) (*Slice, error) {
 				entries = append(entries, pack.Entry{Hash: record.Hash, Base: record.Base, Offset: header.GetRecordsLength(), Length: len(record.Data)})
 				sorted = append(sorted, record.Data)
 				*section.length += int64(len(record.Data))
+				if !record.Base.IsZero() {
+					header.DeltaDigests = append(header.DeltaDigests, codec.ComputeDigest(record.Data))
+				}
 			}
+		}
+		if section.kind == object.KindCommit {
+			header.CommitDigest = codec.ComputeDigest(slices.Concat(sorted...))
 		}
 	}
 	if len(entries) != len(records) {
 		return nil, failure.Errorf(failure.ErrInvalid, "%d records of a slice have no valid kind", len(records)-len(entries))
 	}
+	slices.SortFunc(header.DeltaDigests, compareIDs)
 	table := pack.EncodeTable(entries)
 	header.TableLength, header.TableDigest = int64(len(table)), codec.ComputeDigest(table)
 	encoded := header.encode()
@@ -102,7 +109,7 @@ func Decode(address Address, data []byte) (header *Header, entries []pack.Entry,
 	return header, entries, sections[:header.GetRecordsLength()], err
 }
 
-// Verify checks every byte of the slice data: a record against its hash, and a delta against its checksum and its entry.
+// Verify checks every byte of the slice data: a record against its hash, and a delta against its digest.
 func Verify(address Address, data []byte) error {
 	header, entries, records, err := Decode(address, data)
 	if err != nil {
@@ -112,7 +119,7 @@ func Verify(address Address, data []byte) error {
 		return failure.Errorf(failure.ErrCorrupt, "%s has a wrong marker, trailer or length", address)
 	}
 	for _, entry := range entries {
-		if hash, base := pack.IdentifyRecord(records[entry.Offset:][:entry.Length]); hash != entry.Hash || base != entry.Base {
+		if !header.MatchesEntry(entry, records[entry.Offset:][:entry.Length]) {
 			return failure.Errorf(failure.ErrCorrupt, "the record of object %s in %s is corrupt", entry.Hash, address)
 		}
 	}

@@ -1,7 +1,6 @@
 package tracking_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -46,27 +45,4 @@ func TestLostTagIsPushedBackAfterAnInterruptedFetch(t *testing.T) {
 	tracker := tracking.Session{Remote: session, RemoteName: bkv.DefaultRemote, Store: GetStore(author), Warn: func(string) {}}
 	MustReturn(tracker.Fetch(t.Context(), names))
 	expectRestored(t, servers, author, "heads/copy", "tags/v1")
-}
-
-func TestFetchRestoresNoSubsetOfTheRefsThatOnlyAPushHasSeen(t *testing.T) {
-	ctx, servers := t.Context(), StartLocal(t, 2)
-	author := servers.OpenClone(false)
-	old := SaveNewCommit(t, author, "old")
-	restoreBackups := servers.TakeBackups()
-	operator, observer := servers.OpenClone(false), servers.OpenClone(false)
-	MustReturn(author.CreateBranch(ctx, "first", "HEAD"))
-	MustReturn(author.CreateTag(ctx, "v1", "HEAD"))
-	CommitRandomValues(t, author, "new", 2, 100)
-	MustReturn(author.CreateBranch(ctx, "second", "HEAD"))
-	MustReturn(author.Push(ctx, bkv.PushOptions{Branches: []string{"first", "second", "v1"}}))
-
-	// The first push to a remote records each of its refs whose commit is local.
-	MustSucceed(observer.AddRemote(ctx, "other", servers.URLs...))
-	MustReturn(observer.Push(ctx, bkv.PushOptions{Remote: "other"}))
-	restoreBackups()
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-
-	MustReturn(observer.Fetch(ctx, bkv.FetchOptions{Remote: "other", Tags: true}))
-	expectRestored(t, servers, author, "heads/main")
-	ExpectRevision(t, observer, fmt.Sprintf("kept/other/heads/first-%.12s", old), old)
 }

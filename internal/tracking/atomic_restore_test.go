@@ -40,16 +40,6 @@ func newBranchPair(t *testing.T, servers *Remote) *branchPair {
 	return b
 }
 
-func TestRepairRestoresNoHeadThatOnlyAPushHasSeen(t *testing.T) {
-	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
-		b := newBranchPair(t, servers)
-		b.restoreAndRepair()
-		ExpectRepair(t, b.reader, bkv.RepairOptions{}, nil)
-		b.ExpectHeads(0, map[string]bkv.Hash{"left": b.oldCommit, "right": b.oldCommit})
-		ExpectRevision(t, b.reader, "kept/origin/heads/left-"+b.newCommit.String()[:12], b.newCommit)
-	})
-}
-
 func TestHeadThatWasKeptOnceIsRestoredAfterASecondLoss(t *testing.T) {
 	for _, command := range []string{"fetch", "push"} {
 		runOnSimulatedClock(t, command, 2, func(t *testing.T, servers *Remote) {

@@ -5,34 +5,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// listUpdatedRefs returns the names of the refs that each entry of a server updates, if it updates any.
-func listUpdatedRefs(root string) (namesByEntry [][]string) {
-	var replay lengthlog.Replay
-	replay.Feed(MustReturn(os.ReadFile(filepath.Join(root, "lengths"))))
-	for _, record := range replay.Records {
-		var names []string
-		for _, update := range record.Updates {
-			names = append(names, update.Name)
-		}
-		if len(names) > 0 {
-			namesByEntry = append(namesByEntry, names)
-		}
-	}
-	return namesByEntry
-}
-
-func TestFetchRestoresALostPushAtomically(t *testing.T) {
+func TestFetchRestoresEveryRefOfALostPush(t *testing.T) {
 	for name, branches := range map[string][]string{"all branches": nil, "one branch": {"main"}} {
 		t.Run(name, func(t *testing.T) {
 			ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
@@ -55,10 +37,10 @@ func TestFetchRestoresALostPushAtomically(t *testing.T) {
 	}
 }
 
-// expectRestored checks that every server has the expected refs of author. In formats 1 and 2, its last entry must move just those.
+// expectRestored checks that every server has the expected refs of author.
 func expectRestored(t *testing.T, servers *Remote, author *bkv.Repository, expected ...string) {
 	t.Helper()
-	for index, root := range servers.Roots {
+	for index := range servers.Roots {
 		heads := servers.ReadHeads(index)
 		for _, name := range expected {
 			saved, _, _ := GetStore(author).GetRef(strings.Replace(name, "heads/", "remotes/origin/", 1))
@@ -66,16 +48,10 @@ func expectRestored(t *testing.T, servers *Remote, author *bkv.Repository, expec
 				t.Errorf("server %d has %s at %s, expected %s", index, name, heads[name], saved)
 			}
 		}
-		if GetDefaultFormat() > 2 {
-			continue
-		}
-		if updates := listUpdatedRefs(root); !slices.Equal(updates[len(updates)-1], expected) {
-			t.Errorf("the entries update %q, expected %q in the last", updates, expected)
-		}
 	}
 }
 
-func TestLazyFetchRestoresTheCompleteHeadsAtomically(t *testing.T) {
+func TestLazyFetchRestoresTheCompleteHeads(t *testing.T) {
 	ctx, servers := t.Context(), StartLocal(t, 2)
 	author := servers.OpenClone(true)
 	SaveNewCommit(t, author, "old")
@@ -337,7 +313,7 @@ func TestFetchFromAFullServerKeepsADivergedLostCommit(t *testing.T) {
 func TestLazyCloneReportsALostCommitWhoseObjectsItLacks(t *testing.T) {
 	ForEachServerCount(t, func(t *testing.T, servers *Remote) {
 		// Every fetch defers its history, so that the clone cannot compare the heads by itself.
-		AdjustEnvironment(&servers.Options.Remote, func(environment *remote.Environment) {
+		AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) {
 			environment.Sizes.EagerHistory = 1
 		})
 		ctx, operator := t.Context(), servers.OpenClone(false)
@@ -360,36 +336,23 @@ func TestLazyCloneReportsALostCommitWhoseObjectsItLacks(t *testing.T) {
 	})
 }
 
-func TestServerStateOfTheFirstReleaseIsEvidenceForItsOwnURLOnly(t *testing.T) {
+func TestStateOfAServerIsEvidenceForItsOwnURLOnly(t *testing.T) {
 	t.Parallel()
-	ctx, server := t.Context(), StartOnHTTP(t, 1)
+	ctx, server := t.Context(), StartWithFormat(t, 1, 3)
 	author, _, err := bkv.Clone(ctx, server.Roots, t.TempDir(), bkv.CloneOptions{})
 	MustSucceed(err)
 	defer author.Close()
 	SaveNewCommit(t, author, "old")
 	backup := server.BackUp(0)
 	SaveNewCommit(t, author, "new")
-
-	// The first release names the file by the index of the URL.
-	prefix := fmt.Sprintf("server-%s-", lengthlog.ComputeDigest([]byte(bkv.DefaultRemote)))
-	state := MustReturn(GetStore(author).ReadFile(prefix + lengthlog.ComputeDigest([]byte(server.Roots[0])).String()))
-	useIndexedName := func() {
-		deleteServerStates(t, author)
-		MustSucceed(GetStore(author).WriteFile(prefix+"0", state, true))
+	server.ReplaceDisk(0, backup)
+	if _, err := author.ListRemote(ctx, ""); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Errorf("listing the restored server gave %v, expected ErrCorrupt", err)
 	}
-	expectLoss := func() {
-		t.Helper()
-		server.ReplaceDisk(0, backup)
-		if _, err := author.ListRemote(ctx, ""); !errors.Is(err, bkv.ErrCorrupt) {
-			t.Errorf("listing the restored server gave %v, expected ErrCorrupt", err)
-		}
-	}
-	useIndexedName()
-	expectLoss()
-
-	useIndexedName()
 	MustSucceed(author.SetRemoteURLs(ctx, bkv.DefaultRemote, backup))
 	MustReturn(author.Fetch(ctx, bkv.FetchOptions{}))
 	MustSucceed(author.SetRemoteURLs(ctx, bkv.DefaultRemote, server.Roots[0]))
-	expectLoss()
+	if _, err := author.ListRemote(ctx, ""); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Errorf("listing the restored server again gave %v, expected ErrCorrupt", err)
+	}
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -19,10 +21,14 @@ const monitoringThreshold = 15 * time.Minute
 
 // runOnSimulatedClock runs test on a local remote whose reads need every server.
 func runOnSimulatedClock(t *testing.T, name string, serverCount int, test func(*testing.T, *Remote)) {
+	runOnFormat(t, name, serverCount, GetDefaultFormat(), test)
+}
+
+func runOnFormat(t *testing.T, name string, serverCount, version int, test func(*testing.T, *Remote)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
 		synctest.Test(t, func(t *testing.T) {
-			servers := NewLocal(t, serverCount)
+			servers := NewLocalWithFormat(t, serverCount, version)
 			servers.Options.Remote.AllowPartial = false
 			servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 			test(t, servers)
@@ -325,18 +331,29 @@ func TestIdleSyncRewritesTheObjectThatVerifyHasFoundCorrupt(t *testing.T) {
 	})
 }
 
-// omitSecondPosition returns servers with clones that push as an earlier release does.
+// omitSecondPosition returns servers with clones whose last appends of a saved push are lost: the confirmation and the witness.
 func omitSecondPosition(servers *Remote) *Remote {
-	return servers.WithAppendHook(0, func(path string, data []byte) error {
-		if entries := lengthlog.DecodeEntries(data); path == "lengths" && entries[0].Kind == lengthlog.KindSeal {
-			return transport.ErrRejected
+	var omittedCount atomic.Int64
+	servers.T.Cleanup(func() {
+		if omittedCount.Load() == 0 {
+			servers.T.Error("no append was omitted")
 		}
-		return nil
 	})
+	for index := range servers.URLs {
+		servers = servers.WithAppendHook(index, func(path string, data []byte) error {
+			isConfirmation := len(data) > commitlog.AnchorSize && IsEntryAppend(path, make([]byte, 1000)) && !IsEntryAppend(path, data)
+			if isConfirmation || strings.Contains(path, "/feeds/witness-") {
+				omittedCount.Add(1)
+				return transport.ErrRejected
+			}
+			return nil
+		})
+	}
+	return servers
 }
 
 func TestPushWithoutTheSecondPositionRaisesNoAlarm(t *testing.T) {
-	runOnSimulatedClock(t, "new clone", 2, func(t *testing.T, servers *Remote) {
+	runOnFormat(t, "pair", 2, 3, func(t *testing.T, servers *Remote) {
 		PushCommits(t, omitSecondPosition(servers).CloneFrom(), "history", 3, 1)
 		lab := servers.CloneFrom()
 		CommitKey(t, lab, "key", "value")
@@ -347,7 +364,7 @@ func TestPushWithoutTheSecondPositionRaisesNoAlarm(t *testing.T) {
 }
 
 func TestCloneHasASavedTagThatTheSecondServerHasLost(t *testing.T) {
-	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
+	runOnFormat(t, "pair", 2, 3, func(t *testing.T, servers *Remote) {
 		restoreBackups := servers.TakeBackups()
 		tagged := PushTag(t, omitSecondPosition(servers).CloneFrom(), "tagged", nil)
 		restoreBackups(1)
@@ -397,7 +414,7 @@ func TestAcceptedLossExcusesOnlyEarlierCorruption(t *testing.T) {
 }
 
 func TestCorruptionOfARefusedUploadIsNoLoss(t *testing.T) {
-	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
+	runOnFormat(t, "pair", 2, 3, func(t *testing.T, servers *Remote) {
 		lab, value := servers.CloneFrom(), GetRevision(3000, 0)
 		SaveNewCommit(t, lab, "base")
 		loser := servers.CloneFrom()
@@ -407,12 +424,13 @@ func TestCorruptionOfARefusedUploadIsNoLoss(t *testing.T) {
 		for index := range servers.Roots {
 			CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), value[1000:1032])
 		}
-		if err := verifyRemote(t, lab); !errors.Is(err, bkv.ErrCorrupt) {
-			t.Fatalf("verify = %v, expected %v", err, bkv.ErrCorrupt)
-		}
-		ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
+		MustSucceed(verifyRemote(t, lab)) // no move reaches that upload
+		MustReturn(servers.CloneLazily().Repair(t.Context(), bkv.RepairOptions{}))
 		syncBranch(t, lab)
 		expectMonitoring(t, lab, true)
+		syncBranch(t, loser)
+		ExpectValue(t, servers.CloneLazily(), "main", "key", value)
+		MustSucceed(verifyRemote(t, lab))
 	})
 }
 

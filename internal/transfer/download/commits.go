@@ -45,7 +45,7 @@ func decodePrefix(address slice.Address, data []byte) (*prefix, error) {
 			}
 		}
 	}
-	return p, err
+	return p, cmp.Or(err, header.VerifyCommits(address, data))
 }
 
 // listLinks returns the targets of the links of p, which is the prefix of origin.
@@ -84,7 +84,7 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 	if err != nil {
 		return false, err
 	}
-	defer d.reportFindings(r)
+	defer d.reportFindings(ctx, r)
 	history := d.session.Config.Local.Graph
 	walk := Walk{IsNeeded: func(t Target) bool {
 		switch {

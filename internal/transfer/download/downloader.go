@@ -1,8 +1,10 @@
 package download
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +20,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
@@ -199,13 +202,13 @@ func (d *Downloader) DownloadRecords(ctx context.Context, hashes []object.Hash) 
 	if _, isLocal := errors.AsType[localError](err); isLocal || (err != nil && ctx.Err() != nil) {
 		return err
 	} else if err == nil && len(l.missing) == 0 {
-		d.reportFindings(l.reader)
+		d.reportFindings(ctx, l.reader)
 		return nil
 	} else if err == nil {
 		if d.readLosses(ctx, l.reader); len(d.Losses.SelectUnaccepted(l.missing)) == 0 {
 			return objectcache.NewAcceptedLossError(l.missing[0])
 		}
-		d.reportFindings(l.reader)
+		d.reportFindings(ctx, l.reader)
 		err = l.reader.GetFailure()
 	}
 	if err != nil {
@@ -220,7 +223,7 @@ func (d *Downloader) DownloadRecords(ctx context.Context, hashes []object.Hash) 
 	return fmt.Errorf("%w on %s; run `bkv verify` on the remote", object.NewMissingError(hash), l.reader.servers[0].URL)
 }
 
-// ListCopyDownloaders implements objectcache.Source. A slice has the same bytes on both servers, so one function serves both.
+// ListCopyDownloaders implements objectcache.Source. A slice has the same address on both servers, so one function serves both.
 func (d *Downloader) ListCopyDownloaders() []objectcache.CopyDownloader {
 	return []objectcache.CopyDownloader{func(ctx context.Context, hashes []object.Hash, store objectcache.StoreFunc) ([]object.Hash, error) {
 		l, err := d.runLookup(ctx, hashes, func() *lookup { return &lookup{store: store, needsEveryCopy: true} })
@@ -234,29 +237,50 @@ func (d *Downloader) ListCopyDownloaders() []objectcache.CopyDownloader {
 // readLosses adds the accepted losses of the servers that answer. Without them, a download fails as if none had been accepted.
 func (d *Downloader) readLosses(ctx context.Context, r *Reader) {
 	for _, s := range r.servers {
-		_ = r.run(ctx, s, func(ctx context.Context) error {
-			extent, err := s.ReadExtent(ctx, s.GetPath(absentPath), 0, maxAbsentSize)
-			if err == nil {
-				_ = d.Losses.Add(loss.DecodeEntries(extent.Data)...)
-			}
-			return err
-		})
+		_ = d.Losses.Add(loss.DecodeEntries(readAbsent(ctx, r, s))...)
 	}
 }
 
-// reportFindings stores where r has read corrupt bytes, and warns once of each such server.
-func (d *Downloader) reportFindings(r *Reader) {
+// readAbsent returns the list of losses of s, or nil if that fails.
+func readAbsent(ctx context.Context, r *Reader, s *server) (data []byte) {
+	_ = r.run(ctx, s, func(ctx context.Context) error {
+		extent, err := s.ReadExtent(ctx, s.GetPath(absentPath), 0, maxAbsentSize)
+		if err == nil {
+			data = extent.Data
+		}
+		return err
+	})
+	return data
+}
+
+// reportFindings stores where r has read corrupt bytes, and warns once of each such server. It omits the slices that a repair has
+// replaced, to which links and indexes still lead.
+func (d *Downloader) reportFindings(ctx context.Context, r *Reader) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if len(r.corruptions) > 0 && !d.options.IsQuiet {
-		d.session.UpdateCorruptions(r.corruptions, nil)
+	findings := slices.Clone(r.findings)
+	r.mutex.Unlock()
+	if len(findings) == 0 || d.options.IsQuiet {
+		return
 	}
 	for _, s := range r.servers {
-		if r.findings[s] != nil && !d.isWarned[s.URL] && !d.options.IsQuiet {
-			d.isWarned[s.URL] = true
-			s.Warnf("%v; run `bkv repair`", r.findings[s])
+		if !slices.ContainsFunc(findings, func(f finding) bool { return f.server == s }) {
+			continue
+		}
+		for line := range bytes.Lines(readAbsent(ctx, r, s)) {
+			encoded, isReplaced := bytes.CutPrefix(bytes.TrimSpace(line), []byte("replaced "))
+			marker, _ := hex.DecodeString(string(encoded))
+			if address, isValid := slice.DecodeMarker(marker); isReplaced && isValid {
+				findings = slices.DeleteFunc(findings, func(f finding) bool { return f.server == s && getSliceID(f.address) == getSliceID(address) })
+			}
+		}
+	}
+	d.session.UpdateCorruptions(sliceutil.Map(findings, func(f finding) replica.Corruption { return replica.Corruption{URL: f.server.URL, Address: f.address} }), nil)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, f := range findings {
+		if !d.isWarned[f.server.URL] {
+			d.isWarned[f.server.URL] = true
+			f.server.Warnf("%v; run `bkv repair`", f.err)
 		}
 	}
 }

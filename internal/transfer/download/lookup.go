@@ -19,6 +19,9 @@ import (
 // maxIndexAttemptCount bounds the lookups of one server, each of which needs another change of its index.
 const maxIndexAttemptCount = 4
 
+// errRejectedCopy makes a read continue with the other files and the other server, since a wrong delta can pass its checksum.
+var errRejectedCopy = failure.Errorf(failure.ErrCorrupt, "the copy was rejected")
+
 // lookup is the search for a batch of objects. It tries, in this order:
 //
 //  1. the tables that earlier lookups have read;
@@ -174,7 +177,7 @@ func (l *lookup) storeRecord(query object.Hash, location objectindex.Location, r
 		l.reader.session.RecordReceived(1, int64(len(record)))
 	}
 	if err := l.store(hash, record); errors.Is(err, objectcache.ErrRejectedCopy) {
-		return false, nil
+		return false, errRejectedCopy
 	} else if err != nil {
 		return false, localError{err}
 	}

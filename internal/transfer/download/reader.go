@@ -72,9 +72,16 @@ type Reader struct {
 	// isOperation shares the failures with the session's current operation.
 	isOperation bool
 
-	mutex              sync.Mutex
-	failures, findings map[*server]error
-	corruptions        []replica.Corruption
+	mutex    sync.Mutex
+	failures map[*server]error
+	findings []finding
+}
+
+// finding is corrupt bytes that a server has returned for the slice at address.
+type finding struct {
+	server  *server
+	address slice.Address
+	err     error
 }
 
 // NewReader returns a Reader that asks members in their order, and an unusable one last. It performs no I/O.
@@ -86,7 +93,7 @@ func newReader(session *replica.Session, servers []*server) *Reader {
 	if len(servers) == 2 && (servers[0].hasFailed.Load() || servers[0].isSlow.Load()) && !servers[1].hasFailed.Load() {
 		servers = []*server{servers[1], servers[0]}
 	}
-	return &Reader{session: session, servers: servers, failures: map[*server]error{}, findings: map[*server]error{}}
+	return &Reader{session: session, servers: servers, failures: map[*server]error{}}
 }
 
 // localError is a failure of the clone, which no other server can avoid.
@@ -138,15 +145,13 @@ func (r *Reader) GetFailure() (err error) {
 }
 
 // getFinding returns an error that describes corrupt bytes which r has read, or nil.
-func (r *Reader) getFinding() (err error) {
+func (r *Reader) getFinding() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, s := range r.servers {
-		if r.findings[s] != nil && err == nil {
-			err = fmt.Errorf("%s: %w; run `bkv repair`", s.URL, r.findings[s])
-		}
+	if len(r.findings) == 0 {
+		return nil
 	}
-	return err
+	return fmt.Errorf("%s: %w; run `bkv repair`", r.findings[0].server.URL, r.findings[0].err)
 }
 
 // Extent is a range of a slice that is to be read.
@@ -229,9 +234,9 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 	defer r.mutex.Unlock()
 	for _, extent := range pending {
 		for index, s := range r.servers {
-			if err := extent.attempts[index].corruption; err != nil {
-				r.findings[s] = cmp.Or(r.findings[s], fmt.Errorf("%s is corrupt near offset %d of its pack: %w", extent.attempts[index].filePath, extent.getStart(), err))
-				r.corruptions = append(r.corruptions, replica.Corruption{URL: s.URL, Address: extent.Address})
+			if err := extent.attempts[index].corruption; err != nil && !errors.Is(err, errRejectedCopy) {
+				err = fmt.Errorf("%s is corrupt near offset %d of its pack: %w", extent.attempts[index].filePath, extent.getStart(), err)
+				r.findings = append(r.findings, finding{s, extent.Address, err})
 			}
 		}
 	}

@@ -43,7 +43,7 @@ func (d *Downloader) FetchSlices(ctx context.Context, roots []Target) error {
 	if err != nil {
 		return err
 	}
-	defer d.reportFindings(r)
+	defer d.reportFindings(ctx, r)
 	local := d.session.Config.Local
 	f := &sliceFetch{Reader: r, store: local.Store, flusher: newFlusher(local.Store, r.session.Config.Environment.Now)}
 	walk := Walk{IsNeeded: func(t Target) bool { return t.IsPart() || !local.Graph.ContainsPrefix(t.Commit[:]) }}

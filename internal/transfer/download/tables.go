@@ -48,7 +48,32 @@ func (r *Reader) ReadHeaders(ctx context.Context, addresses []slice.Address) ([]
 			extents[index].Length = address.Length
 		}
 	}
-	return tables, r.Read(ctx, extents)
+	err := r.Read(ctx, extents)
+	for index, extent := range extents {
+		if err == nil && !extent.IsRead && (extent.attempts[0].corruption != nil || extent.attempts[1].corruption != nil) {
+			err = r.readIndexCopy(ctx, tables[index])
+		}
+	}
+	return tables, err
+}
+
+// readIndexCopy completes t, whose header is corrupt in every copy of its slice, from the index file of its pack.
+func (r *Reader) readIndexCopy(ctx context.Context, t *Table) (err error) {
+	for _, s := range r.servers {
+		if t.Header != nil || err != nil {
+			break
+		}
+		err = r.run(ctx, s, func(ctx context.Context) error {
+			data, err := s.GetPacks().ReadIndex(ctx, t.Address.Pack)
+			for _, copied := range decodePackIndex(data) {
+				if copied.Address == t.Address {
+					*t = *copied
+				}
+			}
+			return err
+		})
+	}
+	return err
 }
 
 // ReadEntries completes those of tables that have a header. Where no copy of a table is intact, the records give the entries.

@@ -80,7 +80,7 @@ func TestCorruptionOfEachSection(t *testing.T) {
 							}
 						}
 						flipBytes()
-						isRedundant := section == "marker" || section == "trailer" || section == "table" || (section == "header" && isIndexed)
+						isRedundant := section == "marker" || section == "trailer" || section == "table" || section == "header"
 						for name, read := range readers {
 							c, err := read(f, head)
 							if expectsSuccess := len(servers) == 1 || isRedundant; (err == nil) != expectsSuccess || (err != nil && !failure.IsUnavailable(err)) {

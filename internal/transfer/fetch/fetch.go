@@ -78,6 +78,9 @@ func getHashes(heads []download.Target) []object.Hash {
 // Fetch implements backend.Fetcher. It records the moves that it returns as seen, so that a push can link to their slices.
 func (c Client) Fetch(ctx context.Context, patterns backend.Patterns, expected []backend.Head) (result backend.FetchResult, err error) {
 	err = c.readRefs(ctx, patterns, func(ctx context.Context, r *reading) error {
+		if local := r.Config.Local; local.IsLazy {
+			r.history.cache = local.Store // it needs the commits that only one server has anyway
+		}
 		if err := r.syncProvisionalTags(ctx); err != nil {
 			return err
 		}

@@ -23,6 +23,8 @@ const maxBlindMoveCount = 64
 // stores none. It is safe for concurrent use.
 type History struct {
 	overlay *objectcache.Overlay
+	// cache gets the downloads. It is the overlay, unless a lazy fetch keeps them.
+	cache backend.Cache
 	// getGraphs returns a graph that never downloads, and one that does.
 	getGraphs func() (local, remote *graph.Graph)
 }
@@ -30,8 +32,9 @@ type History struct {
 // NewHistory returns a History that the caller must close. heads are moves that the operation has read. It performs no I/O.
 func NewHistory(session *replica.Session, heads []download.Target) *History {
 	h := &History{overlay: objectcache.NewOverlay(session.Config.Local.Store)}
+	h.cache = h.overlay
 	h.getGraphs = sync.OnceValues(func() (*graph.Graph, *graph.Graph) {
-		d := download.NewDownloader(session, h.overlay, download.Options{Heads: heads, IsOperation: true})
+		d := download.NewDownloader(session, h.cache, download.Options{Heads: heads, IsOperation: true})
 		if indexed := session.Config.Local.Graph; indexed != nil {
 			return indexed.Fork(h.overlay), d.NewGraph()
 		}

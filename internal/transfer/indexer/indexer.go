@@ -21,6 +21,9 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
+// maxFullMergeCount bounds the entries of an index that an update without a time limit merges whole, so that a lookup reads one run.
+const maxFullMergeCount = 16 << 10
+
 // Options are the parameters of Update.
 type Options struct {
 	// Duration, if not 0, is the time after which no further batch or merge begins.
@@ -100,7 +103,10 @@ func (u *update) run(ctx context.Context) (hasMore bool, err error) {
 		}
 	}
 	if err == nil && !hasMore && u.Duration == 0 {
-		err = u.index.RemoveSuperseded(ctx)
+		if stats := u.index.GetStats(); stats.MaxRunsPerHash > 1 && stats.EntryCount <= maxFullMergeCount {
+			err = u.runWrite(ctx, func() error { return u.index.MergeAll(ctx) })
+		}
+		err = cmp.Or(err, u.index.RemoveSuperseded(ctx))
 	}
 	return hasMore, err
 }

@@ -26,7 +26,10 @@ import (
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-func TestMain(m *testing.M) { leaktest.RunTests(m) }
+func TestMain(m *testing.M) {
+	_ = os.Setenv("BKV_TEST_FORMAT", "3") // for the remotes of package remotetest
+	leaktest.RunTests(m)
+}
 
 const (
 	mainRef       = "heads/main"

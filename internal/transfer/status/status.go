@@ -54,7 +54,7 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 				status.Usage, err = r.readUsage(ctx, m, refs[m])
 			}
 			if err == nil && m.GetIndex() >= 0 {
-				status.RepairProgress, err = heal.ReadProgress(ctx, m, m.GetError() != nil || len(status.BehindRefs) > 0)
+				status.RepairProgress, err = heal.ReadProgress(ctx, m, m.GetError() != nil || len(status.BehindRefs) > 0 || len(s.Members) < len(s.GetSnapshot().Members))
 			}
 			return err
 		}), err)

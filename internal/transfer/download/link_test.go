@@ -1,0 +1,47 @@
+package download_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+func TestKilledSlowFetchKeepsItsCompleteSlices(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		link := &Link{BytesPerSecond: 125_000, RoundTripTime: 40 * time.Millisecond}
+		lab, reader := r.CloneThrough(NewFastLink()), r.CloneThrough(link)
+		for _, valueCount := range []int{50, 150} { // slices of 1 and 3 MB
+			CommitRandomValues(t, lab, fmt.Sprint(valueCount), valueCount, 20_000)
+			MustReturn(lab.Push(t.Context(), bkv.PushOptions{}))
+		}
+		restarted := r.KillAndReopen(reader, link, 3_000_000, func(ctx context.Context) {
+			_, _ = reader.Fetch(ctx, bkv.FetchOptions{})
+		})
+		if result := MustReturn(restarted.Fetch(t.Context(), bkv.FetchOptions{})); result.DataBytes > 3_100_000 {
+			t.Errorf("the second fetch read %d bytes, expected only the second slice", result.DataBytes)
+		}
+	})
+}
+
+func TestCloneFollowsTheFasterServer(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		lab := r.CloneThrough(NewFastLink())
+		CommitBytes(t, lab, 6_000_000)
+		fast := &Link{BytesPerSecond: 12_500_000, RoundTripTime: 100 * time.Millisecond}
+		// The shorter round trip makes the clone begin with the slow server.
+		slow := &Link{BytesPerSecond: 125_000, RoundTripTime: 20 * time.Millisecond}
+		timeClone := func(links ...*Link) time.Duration {
+			start := time.Now()
+			MustReturn(r.CloneThrough(links...).Verify(t.Context()))
+			return time.Since(start)
+		}
+		limit := 2 * timeClone(fast)
+		if elapsed := max(timeClone(slow, fast), timeClone(fast, slow)); elapsed > limit {
+			t.Errorf("a clone took %s of simulated time, expected at most %s", elapsed, limit)
+		}
+	})
+}
