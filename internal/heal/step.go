@@ -7,6 +7,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -43,11 +44,12 @@ func (h *Healer) GetNeed(ctx context.Context) backend.MaintenanceNeed {
 	}
 	first, peer := usable[0], usable[0].GetPeer()
 	isDue := s.GetCounters().DataBytes >= largePushSize || (peer != nil && canReturn(peer))
+	mayBeSkipped := false
 	if s.IsEveryServerUsable() {
-		isDue = isDue || first.GetWitnessCount()%pushesPerStep == pushesPerStep-1
+		isDue, mayBeSkipped = isDue || first.GetWitnessCount()%pushesPerStep == pushesPerStep-1, h.sampleSkippedStep(first.GetWitnessCount())
 	}
 	need := backend.MaintenanceNeed{IsDue: (len(usable) == 2 && h.recordLag()) || isDue}
-	if need.IsDue && first.GetWitnessCount() >= pushesPerStep {
+	if (need.IsDue || mayBeSkipped) && first.GetWitnessCount() >= pushesPerStep {
 		_ = first.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { // A failure leaves the step to the background.
 			times, err := readDerivedFile[sweepTimes](ctx, m, sweepsFileName)
 			if err == nil {
@@ -56,7 +58,23 @@ func (h *Healer) GetNeed(ctx context.Context) backend.MaintenanceNeed {
 			return err
 		})
 	}
+	need.IsDue = need.IsDue || need.MissedCount > 0
 	return need
+}
+
+// sampleSkippedStep stores witnessCount, and reports whether this clone checks that the last due step has run. Simultaneous pushes
+// all read one count, so none may see the value that makes a step due. About one of the clones whose counts have passed that value checks.
+func (h *Healer) sampleSkippedStep(witnessCount int64) bool {
+	files, name := h.session.Config.Files, h.getLocalFileName("witness-count")
+	if files == nil {
+		return false
+	}
+	stored, _ := files.ReadFile(name)
+	previous, err := strconv.ParseInt(string(stored), 10, 64)
+	if previous != witnessCount {
+		_ = files.WriteFile(name, strconv.AppendInt(nil, witnessCount, 10), false) // It is only a hint.
+	}
+	return err == nil && (witnessCount+1)/pushesPerStep > (previous+1)/pushesPerStep && h.session.DrawDuration(time.Duration(witnessCount-previous)) == 0
 }
 
 // recordLag reports whether the heads that the clone has seen differ between the servers, other than at the previous call. A
