@@ -189,8 +189,9 @@ func TestZeroedPackIsReportedWithFileAndObject(t *testing.T) {
 		s.replaceDisk(s.disk, 0)
 		name := s.layout.locateUpload(sharedRef).path
 		data := s.disk.getData(name)
-		w.require(!bytes.Equal(data[800:1300], make([]byte, 500)), "%s is zero already", name)
-		clear(data[800:1300])
+		zeroed := data[820:1320] // behind the commit, which the lazy clone needs
+		w.require(!bytes.Equal(zeroed, make([]byte, 500)), "%s is zero already", name)
+		clear(zeroed)
 		w.requireCorruption(w.startCommand(w.addClient(), "clone"), name, "object ")
 		w.requireCorruption(w.startCommand(w.addClone(true), "read", readValues(1)), name, "object ")
 	})
