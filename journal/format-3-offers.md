@@ -43,9 +43,11 @@ A lone sync of a shared branch pushes directly. An offer would cost it three mor
 - **A receipt of one server is exit 5 for the followers** that have no other. The model sends none, and each follower would then push for itself during an outage.
 - **The leader watches for a rival's receipt.** On a slow link it otherwise tried for ever to repeat an entry on a branch that already had its commit.
 - **The leader works in a fork of the session,** on an overlay, and stores no merge. The clone's seen heads must have their closures.
+- **The others join the queue of a sync that reaches only the second server.** It used to wait until they paused: 20 s in `TestSyncOutsideTheQueueDoesNotStarve`, and now 2.7 to 2.9 s.
+  That costs each sync one more stat. Writing every offer to both files would also need claims in both.
+- **A conflict cancels the offers of the clone's killed syncs,** whose IDs are stored before they are sent. A search by commit would miss those before the 2 KiB that a sync reads.
+- **A sync skips only a server that has not answered.** It once also skipped one whose head it could not fetch, and so split the branch.
 
 ## Open
 
-- A sync that reaches only the second server uses that server's file, which the others do not read. It waits until they pause: 20 s in `TestSyncOutsideTheQueueDoesNotStarve`.
 - A plain `push` does not yield to a leader.
-- A sync does not cancel the offers of its clone's killed syncs. They expire after a minute.

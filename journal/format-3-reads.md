@@ -85,6 +85,23 @@ With 3,000 branches on local servers, an idle fetch of all reads 1.8 KB, and one
 A full clone of a million small and 6,000 large values from local paths took 1.7 to 2.7 s and 333 to 450 MB of memory, against 1.9 to 2.0 s and 293 to 312 MB in format 2. A lazy clone's
 `fetch --prefix ''` of it read 66 MB of index instead of 370, and took 15 s against 14. Half of that CPU time is the local store's `Has`, which stats its manifest after each miss.
 
+## What the ported tests found
+
+Most of [these tests](ported-tests/reads-and-syncs.md) were expected to need only new paths. Each row was a fault of the product.
+
+| fault | cause | now, and the rejected option |
+|---|---|---|
+| A fetch never pushed back a head that a power loss had removed | A cached entry was settled by its age, which a clock that is an hour ahead gives at once. | The head must also have a copy on the other server. Never settling would read each tag with a lost confirmation in every fetch. |
+| One flipped bit in a reply made an ancestor look diverged | "Records give their own hashes" is safe for a download, where the closure check follows, but not for a negative answer. | The header has the digest of the commit records: 8 bytes a slice. A check against the table would cost a request for each. |
+| A wrong delta with a valid CRC passed `verify`, and hid its intact copies | Nothing bound its bytes to the address, and a read stopped at the first copy that passed the CRC. | The header has 8 bytes for each delta, and a rejected copy leads to the other files. Decoding in `verify` would need every base. |
+| A reader chose a head whose history no server had, and `status` said `ok` | The record showed the ancestry, so nobody read the commits. | Between two servers the record decides only for mirrored pushes, which covers a push in flight. |
+| A power loss could free the name of a tag that a clone had stored | The fetch stored a provisional entry. | A barrier, once for each clone. |
+| A corrupt header on every server made intact records unreadable | Only a repair used the copy in `.index`. | A lookup does too. |
+| Every clone warned of a replaced slice, and asked for a repair | Links still lead there. | A reader with a finding reads `absent`. |
+| 32 concurrent lookups took 16 minutes to fail, with a timeout of 30 s | Each waited for the index's slot, and then for its own timeout. | A timeout during the wait counts for the waiter. |
+| Four clones that pushed in lockstep left 240 pushes unindexed | They all read one witness count, which was never the sixteenth. | A clone whose count has passed that value checks, with a probability of one over its step. |
+| An idle index update read 27 bytes for each slice of the last batch | The progress is in that batch. | An empty batch follows a long one. |
+
 ## Open
 
 - An idle poll of one branch reads 1.7 KB, which is 72 MB a month at one a minute, before SFTP's overhead. The target is 50. Half is the two `state` entries, and the rest the two last entries.

@@ -48,13 +48,14 @@ type packUsage struct {
 	loaded    chan struct{}
 }
 
-func (s *server) openIndex(ctx context.Context) (_ *objectindex.Index, err error) {
-	if err := s.index.slot.Acquire(ctx, 1); err != nil {
+func (r *Reader) openIndex(ctx context.Context, s *server) (_ *objectindex.Index, err error) {
+	if err := r.acquireSlot(ctx, s.index.slot); err != nil {
 		return nil, err
 	}
 	defer s.index.slot.Release(1)
-	if s.index.opened == nil {
+	if err = r.getFailure(s); err == nil && s.index.opened == nil {
 		s.index.opened, err = catalog.OpenIndex(ctx, s.Member, false)
+		s.recordTimeout(err)
 	}
 	return s.index.opened, err
 }
@@ -72,7 +73,7 @@ type boundary struct {
 // Hashes have no locality, so a lookup costs several KB for each. But the objects of a batch are often from a few packs, whose
 // index files list them at 40 bytes each. So samples of growing size are looked up, for as long as they lead to such packs.
 func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary, err error) {
-	index, err := s.openIndex(ctx)
+	index, err := l.reader.openIndex(ctx, s)
 	if errors.Is(err, failure.ErrCorrupt) {
 		return boundary{server: s}, nil
 	} else if err != nil {

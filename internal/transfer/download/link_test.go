@@ -2,8 +2,14 @@ package download_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cuvela/bkv"
@@ -44,4 +50,43 @@ func TestCloneFollowsTheFasterServer(t *testing.T) {
 			t.Errorf("a clone took %s of simulated time, expected at most %s", elapsed, limit)
 		}
 	})
+}
+
+func TestConcurrentLookupsShareOneTimeout(t *testing.T) {
+	for _, failingPath := range []string{"/buckets/objects/", "/packs/", "/heads/", ""} {
+		t.Run(failingPath, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const timeout, lookupCount = 30 * time.Second, 32
+				servers := NewLocal(t, 1)
+				servers.Options.Remote.RetryTimeout = timeout
+				PushCommits(t, servers.CloneFrom(), "key", lookupCount+8, 1)
+				var isFailing atomic.Bool
+				reader := servers.WithReadHook(0, func(path string) error {
+					if isFailing.Load() && strings.Contains(path, failingPath) {
+						return io.ErrUnexpectedEOF
+					}
+					return nil
+				}).CloneLazily()
+				isFailing.Store(true)
+				start := time.Now()
+				var lookups sync.WaitGroup
+				var failureCount atomic.Int64
+				for index := range lookupCount {
+					lookups.Go(func() {
+						if _, err := reader.Get(t.Context(), fmt.Sprint("main~", 8+index), GetTestKey("key", 0)); errors.Is(err, bkv.ErrUnreachable) {
+							failureCount.Add(1)
+						} else if err != nil {
+							t.Errorf("Get = %v, expected %v", err, bkv.ErrUnreachable)
+						}
+					})
+				}
+				if lookups.Wait(); failureCount.Load() == 0 || time.Since(start) > 3*timeout {
+					t.Errorf("%d lookups failed within %v, expected some within %v", failureCount.Load(), time.Since(start), 3*timeout)
+				}
+				isFailing.Store(false)
+				ExpectValue(t, reader, "main~8", GetTestKey("key", 0), GetTestValue(GetTestKey("key", 0)))
+			})
+		})
+	}
 }

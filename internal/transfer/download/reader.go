@@ -22,6 +22,7 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 const (
@@ -52,6 +53,30 @@ type server struct {
 	// hasFailed puts the server last until it answers again.
 	hasFailed atomic.Bool
 	index     serverIndex
+	// lastTimeout is the error of the last request for which the server was unreachable.
+	lastTimeout atomic.Pointer[error]
+}
+
+func (s *server) recordTimeout(err error) {
+	if errors.Is(err, failure.ErrUnreachable) && !errors.Is(err, replica.ErrChanged) {
+		s.lastTimeout.Store(&err)
+	}
+}
+
+// acquireSlot waits for slot. A server that has timed out meanwhile fails for r too, so that waiting tasks do not time out in turn.
+func (r *Reader) acquireSlot(ctx context.Context, slot *semaphore.Weighted) error {
+	earlier := sliceutil.Map(r.servers, func(s *server) *error { return s.lastTimeout.Load() })
+	if err := slot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, s := range r.servers {
+		if last := s.lastTimeout.Load(); last != earlier[index] {
+			r.failures[s] = fmt.Errorf("%s: %w", s.URL, *last)
+		}
+	}
+	return nil
 }
 
 func newServers(members []*replica.Member) (servers []*server) {
@@ -112,7 +137,8 @@ func (r *Reader) run(ctx context.Context, s *server, step func(context.Context) 
 			return cmp.Or(context.Cause(ctx), error(local))
 		}
 		// An empty disk has answered, and has no object.
-		if s.hasFailed.Store(err != nil || s.GetError() != nil); err != nil && !errors.Is(err, failure.ErrServerLost) {
+		if s.hasFailed.Store(err != nil || s.GetError() != nil); err != nil && !errors.Is(err, failure.ErrServerLost) && r.getFailure(s) == nil {
+			s.recordTimeout(err)
 			r.mutex.Lock()
 			r.failures[s] = fmt.Errorf("%s: %w", s.URL, err)
 			r.mutex.Unlock()

@@ -167,7 +167,7 @@ func (l *lookup) searchLargeTables(ctx context.Context, tables []*largeTable) er
 
 // searchUnindexed searches the slices that searched lacks, until l needs no object.
 func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
-	if err := l.searchSlot.Acquire(ctx, 1); err != nil {
+	if err := l.reader.acquireSlot(ctx, l.searchSlot); err != nil {
 		return err
 	}
 	defer l.searchSlot.Release(1)

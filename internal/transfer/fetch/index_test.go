@@ -3,6 +3,7 @@ package fetch_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -211,4 +212,40 @@ func TestUpdateEndsIfNoBatchArrivesWhole(t *testing.T) {
 			t.Errorf("the update has returned %v after %d appends, expected ErrUnreachable", err, appendCount.Load())
 		}
 	})
+}
+
+func TestFailedReadLeavesNoPermanentGapInTheIndex(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"zeroed reply", "bad sector"} {
+		f := newFleet(t, 1)
+		for _, name := range []string{"heads/a", "heads/b", "heads/c"} {
+			head := f.commit(newValues(name, 3, 100))
+			for index := range 30 {
+				head = f.commit(newValues(fmt.Sprint(name, index), 1, 100), head)
+			}
+			f.push(name, head)
+		}
+		var faultCount atomic.Int64
+		packID := f.lastSlices["heads/b"].Pack.String()
+		f.Servers[0].SetHook(func(request transport.Request, apply func(transport.Request) (transport.Reply, error)) (transport.Reply, error) {
+			reply, err := apply(request)
+			if request.Operation != transport.OperationRead || !strings.Contains(request.Path, packID) {
+				return reply, err
+			} else if isFirst := faultCount.Add(1) == 1; fault == "bad sector" {
+				return transport.Reply{}, transport.ErrUnreadable
+			} else if isFirst {
+				clear(reply.Data)
+			}
+			return reply, err
+		})
+		if f.updateIndexes(indexer.Options{}); faultCount.Load() == 0 {
+			t.Fatalf("%s: the update has not read the pack", fault)
+		}
+		f.Servers[0].SetHook(nil)
+		MustSucceed(t, f.newClone(true).downloadClosure(f.listHeads()...))
+		if fault == "bad sector" {
+			f.updateIndexes(indexer.Options{})
+		}
+		f.expectIndexed()
+	}
 }

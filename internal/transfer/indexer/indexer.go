@@ -26,11 +26,12 @@ const maxFullMergeCount = 16 << 10
 
 // Options are the parameters of Update.
 type Options struct {
-	// Duration, if not 0, is the time after which no further batch or merge begins.
+	// Duration, if not 0, is the time after which no further batch or merge begins. With 0, and with Verifies, the slices that had no
+	// intact copy are tried again.
 	Duration time.Duration
 	// ListsRecords also indexes the moves that have no note, such as those of a killed writer. It reads the end of every record.
 	ListsRecords bool
-	// Verifies reads the whole index, and replaces what is corrupt. It also tries the slices again that had no intact copy.
+	// Verifies reads the whole index, and replaces what is corrupt.
 	Verifies bool
 	// Slices are indexed although no move may reach them. They must be durable on the server.
 	Slices []slice.Address
@@ -147,7 +148,7 @@ func (u *update) extendIndex(ctx context.Context) (hasWorked bool, err error) {
 		for _, address := range u.Slices {
 			batch.Links = append(batch.Links, slice.Link{Address: address})
 		}
-		if u.Verifies {
+		if u.Verifies || u.Duration == 0 {
 			batch.Links, batch.Unreadable = slices.Concat(batch.Links, batch.Unreadable), nil
 		}
 	}
