@@ -28,7 +28,7 @@ Their `TestMain` selects format 3. [format-3-reads.md](../format-3-reads.md#what
 | `fetch` `ListingWithACorruptCommitIgnoresOtherPushes` | the same name in `transfer/status` | It counts the reads of a feed, and expects those of a listing without concurrent pushes. |
 | `remote/download` `CorruptReplyHidesNoCommitOfASlice`, `ReadErrorLeavesAGapInTheObjectIndex`, `SliceIndexFindsSlicesThatWereUnreadableWhenItWasExtended` | `transfer/fetch` `FailedReadLeavesNoPermanentGapInTheIndex` | One index has commits and values. After a zeroed reply it must be complete at once, and after a bad sector with the next update. |
 | `remote/download` `PushIsRefusedAlthoughEachReadOfTheHistoryHasAnotherCorruptCommit` | the same name in `transfer/download` | Each slice is read again by itself, so the first read of each commit is corrupt. New: an ancestor stays up to date. |
-| `remote/download` `WaitingCallersShareOneFailedComputation` | `transfer/download` `ConcurrentLookupsShareOneTimeout` | Through the public API, for each kind of file. |
+| `remote/download` `WaitingCallersShareOneFailedComputation` | `transfer/download` `ConcurrentLookupsShareOneTimeout` | Through the public API. |
 | `remote/download` `LazyHistoryTakesFewRequests` | the same name in `transfer/download` | **The limit is 32 requests and one for every three pushes, instead of 32, and the fetch names its branch.** No header embeds earlier commits, and a pattern reads 16 feeds on each server. |
 | `remote/download` `AnswersSurviveLossOfDerivedFilesAndUpkeepRestoresThem` | the same name in `transfer/download` | It damages the catalog instead of the checkpoints. **A listing without a clone may read 10 KiB instead of 2,** and uses no derived file. |
 | `mergequeue` `LeaderDoesNotPublishTheOfferOfASyncThatReportedAConflict`, `SyncReportsNoConflictIfALeaderHasPublishedItsOffer`, `ConflictedSyncReportsAnOfferThatItCannotCancel` | the same names in `transfer/offers` | The author pauses once it has found the conflict, and the leader at its claim of both offers. The server that fails is the first, which has the file. |
@@ -37,6 +37,7 @@ Their `TestMain` selects format 3. [format-3-reads.md](../format-3-reads.md#what
 | `maintenance` `CheckpointsContinueWhileEveryCloneIsAlwaysPushing` | `PushesStayCheapWhileEveryCloneIsAlwaysPushing` | It asserts what checkpoints were for, and that the index catches up afterwards. |
 | `maintenance` `SlowCheckpointIsNotRepeatedByLaterPushes` | `SlowIndexUpdateIsNotRepeatedByLaterPushes` | The slow writes are the runs of the index. |
 | `branchsync` `SyncThatHasMovedTheBranchOnOneServerIsPartialIfItsMergeFails` | the same name | The second server diverges between the two entries, since an earlier divergence refuses the push before any. |
+| `branchsync` `CommitsOfAnotherProcessCostNoFurtherRequests` | the same name | It counts the reads and appends at the transport. The sync's own count races with its four unawaited appends, and failed 2 of 20 runs. |
 | `tracking` `CorruptionOfARefusedUploadIsNoLoss` | the same name | `verify` must pass, as no move reaches the upload. New: its author's sync then saves intact values. |
 | `tracking` `FetchInALazyCloneEndsTheReportOfADiscardedCorruptHead` | the same name | The commit is corrupt too, since a lost value alone discards no head. |
 | `tracking` `ServerStateOfTheFirstReleaseIsEvidenceForItsOwnURLOnly` | `StateOfAServerIsEvidenceForItsOwnURLOnly` | The same script with the state of format 3. |

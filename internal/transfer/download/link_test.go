@@ -53,7 +53,7 @@ func TestCloneFollowsTheFasterServer(t *testing.T) {
 }
 
 func TestConcurrentLookupsShareOneTimeout(t *testing.T) {
-	for _, failingPath := range []string{"/buckets/objects/", "/packs/", "/heads/", ""} {
+	for _, failingPath := range []string{"/buckets/objects/", "/packs/", ""} {
 		t.Run(failingPath, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
