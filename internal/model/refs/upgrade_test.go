@@ -6,24 +6,25 @@ import (
 	"github.com/cuvela/bkv/internal/model"
 )
 
-// The upgrade model has one branch, two upgraders, writers of release 0.4, one maintainer of that release, and one
-// push of format 3. An old entry is accepted unless a fence precedes it. A head is a set of commits, and the union
-// of two diverged heads stands for the branch with its `recovered/` branch.
+// The upgrade model has one branch, two upgraders, writers of release 0.4, and one push of format 3. An old entry is accepted
+// unless a fence precedes it, and is provisional until its fsync. A head is a set of commits. An upgrader copies the commits of both
+// length records to both servers, before and after its fence, and gives each server's record the head of that server's own history.
 
 const (
-	omitsLegacyFence     mutation = "the old record gets no fence"
-	omitsLegacyFenceSync mutation = "the fence of the old record is not synced"
-	readsHeadsEarly      mutation = "the heads are read before the fence"
-	indexesEarly         mutation = "the legacy index is completed before the fence"
-	sharesLegacyIndex    mutation = "the legacy index stays where release 0.4 writes"
-	assumesEqualSets     mutation = "a commit of one legacy set gets no slice"
-	overwritesRecord     mutation = "an upgrader writes into a record that has the last old move"
-	skipsStartedRecord   mutation = "an upgrader skips a record that has any entry"
-	replacesIdentity     mutation = "each upgrader writes its own identity"
-	writesStateEarly     mutation = "the state is written before the records"
+	omitsOldFence      mutation = "the old record gets no fence"
+	omitsOldFenceSync  mutation = "the fence of the old record is not synced"
+	readsHeadsEarly    mutation = "the heads are read only before the fence"
+	copiesEarly        mutation = "slices are copied only before the fence"
+	copiesOwnSlices    mutation = "a server gets only the slices of its own history"
+	readsFirstHistory  mutation = "only the first server's history is converted"
+	overwritesRecord   mutation = "an upgrader writes into a record that has the last old move"
+	skipsStartedRecord mutation = "an upgrader skips a record that has any entry"
+	replacesIdentity   mutation = "each upgrader writes its own identity"
+	writesStateEarly   mutation = "the state is written before the records"
 
 	upgradeLosesCommit  = "an upgraded server lacks a saved commit"
-	upgradeDanglingHead = "a head has a commit that one server cannot resolve"
+	upgradeDanglingHead = "a mirrored move has a commit that one server lacks"
+	upgradeLosesPartial = "an upgraded server lacks a push that it had acknowledged"
 	upgradeLosesMember  = "an upgraded server is no member"
 )
 
@@ -35,23 +36,25 @@ type upgradeScope struct {
 
 // Each step of an upgrader runs on the first server, and then on the second.
 const (
-	upgradeFormat = iota
+	upgradeCreateStore = iota
+	upgradeReadEarly
+	upgradeCopyEarly
+	upgradeFormat
 	upgradeFence
 	upgradeReadHead
-	upgradeIndex
+	upgradeCopyRest
 	upgradeWriteHistory
 	upgradeWriteRecord
-	upgradeIdentity
 	upgradeWriteState
 	upgradeStepCount
 
-	legacyFence = 0x80
-	newCommit   = 0x40
+	oldFence  = 0x80
+	newCommit = 0x40
 )
 
 type upgradeServer struct {
 	lengths                             file
-	oldIndex, legacyIndex               uint8 // the commits that each index locates
+	acknowledged                        uint8 // the commits of the old pushes, also partial ones, that this server has acknowledged
 	head, slices                        uint8 // of format 3
 	identity, namedIdentity             uint8
 	hasNewFormat, hasEntry, hasLastMove bool
@@ -69,13 +72,11 @@ type oldWriter struct {
 }
 
 type upgradeState struct {
-	servers        [2]upgradeServer
-	upgraders      [2]upgrader
-	oldWriters     [2]oldWriter
-	maintainerStep uint8
-	lateIndex      uint8 // the manifest that the old maintainer is about to write on the first server
-	savedCommits   uint8
-	faults         faultCounts
+	servers      [2]upgradeServer
+	upgraders    [2]upgrader
+	oldWriters   [2]oldWriter
+	savedCommits uint8
+	faults       faultCounts
 }
 
 func (m upgradeScope) buildSpec(isControl bool) model.Spec[upgradeState] {
@@ -85,20 +86,24 @@ func (m upgradeScope) buildSpec(isControl bool) model.Spec[upgradeState] {
 	return model.Spec[upgradeState]{Initial: upgradeState{faults: m.faults}, Next: m.addSteps, Check: m.checkServers}
 }
 
+// checksPartialPushes is false for the mutations that must lose a saved push, since each would lose a partial one first.
+func (m upgradeScope) checksPartialPushes() bool {
+	return m.mutation == "" || m.mutation == readsFirstHistory
+}
+
 func (s *upgradeState) isUpgraded() bool {
 	return s.servers[0].namedIdentity != 0 && s.servers[1].namedIdentity != 0
 }
 
 func (m upgradeScope) checkServers(s *upgradeState) string {
 	for _, server := range s.servers {
-		if m.mutation == sharesLegacyIndex {
-			server.legacyIndex = server.oldIndex
-		}
 		switch {
 		case !s.isUpgraded():
 		case s.savedCommits&^server.head != 0:
 			return upgradeLosesCommit
-		case (s.servers[0].head|s.servers[1].head)&^(server.legacyIndex|server.slices) != 0:
+		case m.checksPartialPushes() && server.acknowledged&^server.head != 0:
+			return upgradeLosesPartial
+		case (s.servers[0].head|s.servers[1].head)&^server.slices != 0:
 			return upgradeDanglingHead
 		case server.identity != server.namedIdentity:
 			return upgradeLosesMember
@@ -110,7 +115,7 @@ func (m upgradeScope) checkServers(s *upgradeState) string {
 // replayLengths returns the commits of the old entries before the first fence.
 func (s *upgradeServer) replayLengths() (commits uint8) {
 	for _, c := range s.lengths.getCells() {
-		if c.value == legacyFence {
+		if c.value == oldFence {
 			break
 		}
 		commits |= c.value
@@ -129,17 +134,8 @@ func (m upgradeScope) addSteps(s *upgradeState, successors *model.Successors[upg
 	for index := range m.oldWriterCount {
 		s.addOldWriterSteps(index, successors)
 	}
-	next := *s
-	next.maintainerStep++
-	if s.maintainerStep == 0 && !s.servers[0].hasNewFormat {
-		next.lateIndex = s.servers[0].replayLengths()
-		successors.Add(next, "old maintainer: build a manifest")
-	} else if s.maintainerStep == 1 {
-		next.servers[0].oldIndex, next.lateIndex = s.lateIndex, 0
-		successors.Add(next, "old maintainer: replace the manifest")
-	}
 	if s.isUpgraded() {
-		next = *s
+		next := *s
 		next.savedCommits |= newCommit
 		for index := range next.servers {
 			next.servers[index].head |= newCommit
@@ -150,7 +146,7 @@ func (m upgradeScope) addSteps(s *upgradeState, successors *model.Successors[upg
 	}
 	for index := range s.servers {
 		if s.faults.powerLosses > 0 {
-			next = *s
+			next := *s
 			next.faults.powerLosses--
 			for _, next.servers[index].lengths = range s.servers[index].lengths.listPowerLosses() {
 				successors.Add(next, "server %d: power loss", index)
@@ -159,9 +155,10 @@ func (m upgradeScope) addSteps(s *upgradeState, successors *model.Successors[upg
 	}
 }
 
+// addOldWriterSteps reads the format files, and then appends an entry and syncs it, on each server.
 func (s *upgradeState) addOldWriterSteps(index uint8, successors *model.Successors[upgradeState]) {
 	step, commit := s.oldWriters[index].step, uint8(1)<<index
-	if step == 3 || step == 0 && s.servers[0].hasNewFormat && s.servers[1].hasNewFormat {
+	if step == 5 || step == 0 && s.servers[0].hasNewFormat && s.servers[1].hasNewFormat {
 		return
 	}
 	next := *s
@@ -170,71 +167,79 @@ func (s *upgradeState) addOldWriterSteps(index uint8, successors *model.Successo
 		successors.Add(next, "old writer %d: read the format", index)
 		return
 	}
+	serverIndex := (step - 1) / 2
+	server := &next.servers[serverIndex]
+	if step%2 == 0 {
+		server.lengths.syncCells()
+		isAccepted := server.replayLengths()&commit != 0
+		if isAccepted {
+			server.acknowledged |= commit
+		}
+		if w.isPartial = w.isPartial || !isAccepted; step == 4 && !w.isPartial {
+			next.savedCommits |= commit
+		}
+		successors.Add(next, "old writer %d: sync and read back on server %d", index, serverIndex)
+		return
+	}
 	if s.faults.outages > 0 {
 		skipped := next
 		skipped.faults.outages--
-		skipped.oldWriters[index].isPartial = true
-		successors.Add(skipped, "old writer %d: skip server %d", index, step-1)
+		skipped.oldWriters[index] = oldWriter{step: step + 2, isPartial: true}
+		successors.Add(skipped, "old writer %d: skip server %d", index, serverIndex)
 	}
-	server := &next.servers[step-1]
 	server.lengths.appendCell(0, commit)
-	server.lengths.syncCells()
-	if w.isPartial = w.isPartial || server.replayLengths()&commit == 0; step == 2 && !w.isPartial {
-		next.savedCommits |= commit
-	}
-	successors.Add(next, "old writer %d: commit on server %d", index, step-1)
-}
-
-func (m upgradeScope) getStepOrder() [upgradeStepCount]uint8 {
-	switch m.mutation {
-	case readsHeadsEarly:
-		return [...]uint8{upgradeFormat, upgradeReadHead, upgradeFence, upgradeIndex, upgradeWriteHistory, upgradeWriteRecord, upgradeIdentity, upgradeWriteState}
-	case indexesEarly:
-		return [...]uint8{upgradeFormat, upgradeIndex, upgradeFence, upgradeReadHead, upgradeWriteHistory, upgradeWriteRecord, upgradeIdentity, upgradeWriteState}
-	case writesStateEarly:
-		return [...]uint8{upgradeFormat, upgradeFence, upgradeReadHead, upgradeIndex, upgradeIdentity, upgradeWriteState, upgradeWriteHistory, upgradeWriteRecord}
-	}
-	return [...]uint8{upgradeFormat, upgradeFence, upgradeReadHead, upgradeIndex, upgradeWriteHistory, upgradeWriteRecord, upgradeIdentity, upgradeWriteState}
+	successors.Add(next, "old writer %d: append on server %d", index, serverIndex)
 }
 
 func (m upgradeScope) advanceUpgrader(s *upgradeState, index uint8) string {
 	u := &s.upgraders[index]
-	step, serverIndex := m.getStepOrder()[u.step/2], u.step%2
+	step, serverIndex := u.step/2, u.step%2
+	if m.mutation == writesStateEarly && step >= upgradeWriteHistory {
+		step = [...]uint8{upgradeWriteState, upgradeWriteHistory, upgradeWriteRecord}[step-upgradeWriteHistory]
+	}
 	server := &s.servers[serverIndex]
 	u.step++
 	switch step {
+	case upgradeCreateStore:
+		if server.identity == 0 || m.mutation == replacesIdentity {
+			server.identity = 1 + index
+		}
+	case upgradeReadEarly, upgradeReadHead:
+		if m.mutation == readsFirstHistory && serverIndex == 1 {
+			u.heads[1] = u.heads[0]
+		} else if m.mutation != readsHeadsEarly || step == upgradeReadEarly {
+			u.heads[serverIndex] = server.replayLengths()
+		}
+	case upgradeCopyEarly, upgradeCopyRest:
+		if m.mutation == copiesOwnSlices {
+			server.slices |= u.heads[serverIndex]
+		} else if m.mutation != copiesEarly || step == upgradeCopyEarly {
+			server.slices |= u.heads[0] | u.heads[1]
+		}
 	case upgradeFormat:
 		server.hasNewFormat = true
 	case upgradeFence:
-		if m.mutation != omitsLegacyFence {
-			server.lengths.appendCell(0, legacyFence)
+		if m.mutation != omitsOldFence {
+			server.lengths.appendCell(0, oldFence)
 		}
-		if m.mutation != omitsLegacyFenceSync {
+		if m.mutation != omitsOldFenceSync {
 			server.lengths.syncCells()
 		}
-	case upgradeReadHead:
-		u.heads[serverIndex] = server.replayLengths()
-	case upgradeIndex:
-		server.oldIndex, server.legacyIndex = server.replayLengths(), server.replayLengths()
 	case upgradeWriteHistory:
 		u.skipsRecord[serverIndex], server.hasEntry = server.hasEntry && m.mutation == skipsStartedRecord, true
 	case upgradeWriteRecord:
-		if m.mutation != assumesEqualSets {
-			server.slices |= u.heads[0] ^ u.heads[1]
-		}
 		if !server.hasLastMove && !u.skipsRecord[serverIndex] || m.mutation == overwritesRecord {
-			server.head, server.hasLastMove = u.heads[0]|u.heads[1], true
-		}
-	case upgradeIdentity:
-		if server.identity == 0 || m.mutation == replacesIdentity {
-			server.identity = 1 + index
+			server.head, server.hasLastMove = u.heads[serverIndex], true
 		}
 	case upgradeWriteState:
 		if server.namedIdentity == 0 {
 			server.namedIdentity = server.identity
 		}
 	}
-	return [...]string{"replace the format", "fence", "read the head", "complete the index", "write the early moves", "write the last move", "write the identity", "write the state"}[step]
+	return [...]string{
+		"create the store", "read the history", "copy the slices", "replace the format", "fence", "read the final history", "copy the remaining slices",
+		"write the early moves", "write the last move", "write the state",
+	}[step]
 }
 
 func TestUpgradeKeepsSavedCommits(t *testing.T) {
@@ -245,19 +250,19 @@ func TestUpgradeKeepsSavedCommits(t *testing.T) {
 	}
 	for violation, scopes := range map[string][]upgradeScope{
 		upgradeLosesCommit: {
-			{1, 1, faults, omitsLegacyFence},
-			{1, 1, faultCounts{powerLosses: 2}, omitsLegacyFenceSync},
-			{1, 1, faults, readsHeadsEarly},
 			{0, 2, faults, overwritesRecord},
+			{1, 1, faults, omitsOldFence},
+			{1, 1, faultCounts{powerLosses: 2}, omitsOldFenceSync},
+			{1, 1, faults, readsHeadsEarly},
 			{1, 1, faults, writesStateEarly},
 			{1, 2, faultCounts{}, skipsStartedRecord},
 		},
 		upgradeDanglingHead: {
-			{1, 1, faults, indexesEarly},
-			{1, 1, faults, sharesLegacyIndex},
-			{1, 1, faults, assumesEqualSets},
+			{1, 1, faults, copiesEarly},
+			{1, 1, faults, copiesOwnSlices},
 		},
-		upgradeLosesMember: {{0, 2, faults, replacesIdentity}},
+		upgradeLosesPartial: {{1, 1, faults, readsFirstHistory}},
+		upgradeLosesMember:  {{0, 2, faults, replacesIdentity}},
 	} {
 		for _, scope := range scopes {
 			scenarios = append(scenarios, scenario[upgradeState]{mutation: scope.mutation, scope: scope, expectedViolation: violation})
