@@ -43,6 +43,8 @@ type ConvertOptions struct {
 	Prepare bool
 	// DeleteOldFiles converts nothing. It verifies every server of a converted remote, and then frees the space of the old format.
 	DeleteOldFiles bool
+	// OnPhase, if not nil, is called with a description of each phase as it begins.
+	OnPhase func(description string)
 }
 
 // ConvertRemote converts a remote of format 1 or 2 to the unreleased format 3. It copies all data on each server, while other clients
@@ -58,6 +60,7 @@ func (r *Repository) ConvertRemote(ctx context.Context, request ConvertOptions) 
 	// The agent's connections cannot report free space.
 	options := upgrade.Options{
 		URLs: target.URLs, Environment: r.options.Remote.getEnvironment(r.getAuthor(), dial.Open), IsSurvivor: request.SurvivorURL != "", StopsBeforeFence: request.Prepare,
+		OnPhase: request.OnPhase,
 	}
 	if request.DeleteOldFiles {
 		return upgrade.DeleteOldFiles(ctx, options, r.getTemporaryDirectory())

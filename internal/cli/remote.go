@@ -179,8 +179,11 @@ func newRemoteUpgradeCommand(a *app) *cobra.Command {
 	upgrade := func(ctx context.Context, repository *bkv.Repository, args []string) (err error) {
 		switch options.Remote = getArgument(args, 0, ""); {
 		case version == format3.Version:
+			if !a.quiet {
+				options.OnPhase = func(description string) { a.printDiagnostic("phase", description) }
+			}
 			err = repository.ConvertRemote(ctx, options)
-		case version == bkv.LatestFormat && options == bkv.ConvertOptions{Remote: options.Remote}:
+		case version == bkv.LatestFormat && options.SurvivorURL == "" && !options.Prepare && !options.DeleteOldFiles:
 			err = repository.UpgradeRemote(ctx, options.Remote)
 		default:
 			err = failure.Errorf(bkv.ErrInvalid, "--format is %d; expected %d, or %d without another flag", version, format3.Version, bkv.LatestFormat)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"archive/zip"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -58,6 +59,11 @@ func TestScripts(t *testing.T) {
 			"start-server": startServer,
 			"stop-server":  stopServer,
 			"wait-until":   waitUntilOutput,
+			"extract-fixture": func(script *testscript.TestScript, _ bool, args []string) {
+				archive, err := zip.OpenReader(filepath.Join(repositoryRoot, "testdata", args[0]))
+				script.Check(err)
+				script.Check(errors.Join(os.CopyFS(script.MkAbs("."), archive), archive.Close()))
+			},
 		},
 	})
 }

@@ -34,6 +34,7 @@ func DeleteOldFiles(ctx context.Context, options Options, temporaryDirectory str
 		return u.runOnServers(ctx, (*server).checkConverted)
 	})
 	if err == nil && u.session.IsEveryServerUsable() {
+		u.reportPhase("verifying every server before the old files are deleted")
 		if _, err = heal.New(u.session).Verify(ctx, backend.VerifyRequest{TemporaryDirectory: temporaryDirectory}); errors.Is(err, heal.ErrOnlyAcceptedLosses) {
 			err = nil
 		}

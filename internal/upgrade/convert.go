@@ -17,23 +17,6 @@ import (
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
-// maxBatchCount bounds the slices that are read ahead.
-const maxBatchCount = 4096
-
-// readBatch collects the slices of one read.
-type readBatch struct {
-	slices []oldSlice
-	size   int64
-}
-
-func (b *readBatch) add(next oldSlice) {
-	b.slices, b.size = append(b.slices, next), b.size+next.GetSize()
-}
-
-func (b *readBatch) isFull(maxSize int64) bool {
-	return b.size >= maxSize || len(b.slices) >= maxBatchCount
-}
-
 // converter copies old slices into format 3, dependencies first. It finds a dependency by its commit, so the slices of the second
 // server are read only for the commits that the first one lacks, or has no intact copy of.
 type converter struct {
@@ -63,7 +46,9 @@ func (c *converter) convertHistories(ctx context.Context) error {
 	} else {
 		last = &history{}
 	}
-	for _, name := range slices.Concat(slices.Collect(maps.Keys(first.refs)), slices.Collect(maps.Keys(last.refs))) {
+	names := maps.Clone(first.refs)
+	maps.Copy(names, last.refs)
+	for name := range names {
 		assignSequences(name, first.refs[name], last.refs[name])
 	}
 	plannedBytes := max(first.packBytes-c.writtenBytes, 0)
@@ -101,30 +86,20 @@ func (c *converter) convertRepeatedly(ctx context.Context, moves []*move) (_ []*
 
 // convertMoves returns the moves for which it has found no intact slices, and the first such error.
 func (c *converter) convertMoves(ctx context.Context, moves []*move) (failed []*move, corruption error) {
-	readCount := 0
-	for index, next := range moves {
-		id := slice.Abbreviate(next.Head)
-		if _, found := c.commits[id]; !found && index >= readCount {
-			var batch readBatch
-			for readCount = index; readCount < len(moves) && !batch.isFull(c.batchSize); readCount++ {
-				if _, found := c.commits[slice.Abbreviate(moves[readCount].Head)]; !found {
-					batch.add(moves[readCount].slice)
-				}
-			}
-			if err := c.readAhead(ctx, batch.slices, &c.uploads); err != nil {
-				return nil, err
-			}
-		}
-		link, err := c.convertCommit(ctx, id, next.slice)
+	isPending := func(next *move) (oldSlice, bool) {
+		return next.slice, c.commits[slice.Abbreviate(next.Head)].link == nil
+	}
+	err := readAheadOf(ctx, c, moves, isPending, &c.uploads, func(next *move) error {
+		link, err := c.convertCommit(ctx, slice.Abbreviate(next.Head), next.slice)
 		if isCorruption(err) {
 			failed, corruption = append(failed, next), cmp.Or(corruption, err)
-		} else if err != nil {
-			return nil, err
-		} else if ref := commitlog.GetRefID(next.name); link.Ref.IsZero() {
+			return nil
+		} else if ref := commitlog.GetRefID(next.name); err == nil && link.Ref.IsZero() {
 			link.Ref, link.IsTag, link.Sequence = ref.Digest, ref.IsTag, next.sequence
 		}
-	}
-	return failed, corruption
+		return err
+	})
+	return failed, cmp.Or(err, corruption)
 }
 
 // convertCommit returns the link to a new slice that reaches the closure of the commit id. It tries suggested first.
@@ -202,26 +177,18 @@ func (c *converter) convertUpload(ctx context.Context, source oldSlice) (err err
 
 // convertParts returns the new slice for each of parts, which are on s.
 func (c *converter) convertParts(ctx context.Context, s *server, parts []oldformat.Slice) (results []converted, _ error) {
-	for remaining := parts; len(remaining) > 0; {
-		var batch readBatch
-		for ; len(remaining) > 0 && !batch.isFull(c.batchSize); remaining = remaining[1:] {
-			if next := (oldSlice{remaining[0], s}); c.parts[next.getID()].address.IsZero() {
-				batch.add(next)
-			}
-		}
-		if err := c.readAhead(ctx, batch.slices, &c.partContents); err != nil {
-			return nil, err
-		}
-		for _, part := range batch.slices {
-			if err := c.convertSlice(ctx, part, slice.Header{}, converted{}); err != nil {
-				return nil, err
-			}
-		}
+	isPending := func(part oldformat.Slice) (oldSlice, bool) {
+		return oldSlice{part, s}, c.parts[oldSlice{part, s}.getID()].address.IsZero()
 	}
-	for _, part := range parts {
-		results = append(results, c.parts[oldSlice{part, s}.getID()])
-	}
-	return results, nil
+	err := readAheadOf(ctx, c, parts, isPending, &c.partContents, func(part oldformat.Slice) (err error) {
+		source, isNew := isPending(part)
+		if isNew {
+			err = c.convertSlice(ctx, source, slice.Header{}, converted{})
+		}
+		results = append(results, c.parts[source.getID()])
+		return err
+	})
+	return results, err
 }
 
 // convertSlice writes the records of source with header. result has the commits of its parts.

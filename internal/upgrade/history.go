@@ -135,6 +135,9 @@ func (h *historyScan) addRecord(record *oldformat.Record) bool {
 	origin, order := oldformat.GetOrigin(record), int64(len(h.moves)+1)
 	for _, update := range record.Updates {
 		next, earlier := holder{update.Head, oldSlice{update.Slice, h.server}}, h.refs[update.Name]
+		if len(earlier) > 0 {
+			update.Name = earlier[0].name // the moves of a ref share one string
+		}
 		if outcome != oldformat.Accepted || len(earlier) > 0 && earlier[len(earlier)-1].Head == update.Head {
 			h.otherHolders = append(h.otherHolders, next)
 			continue

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/slice"
@@ -28,11 +30,47 @@ type reader struct {
 	accepted  *loss.Set
 }
 
-// readAhead replaces the content of cache with that of batch.
-func (r *reader) readAhead(ctx context.Context, batch []oldSlice, cache *map[oldSlice]oldformat.Content) error {
+// maxBatchCount bounds the slices of one read.
+const maxBatchCount = 4096
+
+// readAheadOf calls convert for each of items in order. cache then has the content of the item's slice if isPending has selected that.
+// The next batch is read meanwhile.
+func readAheadOf[T any](
+	ctx context.Context, c *converter, items []T, isPending func(T) (oldSlice, bool), cache *map[oldSlice]oldformat.Content, convert func(T) error,
+) error {
+	var reads errgroup.Group
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() { cancel(); _ = reads.Wait() }() // an error of convert is the cause
+	var current []T
+	for len(items)+len(current) > 0 {
+		var batch []oldSlice
+		var contents map[oldSlice]oldformat.Content
+		count := 0
+		for size := int64(0); count < len(items) && size < c.batchSize/2 && len(batch) < maxBatchCount; count++ {
+			if next, isSelected := isPending(items[count]); isSelected {
+				batch, size = append(batch, next), size+next.GetSize()
+			}
+		}
+		if len(batch) > 0 {
+			reads.Go(func() (err error) { contents, err = c.readBatch(ctx, batch); return err })
+		}
+		for _, item := range current {
+			if err := convert(item); err != nil {
+				return err
+			}
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		*cache, current, items = contents, items[:count], items[count:]
+	}
+	return nil
+}
+
+// readBatch returns the content of batch. Records is nil unless all are intact. It is safe for concurrent use.
+func (r *reader) readBatch(ctx context.Context, batch []oldSlice) (map[oldSlice]oldformat.Content, error) {
 	var mutex sync.Mutex
 	contents := map[oldSlice]oldformat.Content{}
-	*cache = nil
 	err := r.source.runOnServers(ctx, func(s *server, ctx context.Context) error {
 		selected := selectSlices(batch, s)
 		read, err := s.old.ReadSlices(ctx, selected, true)
@@ -49,8 +87,7 @@ func (r *reader) readAhead(ctx context.Context, batch []oldSlice, cache *map[old
 		}
 		return err
 	})
-	*cache = contents
-	return err
+	return contents, err
 }
 
 // selectSlices returns the distinct ones of batch that are on s.
@@ -87,8 +124,7 @@ func (r *reader) takeRecords(ctx context.Context, source oldSlice) ([]slice.Reco
 		}
 	}
 	for candidates := []oldSlice{source}; len(candidates) > 0; candidates = candidates[1:] {
-		var contents map[oldSlice]oldformat.Content
-		err := r.readAhead(ctx, candidates[:1], &contents)
+		contents, err := r.readBatch(ctx, candidates[:1])
 		if records := contents[candidates[0]].Records; err != nil || records != nil {
 			return records, err
 		}

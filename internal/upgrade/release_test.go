@@ -33,6 +33,8 @@ type oldRequest struct {
 	Operation, Path string
 	Length          string `json:",omitempty"`
 	Body            []byte `json:",omitempty"`
+	// client identifies the process.
+	client string
 }
 
 // site runs released programs against file servers. Its directory has the layout of a fixture.
@@ -65,7 +67,7 @@ func startSite(t *testing.T, release string, serverCount int) *site {
 		front := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, next *http.Request) {
 			body, err := io.ReadAll(next.Body)
 			query, filter := next.URL.Query(), s.filter.Load()
-			if err != nil || filter != nil && !(*filter)(oldRequest{index, cmp.Or(query.Get("op"), "read"), next.URL.Path[1:], query.Get("length"), body}) {
+			if err != nil || filter != nil && !(*filter)(oldRequest{index, cmp.Or(query.Get("op"), "read"), next.URL.Path[1:], query.Get("length"), body, next.Header.Get("Bkv-Client")}) {
 				panic(http.ErrAbortHandler)
 			}
 			next.Body = io.NopCloser(bytes.NewReader(body))
@@ -200,19 +202,17 @@ func TestPausedReleaseExitsZeroOnlyForAConvertedPush(t *testing.T) {
 					if operation == "repair" {
 						s.flagAsStale(0)
 					}
-					var isRepairing atomic.Bool
+					var pausedClient atomic.Pointer[string]
 					resumed := make(chan struct{})
 					s.filter.Store(new(func(next oldRequest) bool {
-						if isRepairing.Load() {
+						if pausedClient.CompareAndSwap(nil, &next.client); next.client != *pausedClient.Load() {
 							return true
 						} else if fires, hasFired := step.count(operation == "push" || next.isWrite() || next.Path == "format"); !fires && hasFired {
 							<-resumed
 						} else if fires {
 							defer close(resumed)
 							if operation == "repair" {
-								isRepairing.Store(true)
-								(&site{fixture: s.fixture}).runAsOperator(-1, "repair")
-								isRepairing.Store(false)
+								(&site{fixture: s.fixture}).runAsOperator(-1, "repair") // it may be overtaken by a request in progress
 							}
 							if err := s.upgrade(); err != nil && operation == "push" {
 								t.Errorf("upgrade = %v", err)
@@ -222,11 +222,17 @@ func TestPausedReleaseExitsZeroOnlyForAConvertedPush(t *testing.T) {
 					}))
 					code, _, _ := s.runCommand("", "lab", operation)
 					isSaved := code == 0 && operation == "push"
+					if _, hasFired := step.count(false); hasFired {
+						<-resumed // the program may have timed out
+					}
 					s.filter.Store(nil)
 					s.run(-1, "lab", "repair")
 					code, _, diagnostics := s.runCommand("", "lab", "push")
-					if isSaved = isSaved || code == 0; code != 0 && operation == "push" && !strings.Contains(diagnostics, "upgrade bkv") {
+					if isSaved = isSaved || code == 0; code != 0 && operation == "push" && s.hasMarkedFormat() && !strings.Contains(diagnostics, "upgrade bkv") {
 						t.Errorf("the next push exits %d with %q, expected the advice to upgrade bkv", code, diagnostics)
+					}
+					if !s.hasMarkedFormat() {
+						s.runAsOperator(0, "repair")
 					}
 					s.completeUpgrade()
 					s.expectSavedPush(s.openClone("lab"), commit, isSaved, isSaved)

@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"math/rand/v2"
 	"path"
 	"strings"
 
@@ -153,12 +153,14 @@ func (s *server) reserveSpace(ctx context.Context, packBytes int64) error {
 	} else if neededBytes := max(packBytes, 0) + max(size, 0); space.TotalBytes > 0 && space.FreeBytes < neededBytes {
 		return fmt.Errorf("%w: the upgrade needs %s, and %s are free", transport.ErrNoSpace, units.HumanSize(float64(neededBytes)), units.HumanSize(float64(space.FreeBytes)))
 	}
+	// A compressing file system would reserve no room for a repeated byte.
+	var seed [32]byte
+	id := s.GenerateID()
+	copy(seed[:], id[:])
+	random, buffer := rand.NewChaCha8(seed), make([]byte, min(max(size, 0), maxChunkSize))
 	for ; size > 0; size -= maxChunkSize {
-		// A compressing file system would reserve no room for a repeated byte.
-		chunk := make([]byte, min(size, maxChunkSize))
-		if _, err := io.ReadFull(s.environment.Random, chunk); err != nil {
-			return err
-		}
+		chunk := buffer[:min(size, maxChunkSize)]
+		_, _ = random.Read(chunk) // it never fails
 		if err := s.appendFile(ctx, s.GetPath(reservePath), chunk); err != nil {
 			return err
 		}

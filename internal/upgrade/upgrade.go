@@ -36,6 +36,8 @@ type Options struct {
 	IsSurvivor bool
 	// StopsBeforeFence leaves the old format in service.
 	StopsBeforeFence bool
+	// OnPhase, if not nil, is called with a description of each phase as it begins.
+	OnPhase func(description string)
 }
 
 // upgrade is one call of Run.
@@ -80,6 +82,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	u.reportPhase("building the object indexes; the remote is in service in format 3")
 	return u.buildIndexes(ctx, published)
 }
 
@@ -99,6 +102,12 @@ func (u *upgrade) openSession() (*replica.Session, error) {
 	return replica.Open(backend.Config{URLs: u.URLs, Environment: u.Environment})
 }
 
+func (u *upgrade) reportPhase(description string) {
+	if u.OnPhase != nil {
+		u.OnPhase(description)
+	}
+}
+
 // runOnServers runs step on all servers at once, and returns the first error after its URL.
 func (u *upgrade) runOnServers(ctx context.Context, step func(*server, context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -113,6 +122,7 @@ func (u *upgrade) convertRemote(ctx context.Context) error {
 	if err := u.sortServers(); err != nil {
 		return err
 	}
+	u.reportPhase("reading the history, and copying the data; earlier releases keep working")
 	if err := u.runOnServers(ctx, (*server).readHistory); err != nil {
 		return err
 	}
@@ -128,6 +138,7 @@ func (u *upgrade) convertRemote(ctx context.Context) error {
 	} else if u.StopsBeforeFence {
 		return errAlreadyFenced
 	}
+	u.reportPhase("fencing out earlier releases, and writing the refs; nobody can push")
 	if err := u.convertAfterFence(ctx, c); err != nil {
 		return fmt.Errorf("%w (clients may be unable to push until `bkv remote upgrade` has been run again)", err)
 	}

@@ -50,12 +50,14 @@ type writer struct {
 	packs   []*newPack
 	batch   []converted
 	flushes errgroup.Group
+	// freeBuffers has the data of written packs. New memory for each would cost a page fault for every 4 KiB of the store.
+	freeBuffers chan []byte
 }
 
 func newWriter(u *upgrade) *writer {
 	packSize := min(cmp.Or(u.Environment.Sizes.Pack, slice.MaxOffset), slice.MaxOffset)
 	return &writer{
-		upgrade: u, packSize: packSize, batchSize: batchPackCount * packSize,
+		upgrade: u, packSize: packSize, batchSize: batchPackCount * packSize, freeBuffers: make(chan []byte, 2*batchPackCount),
 		commits: map[codec.ID]commitLocation{}, parts: map[codec.ID]converted{}, packLengths: map[codec.ID]int64{},
 	}
 }
@@ -119,6 +121,11 @@ func (w *writer) addSlice(ctx context.Context, header slice.Header, records []sl
 			}
 		}
 		w.packs = append(w.packs, &newPack{id: w.session.GenerateID()})
+		select {
+		case w.packs[len(w.packs)-1].data = <-w.freeBuffers:
+		default:
+			w.packs[len(w.packs)-1].data = make([]byte, 0, w.packSize+w.packSize/3)
+		}
 	}
 	current := w.packs[len(w.packs)-1]
 	encoded.SetLocation(current.id, int64(len(current.data)))
@@ -145,6 +152,7 @@ func (w *writer) flush(ctx context.Context) error {
 		}
 		for _, written := range packs {
 			w.Environment.OnProgress(int64(len(written.data)), 0)
+			w.freeBuffers <- written.data[:0]
 		}
 		return w.runOnServers(ctx, func(s *server, ctx context.Context) error { return s.appendFile(ctx, s.GetPath(journalPath), line) })
 	})
