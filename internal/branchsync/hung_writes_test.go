@@ -29,25 +29,26 @@ func TestRacedSyncWaitsOnceForAServerWhoseWritesHang(t *testing.T) {
 		ExpectPush(t, rival, bkv.PushSaved, nil)
 		CommitKey(t, rival, "offset", "1")
 
-		var isSyncing atomic.Bool
-		var formatReadCount atomic.Int64
+		var hasRaced atomic.Bool
 		lab := r.WithLinks(NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
 			return hungAppendTransport{server}
-		}).WithReadHook(1, func(path string) error {
-			if path == "format" && isSyncing.Load() && formatReadCount.Add(1) == 2 { // the push begins
+		}).WithAppendHook(1, func(string, []byte) error {
+			if !hasRaced.Swap(true) { // the push begins
 				ExpectPush(t, rival, bkv.PushSaved, nil)
 			}
 			return nil
 		}).OpenClone(false)
 		CommitKey(t, lab, "gain", "1")
 
-		isSyncing.Store(true)
 		start := time.Now()
 		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); !errors.Is(err, bkv.ErrPartial) {
 			t.Fatalf("the sync = %v, expected a partial one", err)
 		}
 		if duration := time.Since(start); duration > 2*retryTimeout {
 			t.Errorf("the sync took %s, expected about 1.5 times the retry timeout of %s", duration, retryTimeout)
+		}
+		if values := ReadAllValues(t, r.CloneThrough(NewFastLink()), "main"); len(values) != 3 {
+			t.Errorf("main has %v, expected a merge with the rival's push", values)
 		}
 	})
 }

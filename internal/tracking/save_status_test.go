@@ -13,6 +13,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -462,15 +463,21 @@ func TestPullStoresTheCorruptionOfEitherServer(t *testing.T) {
 			ExpectPush(t, writer, bkv.PushSaved, nil)
 			CorruptValue(t, servers.GlobFiles(test.index, "packs/*.data"), value[1000:1032])
 			if test.hasCorruptHeader {
-				servers.EditFiles(test.index, "packs/*.index", func(data []byte) []byte {
-					data[20] ^= 0xFF
+				pattern, offset := "packs/*.index", 20
+				if GetDefaultFormat() > 2 {
+					pattern, offset = "packs/*.data", slice.MarkerSize
+				}
+				servers.EditFiles(test.index, pattern, func(data []byte) []byte {
+					data[offset] ^= 0xFF
 					return data
 				})
 			}
 			MustReturn(lab.Pull(t.Context(), bkv.PullOptions{}))
 			expectMonitoring(t, lab, false)
 			SaveNewCommit(t, lab, "other")
-			if copies := servers.FindCopies(test.index, value); len(copies) != 2 {
+			if test.hasCorruptHeader && GetDefaultFormat() > 2 { // FindCopies cannot list the records of that slice
+				servers.ExpectOnEachServer(lab, "main")
+			} else if copies := servers.FindCopies(test.index, value); len(copies) != 2 {
 				t.Errorf("the server has %d copies of the value, expected the corrupt one and a new one", len(copies))
 			}
 		})
