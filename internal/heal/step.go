@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	// A step is due after every pushesPerStep saved pushes of all clients, and after a push of largePushSize bytes.
+	// A step is due after every pushesPerStep saved pushes of all clients, after a merge of as many offers, and after a push of
+	// largePushSize bytes.
 	pushesPerStep = 16
 	largePushSize = 4 << 20
 	// sweptItemsPerTimeout spaces the sweeps, so that their cost over time does not grow with the locks and records.
@@ -43,7 +44,7 @@ func (h *Healer) GetNeed(ctx context.Context) backend.MaintenanceNeed {
 		return backend.MaintenanceNeed{IsDue: h.canReturnBoth()}
 	}
 	first, peer := usable[0], usable[0].GetPeer()
-	isDue := s.GetCounters().DataBytes >= largePushSize || (peer != nil && canReturn(peer))
+	isDue := s.MergedOfferCount.Swap(0) >= pushesPerStep || s.GetCounters().DataBytes >= largePushSize || (peer != nil && canReturn(peer))
 	mayBeSkipped := false
 	if s.IsEveryServerUsable() {
 		isDue, mayBeSkipped = isDue || first.GetWitnessCount()%pushesPerStep == pushesPerStep-1, h.sampleSkippedStep(first.GetWitnessCount())

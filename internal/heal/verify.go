@@ -45,6 +45,9 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 		if err == nil && t.IsEveryServerUsable() {
 			err = t.verifyExpectedHeads(ctx, request.ExpectedHeads)
 		}
+		if err == nil && len(t.problems) > 0 { // `remote gc` may have deleted the upload of a provisional head that has vanished.
+			err = t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return m.CheckSnapshot(ctx) })
+		}
 		return err
 	})
 	h.CheckCorruptions(ctx, false)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // Seal durably marks a pack, so that no append which is completed later counts.
@@ -32,11 +33,16 @@ func (s Store) RollBackFrom(ctx context.Context, packID codec.ID, start int64) (
 		return 0, fmt.Errorf("seal pack %s: %w", packID, err)
 	}
 	dataPath := s.GetPackPath(packID, DataSuffix)
-	info, err := s.Client.Stat(ctx, dataPath)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// The slice at start is usually the incomplete one, so its marker saves a round trip.
+	replies, err := s.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: dataPath, IsOptional: true},
+		transport.Request{Operation: transport.OperationRead, Path: dataPath, Offset: start, Length: slice.MarkerSize, IsOptional: true, ZeroesBadSectors: true})
+	if err != nil {
 		return 0, err
 	}
-	length, err := s.findRollbackLength(ctx, packID, start, info.Size)
+	info, length := replies[0].Info, start
+	if first, isValid := slice.DecodeMarker(replies[1].Data); !isValid || first.Pack != packID || first.Offset != start || first.GetEnd() <= info.Size {
+		length, err = s.findRollbackLength(ctx, packID, start, info.Size)
+	}
 	if err == nil && length < info.Size {
 		err = s.Client.Truncate(ctx, dataPath, length)
 	}

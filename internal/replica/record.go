@@ -353,6 +353,7 @@ func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record)
 			windowEnds[string(record.unacknowledged)] = windowEnd
 		}
 		if err != nil {
+			m.forbidBaseReuse(ref)
 			err = retry.WaitAfterFailure(ctx, err)
 		} else if last == Accepted {
 			break
@@ -400,4 +401,13 @@ func (m *Member) describeRef(ref commitlog.RefID) string {
 		return fmt.Sprintf("the record of %q", name)
 	}
 	return fmt.Sprintf("record %s", ref.Digest)
+}
+
+// forbidBaseReuse makes the next TakeBase of ref begin with a barrier. An unacknowledged entry has usually closed the window.
+func (m *Member) forbidBaseReuse(ref commitlog.RefID) {
+	defer m.lock()()
+	if cached, isCached := m.records[ref]; isCached {
+		cached.isShared = true
+		m.records[ref] = cached
+	}
 }

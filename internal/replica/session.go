@@ -45,6 +45,8 @@ type Session struct {
 	// State is stored with the members' state.
 	State State
 	*Random
+	// MergedOfferCount counts the offers that the session has merged as a leader, until maintenance has considered them.
+	MergedOfferCount atomic.Int64
 
 	counters *counters
 	// stored is the content of the state file, and storedServers are its servers, also those of other URLs.

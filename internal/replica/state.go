@@ -84,6 +84,8 @@ type serverState struct {
 	cursors Cursors
 	// listedKinds are the values of RefID.IsTag of which records has every ref that was noted before cursors.
 	listedKinds []bool
+	// witnessSize is that of the witness file when the clone last read it, plus the clone's witnesses since.
+	witnessSize int64
 }
 
 const maxEpochCount = 8

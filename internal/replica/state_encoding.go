@@ -126,7 +126,7 @@ func appendServer(buffer []byte, s serverState) []byte {
 	for _, cursor := range s.cursors.Feeds {
 		buffer = appendID(appendID(codec.AppendInt(buffer, cursor.End), cursor.Nonce), cursor.TailDigest)
 	}
-	return appendList(buffer, s.listedKinds, codec.AppendBool)
+	return codec.AppendInt(appendList(buffer, s.listedKinds, codec.AppendBool), s.witnessSize)
 }
 
 func readServer(decoder *codec.Decoder) serverState {
@@ -155,5 +155,6 @@ func readServer(decoder *codec.Decoder) serverState {
 	for range decoder.ReadBounded(2) {
 		s.listedKinds = append(s.listedKinds, decoder.ReadBool())
 	}
+	s.witnessSize = decoder.ReadInt()
 	return s
 }

@@ -16,6 +16,8 @@ const (
 	// witnessReadSize is the end of the witness file that an operation reads, or witnessSearchSize if that has no current witness.
 	witnessReadSize   = 2 * commitlog.WitnessSize
 	witnessSearchSize = 1 << 10
+	// guessedWitnessCount covers the last witness that a clone has read or sent, and one more.
+	guessedWitnessCount = 2
 	// optionalWriteTimeout bounds a write whose failure does not change the result.
 	optionalWriteTimeout = 5 * time.Second
 )
@@ -131,12 +133,32 @@ func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witne
 		return nil, nil
 	}
 	subject := len(snapshot.Members) - 1 - index
-	replies, err := m.RunBatch(ctx, 0, newOptionalStat(m.GetWitnessPath()))
+	// Unless two or more pushes have followed the clone's last command, this read has the newest witness, and saves a round trip.
+	path := m.GetWitnessPath()
+	unlock := m.lock()
+	guess := transport.NewReadRequest(path, max(m.witnessSize-commitlog.WitnessSize, 0), guessedWitnessCount*commitlog.WitnessSize)
+	guess.IsOptional = true
+	requests := []transport.Request{newOptionalStat(path), guess}
+	if m.witnessSize == 0 || !m.session.Config.IsExclusive { // Only an exclusive session stores the size.
+		requests = requests[:1]
+	}
+	unlock()
+	replies, err := m.RunBatch(ctx, 0, requests...)
 	if err != nil {
 		return nil, err
 	}
-	size := replies[0].Info.Size
+	size, guessed := replies[0].Info.Size, replies[len(requests)-1].Data
 	m.witnessCount.Store(size / commitlog.WitnessSize)
+	unlock = m.lock()
+	m.witnessSize = size
+	unlock()
+	if guess.Offset+int64(len(guessed)) == size {
+		for _, witness := range commitlog.IterateWitnesses(guessed[max(len(guessed)-commitlog.WitnessSize, 0):]) {
+			if witness.Epochs[subject] == snapshot.Members[subject].Epoch {
+				return &witness, nil
+			}
+		}
+	}
 	for _, length := range []int64{min(size, witnessReadSize), min(size, witnessSearchSize)} {
 		if length == 0 {
 			break
@@ -261,6 +283,9 @@ func (s *Session) SendWitness(records ...Record) {
 	arrivalTime := cmp.Or(records[len(records)-1].GetMove().LatestTime, max(now, 1))
 	for _, m := range s.ListUsable() {
 		m.AppendUnsynced(m.GetWitnessPath(), witness.Encode())
+		unlock := m.lock()
+		m.witnessSize += commitlog.WitnessSize
+		unlock()
 		// A push whose head the servers contain may have repeated a different descendant on each.
 		if records[0].GetMove().Head == records[len(records)-1].GetMove().Head {
 			m.AppendUnsynced(m.GetRecordPath(witness.Ref), commitlog.EncodeConfirmation(m.GenerateID(), records[m.GetIndex()].view.entry.Nonce, arrivalTime))

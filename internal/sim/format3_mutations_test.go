@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+)
 
 func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 	const push, packs = "internal/transfer/push/", "internal/packstore/"
@@ -30,7 +35,7 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 			{"push: move to a diverged head", "^promise 3: .* drops a commit",
 				push + "refs.go", "func compareHead", "if move.Head != r.Commit && !backend.IsTag(r.Name) && move.Generation <= r.generation { return isBehind, nil }"},
 			{"push: take a head in the record as saved", "^promise 1: ",
-				push + "refs.go", "current.isDone = err == nil", "wasCompleted = true"},
+				push + "refs.go", "current.isRead, current.isDone = err == nil", "wasCompleted = true"},
 			{"push: report one copy as saved", "^promise 1: .* is durable on 1",
 				push + "result.go", "func getRefResult", "if len(p.outcomes[index].completed) > 0 { return backend.Saved, nil }"},
 			{"push: report an unacknowledged entry as refused", "^promise 3: .* reported as refused",
@@ -43,6 +48,12 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 				"internal/reuse/finder.go", "if s.oldBytes >= minCandidateBytes {", `isReused = map[object.Hash]bool{}
 				for hash, added := range s.candidates { isReused[hash] = added.isOld && added.isUnmatched }
 				return nil, isReused, err`},
+			{"upload: send a delta without its base", "^I5: ",
+				"internal/transfer/upload/objects.go", "if len(replaced) > 0 {", `if delta := s.Local.Store.ReadDelta(hash); delta != nil {
+				next.Data, next.Base = delta, pack.GetDeltaBase(delta)
+				return s.send(ctx, next) }`},
+			{"fetch: move a local ref without its trees", "^I6: ",
+				"internal/objectcache/closures.go", "group.Go(func() error { return objectwalk.DownloadRemaining(", "continue"},
 			{"catch-up: append moves without their slices", "^I[35]: ",
 				"internal/catchup/copy.go", "func writeRun", "return nil"},
 			{"catch-up: copy a diverged head", "^promise 3: .* drops a commit",
@@ -69,8 +80,21 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 				"internal/heal/replicate.go", "func replicateAll", "return nil"},
 			{"repair: return to service without the missing files", "^I5: ",
 				"internal/heal/repair.go", "func completeFiles", "return nil, nil"},
+			{"repair: keep the diverged head of a stale member", "^I9: .* is in service",
+				"internal/heal/replicate.go", "return c.SetHead(ctx, own.Name, ownMove.Head, ref, otherMove)", "if !ref.IsTag { return keep(otherMove) }"},
 			{"repair: ignore the heads that only a stale member has", "^I5: ",
 				"internal/heal/repair.go", "func prepareStale", "return nil, nil"},
 		},
 	})
+}
+
+// No schedule catches this mutation, since the leader's merge of a conflicting offer nearly always conflicts too.
+func TestDirectedTestCatchesASyncThatCancelsNoOffer(t *testing.T) {
+	m := mutation{"sync: report a conflict without cancelling the offer", `get "private"`,
+		"internal/branchsync/sync.go", "cancellation := s.remote.CancelOffers(", "return err"}
+	command := exec.Command(mustBuildMutant(t, []mutation{m}), "-test.run", "^TestSyncThatReportsAConflictHasCancelledItsOffer$")
+	command.Env = append(os.Environ(), mutationVariable+"="+m.name)
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), m.expected) {
+		t.Errorf("the test ended with %v, expected a failure with %q:\n%s", err, m.expected, output)
+	}
 }

@@ -9,7 +9,7 @@ import (
 
 // Only the first server has had a leader's merge and one of its parents, and it loses both. The leader's clone has
 // the merge without that parent's values, and the parent's author does not know of the merge.
-func TestMaintenanceRestoresAMergeWhoseParentIsInAnotherCloneOnFormat2(t *testing.T) {
+func TestMaintenanceRestoresAMergeWhoseParentIsInAnotherClone(t *testing.T) {
 	runDirected(t, 2, func(w *world, winner *client) {
 		s, leader := w.servers[0], w.addClone(false)
 		w.runUntilIdle()

@@ -120,8 +120,9 @@ func TestLeadersMergeIsRestoredAfterALossOnEveryServer(t *testing.T) {
 }
 
 // Only the first server has had a leader's merge and one of its parents, and it loses both. The leader's clone has
-// the merge without that parent's values, and the parent's author does not know of the merge.
-func TestMaintenanceRestoresAMergeWhoseParentIsInAnotherClone(t *testing.T) {
+// the merge without that parent's values, and the parent's author does not know of the merge. Neither was saved, so maintenance
+// returns the server to service without them, and the next sync of each author pushes them again.
+func TestSyncsRestoreAMergeWhoseParentIsInAnotherClone(t *testing.T) {
 	runOnFormat3(t, 2, func(w *world, winner *client) {
 		s, leader := w.servers[0], w.addClone(false)
 		w.runUntilIdle()
@@ -138,9 +139,10 @@ func TestMaintenanceRestoresAMergeWhoseParentIsInAnotherClone(t *testing.T) {
 		merged := savedHead{sharedRef, s.getDurableHead(sharedRef)}
 		s.replaceDisk(combineDisks(s.disk, backup), 0)
 		w.servers[1].downUntil = 0
-		w.waitForExit(w.startCommand(leader, "repair", repairRemote(false)))
-		for _, c := range []*client{leader, winner, leader} {
-			w.waitForExit(w.startCommand(c, "maintenance step", runUpkeepStep))
+		w.requireCorruption(w.startCommand(leader, "repair", repairRemote(false)))
+		w.runCommand(leader, "maintenance step, status", runUpkeepStep, requireHealthyServers)
+		for _, c := range []*client{winner, leader} {
+			w.runCommand(c, "sync", syncBranch)
 		}
 		w.runCommand(leader, "verify", verifyRemote)
 		w.require(s.holdsHead(merged) && w.servers[1].holdsHead(merged), "the merge is not on both servers")
@@ -246,7 +248,7 @@ func TestOfferIsNotMergedUnderOtherRules(t *testing.T) {
 	})
 }
 
-// The winner then reverts its edit, so that a leader could merge the offer without a conflict.
+// The receipt that rejects the offer is lost. The winner then reverts its edit, so that a leader could merge the offer without a conflict.
 func TestSyncThatReportsAConflictHasCancelledItsOffer(t *testing.T) {
 	runSyncsOnFormat3(t, func(w *world, winner *client) {
 		w.runCommand(winner, "commit, push", commitValue("disputed", "base"), pushBranch)
@@ -255,6 +257,7 @@ func TestSyncThatReportsAConflictHasCancelledItsOffer(t *testing.T) {
 			expectSyncError(bkv.MergeOptions{}, bkv.ErrConflict))
 		w.loseRace(author, winner, commitValue("disputed", "winner"))
 		w.deliverRequest(w.holdOffer(author), delivery{})
+		w.deliverRequest(w.holdRequest(author, matchItem(commitlog.ItemReceipt)), delivery{isDropped: true})
 		w.requireSuccess(author)
 		w.runCommand(winner, "commit, push", commitValue("disputed", "base"), pushBranch)
 		w.requireSavedWithin(time.Minute, w.startSyncs(others))

@@ -31,7 +31,7 @@ func TestRoundTripCounts(t *testing.T) {
 		expectCounts("idle sync after maintenance", w.startCommand(author, "sync", syncBranch), 2, 0)
 		expectCounts("push after maintenance", w.startPush(author, 1), 4, 3)
 		w.runCommand(author, "switch", switchTo(author.branch))
-		expectCounts("first push of a branch", w.startPush(author, 1), 5, 3)
+		expectCounts("first push of a branch", w.startPush(author, 1), 4, 4) // with a barrier
 		expectCounts("second push of a branch", w.startPush(author, 1), 4, 3)
 		w.killsBackgroundSteps = false
 	})

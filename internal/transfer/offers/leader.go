@@ -102,12 +102,18 @@ func (l *leader) getHost() *replica.Member {
 // follower assumes that the branch still has the fetched head.
 func (l *leader) runAttempt(ctx context.Context, mayHaveMoved bool) (*commitlog.Item, error) {
 	l.id, l.rejected = l.session.GenerateID(), nil
-	pending := slices.DeleteFunc(l.queue.listPending(l.scope), func(o *offer) bool { return o.ID == l.own.ID || o.Rules != l.own.Rules })
-	l.batch = append([]*offer{l.own}, pending[:min(len(pending), maxBatchSize-1)]...)
+	l.batch = l.selectBatch()
 	attemptContext, stopWatch := l.startWatch(ctx)
-	merged, err := l.own.Head, error(nil)
+	merged, startTime, err := l.own.Head, time.Now(), error(nil)
 	if mayHaveMoved || len(l.batch) > 1 {
 		merged, err = l.mergeBatch(attemptContext)
+	}
+	// If most offers have arrived during a slow merge, a second merge costs less than a second leader.
+	if err == nil && time.Since(startTime) > heartbeatInterval && l.getHost().GetError() == nil && l.sendItem(attemptContext, l.queue, nil) == nil {
+		if batch := l.selectBatch(); len(batch) > 2*len(l.batch) {
+			l.batch = batch
+			merged, err = l.mergeBatch(attemptContext)
+		}
 	}
 	// Refused means that no entry has been accepted, or will be.
 	result := push.Result{PushResult: backend.PushResult{Status: backend.Refused}}
@@ -120,6 +126,7 @@ func (l *leader) runAttempt(ctx context.Context, mayHaveMoved bool) (*commitlog.
 	receipt := commitlog.Item{Kind: commitlog.ItemReceipt, ID: l.id, Scope: getScope(l.fork.GetSnapshot()), Rejected: l.rejected}
 	if result.Status.IsAccepted() && !result.WasRefused {
 		receipt.Offers = getIDs(l.batch)
+		l.session.MergedOfferCount.Add(int64(len(l.batch)))
 		partial, _ := errors.AsType[*failure.PartialError](err)
 		for _, m := range l.fork.ListUsable() {
 			receipt.Servers[m.GetIndex()] = partial == nil || partial.CompletedURL == m.URL
@@ -139,6 +146,14 @@ func (l *leader) runAttempt(ctx context.Context, mayHaveMoved bool) (*commitlog.
 		return rivalReceipt, err
 	}
 	return &receipt, nil
+}
+
+// selectBatch returns the leader's offer, and the oldest pending ones with its rules that it has not rejected.
+func (l *leader) selectBatch() []*offer {
+	pending := slices.DeleteFunc(l.queue.listPending(l.scope), func(o *offer) bool {
+		return o.ID == l.own.ID || o.Rules != l.own.Rules || slices.Contains(l.rejected, o.ID)
+	})
+	return append([]*offer{l.own}, pending[:min(len(pending), maxBatchSize-1)]...)
 }
 
 func getIDs(offers []*offer) []codec.ID {
@@ -277,7 +292,7 @@ func (l *leader) mergeWithoutConflicts(ctx context.Context, required []object.Ha
 	objects := struct {
 		object.Reader
 		object.Writer
-	}{local.Reader, l.overlay}
+	}{local.Reader, l}
 	for {
 		// A partial push can make an offered commit a server's head, which the merge cannot omit.
 		optional := slices.DeleteFunc(sliceutil.RemoveDuplicates(sliceutil.Map(l.batch, func(o *offer) object.Hash { return o.Head })),
@@ -289,7 +304,7 @@ func (l *leader) mergeWithoutConflicts(ctx context.Context, required []object.Ha
 		// Only an author who permits unrelated histories can offer an unrelated commit.
 		result, err := merge.Merge(ctx, objects, local.Graph, required[0], others, merge.Options{Rules: l.rules, AllowUnrelated: true, IsLazy: true})
 		if err == nil && result.Status != merge.StatusConflict {
-			return result.Commit, local.Graph.Add(ctx, result.Commit)
+			return result.Commit, cmp.Or(local.Graph.Add(ctx, result.Commit), l.storeMerge(ctx, result.Commit, slices.Concat(required, optional)))
 		}
 		omitted := slices.DeleteFunc(result.ListConflictingCommits(), func(commit object.Hash) bool { return !slices.Contains(optional, commit) })
 		if len(optional) == 0 || ctx.Err() != nil || errors.Is(err, failure.ErrUnreachable) || (len(omitted) == 0 && err == nil) {

@@ -39,7 +39,8 @@ const (
 	minTakeoverDelay     = 500 * time.Millisecond
 	takeoverRequestCount = 6
 	// slowLeaderFactor times that delay is how long a leader may work without a receipt, since another may have a faster link.
-	slowLeaderFactor = 20
+	// The second sync of the queue waits only for firstRivalFactor times the delay.
+	slowLeaderFactor, firstRivalFactor = 20, 4
 	// crowdedGrowth is about ten offers. Once that many have followed a clone's last sync, its next one begins with an offer.
 	crowdedGrowth = 1 << 10
 	// probePath is a derived file, which each measurement of the server's clock empties.
@@ -75,6 +76,8 @@ type Sync struct {
 	sent   []sentOffer
 	// merged is the receipt for the commit of upload, or nil.
 	merged *commitlog.Item
+	// uploadTime is when scope was last known to be current.
+	uploadTime time.Time
 
 	tasks             sync.WaitGroup
 	stopProbe         context.CancelFunc
@@ -252,7 +255,7 @@ func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (pushed ba
 	if err != nil {
 		return result.PushResult, err
 	}
-	s.upload, s.scope = result.Uploads[0], getScope(s.session.GetSnapshot())
+	s.upload, s.scope, s.uploadTime = result.Uploads[0], getScope(s.session.GetSnapshot()), time.Now()
 	if state := &s.session.State; !slices.Contains(state.SentCommits, head.Commit) {
 		state.SentCommits = append(state.SentCommits, head.Commit)
 		_ = s.session.SaveState(false) // the upload has warned of a failure
@@ -283,6 +286,11 @@ func (s *Sync) acceptReceipt(ctx context.Context, head backend.Head, receipt *co
 	usable, snapshot := s.session.ListUsable(), s.session.GetSnapshot()
 	isSaved := !slices.Contains(receipt.Servers[:len(snapshot.Members)], false)
 	if receipt.Scope != getScope(snapshot) || len(usable) == 0 || (!isSaved && (len(usable) != 1 || !receipt.Servers[usable[0].GetIndex()])) {
+		return backend.PushResult{}, nil
+	}
+	// After a pause, the receipt may be from before a repair.
+	if time.Since(s.uploadTime) > s.session.Config.Environment.LockTimeout &&
+		s.session.RunOn(ctx, usable, func(ctx context.Context, m *replica.Member) error { return m.CheckSnapshot(ctx) }) != nil {
 		return backend.PushResult{}, nil
 	}
 	// A sync that has read only one server is partial, wherever the leader has saved its commit.
@@ -375,6 +383,10 @@ func (s *Sync) WaitForMerge(ctx context.Context, commit object.Hash) (isMerged b
 		if rank > 0 || !q.hasLeader() {
 			delay = time.Duration(float64(delay) * math.Log2(float64(1+max(rank, 0))))
 		}
+		maxLeadTime := slowLeaderFactor * delay
+		if rank == 1 && pending[0].Rules == s.rulesDigest {
+			maxLeadTime = firstRivalFactor * delay
+		}
 		switch {
 		case own != nil && own.receipt != nil:
 			s.merged = own.receipt
@@ -391,7 +403,7 @@ func (s *Sync) WaitForMerge(ctx context.Context, commit object.Hash) (isMerged b
 		case s.isCrowded && gatherCount < maxGatherCount && q.newOfferCount != offerCount:
 			// Offers are still arriving. A leader of their own would take several more round trips.
 			gatherCount, offerCount = gatherCount+1, q.newOfferCount
-		case time.Since(lastActivity) >= delay || time.Since(lastReceipt) >= slowLeaderFactor*delay:
+		case time.Since(lastActivity) >= delay || time.Since(lastReceipt) >= maxLeadTime:
 			if isDone, err := s.lead(ctx, q, own); isDone || err != nil {
 				return s.merged != nil, err
 			}

@@ -237,7 +237,8 @@ func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Addre
 		return err
 	})
 	if err == nil && byteCount.Load() > 0 {
-		if err = m.CheckDirectory(ctx); err == nil {
+		// `remote gc` may have deleted the upload of a provisional head that has vanished.
+		if err = m.CheckSnapshot(ctx); err == nil {
 			err = m.ReportLoss(commitlog.StaleLoss, "its packs lack %d bytes of the last pushes", byteCount.Load())
 		}
 	}
