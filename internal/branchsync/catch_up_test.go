@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,7 +29,7 @@ func saveBaseCommit(t *testing.T, r *Remote) (writer *bkv.Repository, isDown *at
 
 // The times are those of a simulated clock. The slow lab needs 200 s to copy the commit of the outage.
 func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
-	RunOnLinks(t, func(t *testing.T, r *Remote) {
+	RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
 		writer, isDown := saveBaseCommit(t, r)
 		isDown.Store(true)
 		CommitBytes(t, writer, 10_000_000)
@@ -48,7 +46,7 @@ func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
 			}
 		})
 		time.Sleep(3 * time.Second)
-		if len(r.GlobFiles(0, "buckets/catch-up-*"))+len(r.GlobFiles(1, "buckets/lease-copy*")) != 1 {
+		if len(r.GlobFiles(1, "buckets/lease-copy*")) != 1 {
 			t.Error("the slow lab does not hold the catch-up lease")
 		}
 		CommitKey(t, fast, "fast", "1")
@@ -91,28 +89,21 @@ func countBacklogCopies(t *testing.T, r *Remote, bytesPerSecond int, startInterv
 	}
 	syncs.Wait()
 	t.Logf("the link has uploaded %d bytes", sharedLink.ByteCount.Load()-sharedLink.ReadByteCount.Load())
-	if GetDefaultFormat() > 2 { // repeated copies replace one file there
-		return (sharedLink.ByteCount.Load() - sharedLink.ReadByteCount.Load()) / backlogSize
-	}
-	var storedSize int64
-	for _, path := range MustReturn(filepath.Glob(filepath.Join(r.Roots[1], "packs", "*.data"))) {
-		storedSize += MustReturn(os.Stat(path)).Size()
-	}
-	return storedSize / backlogSize
+	return (sharedLink.ByteCount.Load() - sharedLink.ReadByteCount.Load()) / backlogSize
 }
 
 func TestSimultaneousSyncsCopyTheBacklogOnceToASlowServer(t *testing.T) {
-	RunOnLinks(t, func(t *testing.T, r *Remote) {
+	RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
 		if copyCount := countBacklogCopies(t, r, 200_000, 0); copyCount != 1 {
-			t.Errorf("the second server stores %d copies of the backlog, expected 1", copyCount)
+			t.Errorf("the second server has received %d copies of the backlog, expected 1", copyCount)
 		}
 	})
 }
 
 func TestSyncThatStartsDuringACatchUpWaitsForIt(t *testing.T) {
-	RunOnLinks(t, func(t *testing.T, r *Remote) {
+	RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
 		if copyCount := countBacklogCopies(t, r, 200_000, 4*time.Second); copyCount > 1 {
-			t.Errorf("the second server stores %d copies of the backlog", copyCount)
+			t.Errorf("the second server has received %d copies of the backlog", copyCount)
 		}
 	})
 }
@@ -120,9 +111,9 @@ func TestSyncThatStartsDuringACatchUpWaitsForIt(t *testing.T) {
 func TestWaitingSyncsDoNotTakeOverOnALinkThatTheyShareWithTheHolder(t *testing.T) {
 	for _, bytesPerSecond := range []int{60_000, 400_000} {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
-			RunOnLinks(t, func(t *testing.T, r *Remote) {
+			RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
 				if copyCount := countBacklogCopies(t, r, bytesPerSecond, time.Second); copyCount != 1 {
-					t.Errorf("the second server stores %d copies of the backlog, expected 1", copyCount)
+					t.Errorf("the second server has received %d copies of the backlog, expected 1", copyCount)
 				}
 			})
 		})

@@ -30,11 +30,16 @@ func init() {
 
 // RunOnLinks calls t.Parallel, and then test under a simulated clock, with a new pair for CloneThrough.
 func RunOnLinks(t *testing.T, test func(*testing.T, *Remote)) {
+	RunOnLinksWithFormat(t, GetDefaultFormat(), test)
+}
+
+// RunOnLinksWithFormat is RunOnLinks with a format version.
+func RunOnLinksWithFormat(t *testing.T, version int, test func(*testing.T, *Remote)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := newRemote(t, 2)
 		r.Options = bkv.Options{Author: "lab@machine", Remote: bkv.RemoteOptions{StartUpkeep: skipUpkeep}}
-		r.WithLinks(NewFastLink()).initServers(GetDefaultFormat())
+		r.WithLinks(NewFastLink()).initServers(version)
 		test(t, r)
 	})
 }

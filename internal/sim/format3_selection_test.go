@@ -13,10 +13,7 @@ import (
 )
 
 // openOnFormat3 are the directed tests that apply to format 3, and still fail on it. journal/format-3-simulation.md has the causes.
-var openOnFormat3 = []string{
-	"TestOneSyncCopiesTheCommitsOfAnOutage",
-	"TestSyncCompletesOnTheIntactServerIfTheOtherIsEmptied",
-}
+var openOnFormat3 = []string{}
 
 var runsOpenTestsFlag = flag.Bool("open", false, "also run the tests that are known to fail on format 3")
 

@@ -22,3 +22,7 @@ true in either case.
 Requiring both servers for every push would remove LIM12, and requiring the first would remove LIM10. Both stop pushes during an outage, which the design does not accept.
 
 **Review after 0.4.** Accepted as a limit for conflicting heads. Mergeable heads stay open. See [fault-test-review.md](../fault-test-review.md#after-release-04).
+
+**Format 3.** The same, and both tests are ported. Healing merges no heads there either, not even those of a split between two members in service: a merge needs the
+branch's rules and owners, which are a `sync`'s. Keeping the unsaved head until a sync was rejected, since the member would return to service without a saved commit on
+that branch. The test now also shows that the author's next `sync` merges a mergeable head.

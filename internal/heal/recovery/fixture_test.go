@@ -80,16 +80,6 @@ func startUsedPair(t *testing.T) (*Remote, *bkv.Repository) {
 	return servers, lab
 }
 
-func runOnLinks(t *testing.T, test func(*testing.T, *Remote)) {
-	RunOnLinks(t, func(t *testing.T, servers *Remote) {
-		servers.AnnouncesReplacements = false
-		servers.ReplaceDisk(0, "")
-		servers.ReplaceDisk(1, "")
-		MustSucceed(bkv.InitRemoteWithFormat(t.Context(), servers.URLs, 3, servers.WithLinks(NewFastLink()).Options.Remote))
-		test(t, servers)
-	})
-}
-
 func forEachServerCount(t *testing.T, test func(*testing.T, *Remote)) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
 		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) { test(t, startPartialRemote(t, serverCount)) })

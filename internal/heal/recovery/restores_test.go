@@ -188,6 +188,10 @@ func expectReplacedHead(t *testing.T, unsavedKey string) {
 	}
 	knownissue.ExpectFailure(t, "LIM12", "does not descend", failure)
 	ExpectRevision(t, servers.CloneFrom(), fmt.Sprintf("origin/recovered/main-%.8s", unsaved), unsaved)
+	if _, err := unaware.Sync(t.Context(), bkv.SyncOptions{}); unsavedKey != "gain" {
+		MustSucceed(err)
+		ExpectValue(t, servers.CloneFrom(), "main", unsavedKey, "unsaved") // the author's next sync merges it
+	}
 }
 
 func TestSavedTagReplacesAnUnsavedOneFromABackup(t *testing.T) {
