@@ -2,6 +2,7 @@
 
 [The specification](../docs/format/remote-3.md#healing) has the rules, and [format-3-pack-model.md](format-3-pack-model.md) the counterexamples
 behind them. This note has the choices of `internal/catchup` and `internal/heal`, their measurements, and what was wrong at first.
+[format-3-recovery.md](format-3-recovery.md) has the later changes to the lease, the admission and the return to service.
 
 ## Problem
 
@@ -62,9 +63,6 @@ A test counts the bytes that are read from a store of 11 MB: 91 KB for one short
 ## Open
 
 - A failed mirrored lookup costs several requests for each slice, as in that benchmark.
-- A sync does not wait for the holder of the copy lease. It is partial.
-- Only a full `repair` lists an earlier, unsaved move as broken if no head reaches its lost slice. A return to service does not look behind the last common move.
-- Admitting a server beside a stale one needs `--accept-loss`, which also gives up the objects that only other clones have. Those can still restore them later.
 - A branch that moves back gets no `recovered/` branch for the intact values of its lost head.
 - `verify` checks a delta's checksum and base, and does not decode it. It keeps about 20 bytes in memory for each push, and 80 for each delta.
 - Temporary files are removed only over SFTP and on local paths. `min-free-space` does not exist.
