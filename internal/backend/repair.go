@@ -7,6 +7,9 @@ import (
 	"github.com/cuvela/bkv/internal/loss"
 )
 
+// LossAuthor is the author of a move that accepts the loss of a head, and of the commit that keeps its intact values.
+const LossAuthor = "bkv repair --accept-loss"
+
 // Repairer restores two intact copies of a remote, on an operator's request.
 type Repairer interface {
 	// Repair brings an empty, stale or corrupt server up to date from the other server and from Local, and rolls back abandoned

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
@@ -117,7 +118,7 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 			s.result.Status = backend.UpToDate
 			return cmp.Or(err, readErr)
 		}
-		if s.result.Status == "" && s.remote.ConfirmSaved(ctx, commit) {
+		if s.result.Status == "" && !s.hasLostObject() && s.remote.ConfirmSaved(ctx, commit) {
 			s.result.Status = backend.UpToDate
 			return readErr
 		}
@@ -183,4 +184,12 @@ func (s *syncRun) pushCommit(ctx context.Context, commit object.Hash, mayOffer b
 		return false, context.Cause(ctx)
 	}
 	return pushed.WasRefused && ctx.Err() == nil, err
+}
+
+// hasLostObject reports whether the clone has an object whose loss has been accepted, which a push may restore without a new commit.
+func (s *syncRun) hasLostObject() bool {
+	return slices.ContainsFunc(s.tracker.Store.Graph.GetLosses().ListLostObjects(), func(hash object.Hash) bool {
+		found, _ := s.tracker.Store.Has(hash) // The push reports an error of the store.
+		return found
+	})
 }

@@ -14,7 +14,7 @@ import (
 // CheckCorruptions follows an operation. It hashes the slices of which this clone has read corrupt bytes, and forgets those that are
 // intact again. With rewrites it first writes the others again. Without such slices it sends no request.
 func (h *Healer) CheckCorruptions(ctx context.Context, rewrites bool) {
-	if len(replica.ListCorruptions(h.session.Config)) == 0 || len(h.session.ListUsable()) == 0 {
+	if h.session.UpdateCorruptions(nil, nil); len(replica.ListCorruptions(h.session.Config)) == 0 || len(h.session.ListUsable()) == 0 {
 		return
 	}
 	// A failure leaves the list as it is, and must not change the result of the operation.

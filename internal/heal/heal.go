@@ -38,6 +38,8 @@ type Healer struct {
 	// copiers, by their target, keep the plan of one step for the next. They belong to the snapshot with snapshotID.
 	copiers    map[*replica.Member]*catchup.Copier
 	snapshotID codec.ID
+	// hasDiscardedHeads is set from the move of a ref backwards until the next epochs.
+	hasDiscardedHeads bool
 	// cleanupTime is when a full disk last made heal remove temporary files.
 	cleanupTime time.Time
 }
@@ -60,6 +62,8 @@ type task struct {
 	isRestoredInPlace bool
 	// request has no heads in maintenance.
 	request backend.RepairRequest
+	// isChecked has the members for which a repair has decided on a closure check. It is nil in any other task.
+	isChecked map[*replica.Member]bool
 
 	// mutex guards problems and totals.
 	mutex    sync.Mutex

@@ -25,10 +25,12 @@ import (
 // Repair implements backend.Repairer.
 func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (result backend.RepairResult, err error) {
 	losses := map[*replica.Member]string{}
-	h.copiers = nil
+	if h.copiers = nil; request.AcceptsLoss {
+		request.Mode = backend.RepairFull // No ref moves back before both servers have been hashed.
+	}
 	hasAdmitted, isInPlace := false, request.Admits
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
-		t.request = request
+		t.request, t.isChecked = request, map[*replica.Member]bool{}
 		for _, m := range t.Members {
 			if err := m.GetError(); err != nil && !m.HasFailed() && losses[m] == "" {
 				losses[m] = errors.Unwrap(err).Error()
@@ -67,7 +69,17 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 		} else if isInPlace && hadIntactMember && !t.isRestoredInPlace && request.Mode == backend.RepairFull && t.IsEveryServerUsable() {
 			return replica.ErrChanged // Only one member has shown its loss, and the other has kept its epoch.
 		}
-		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return t.tidyUp(ctx, m, true, false) })
+		if err := t.announceDiscardedHeads(ctx); err != nil {
+			return err
+		}
+		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+			if request.Mode == backend.RepairFull {
+				if err := t.settleUnreached(ctx, m); err != nil {
+					return err
+				}
+			}
+			return t.tidyUp(ctx, m, true, false)
+		})
 	})
 	if request.Mode != backend.RepairStart {
 		t.reportUnusable(replica.ErrRetired, replica.ErrWiped)
@@ -230,7 +242,11 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 	if err == nil && (isStale(m) || t.isRestoredInPlace) && !progress.IsPrepared {
 		broken, err = t.prepareStale(ctx, m, c, progress)
 	}
-	if err != nil || (!progress.NeedsHash && t.request.Mode != backend.RepairFull) {
+	var pass scrubProgress // A quick repair must not succeed while a slice is known to be lost.
+	if err == nil && t.isChecked != nil && t.request.Mode != backend.RepairFull {
+		pass, err = readScrubProgress(ctx, m)
+	}
+	if err != nil || (!progress.NeedsHash && t.request.Mode != backend.RepairFull && pass.LostCount == 0) {
 		return broken, err
 	}
 	progress.isHashed = true
@@ -247,7 +263,14 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 			return nil, err
 		}
 	}
-	records, err := listRecords(ctx, m)
+	sizes, err := listRecordSizes(ctx, m)
+	var records []replica.Record
+	if err == nil {
+		records, err = readRecords(ctx, m, sortRefs(sizes))
+	}
+	if err == nil {
+		err = replica.RunParallel(ctx, sortRefs(sizes), m.AcceptInvalidTail)
+	}
 	for _, record := range records {
 		// An entry with the other member's epoch shows that the directory was seeded by a file copy.
 		progress.NeedsHash = progress.NeedsHash || (peer != nil && record.Epoch == peer.GetMembership().Epoch)
@@ -396,13 +419,5 @@ func (h *Healer) ReadLosses(ctx context.Context) ([]loss.Entry, error) {
 
 // DownloadRestored implements backend.Repairer.
 func (h *Healer) DownloadRestored(ctx context.Context) error {
-	local := h.session.Config.Local
-	if local.IsLazy {
-		return nil
-	}
-	err := download.NewDownloader(h.session, local.Store, download.Options{IsQuiet: true}).Prefetch(ctx, local.Graph.GetLosses().ListLostObjects())
-	if err != nil && !failure.IsUnavailable(err) {
-		return err
-	}
-	return local.Store.Flush()
+	return download.NewDownloader(h.session, h.session.Config.Local.Store, download.Options{IsQuiet: true}).DownloadRestored(ctx)
 }

@@ -214,7 +214,9 @@ func (t *task) uploadHead(ctx context.Context, m *replica.Member, c *catchup.Cop
 	if local.Graph == nil || t.duration > 0 || !local.Graph.Contains(head.Commit) {
 		return slice.Address{}, nil
 	}
+	// By the accepted losses the plan tells a discarded commit from one that m has.
 	records, err := listRecords(ctx, m)
+	err = cmp.Or(err, local.Graph.GetLosses().Add(c.Absent.ListEntries()...))
 	request := upload.PlanRequest{Heads: []backend.Head{head}}
 	for _, record := range records {
 		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
@@ -298,7 +300,7 @@ func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) er
 	}); err != nil {
 		return err
 	}
-	heads := slices.Concat(t.request.Tracked, t.request.SavedHeads, listed[0], listed[1])
+	heads := slices.Concat(t.request.Tracked, t.request.SavedHeads, t.listSeenHeads(), listed[0], listed[1])
 	lost, err := t.selectLost(ctx, members, slices.Compact(slices.SortedFunc(slices.Values(heads), backend.Head.Compare)))
 	if err != nil || len(lost)+len(listed[0])+len(listed[1]) == 0 {
 		return err
@@ -311,13 +313,12 @@ func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) er
 				return err
 			}
 			// A head that a member in service lacks was never saved.
-			if mayBeSaved := len(t.ListUsable()) == 0 || slices.Contains(t.request.SavedHeads, head); !isRestored && mayBeSaved && !t.request.AcceptsLoss {
+			if !isRestored && (len(t.ListUsable()) == 0 || len(members) == 1 || slices.Contains(t.request.SavedHeads, head) || t.WasDurable(head)) {
 				remaining = append(remaining, head)
-				t.addProblem(m, m.GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit, "no server has commit %.12s of %s, and this clone lacks "+
-					"some of its objects; run `bkv repair` in a clone that has them, or give them up with --accept-loss", head.Commit, head.Name)
 			}
 		}
-		return nil
+		remaining, err = t.salvageHeads(ctx, m, remaining)
+		return err
 	}); err != nil {
 		return err
 	}

@@ -4,84 +4,139 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
+	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectcache"
-	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
-	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
-// salvage handles the slices that have no intact copy on any server. The closure check of m names the objects that it lacks. Those
-// that the clone or a damaged file still has go into a substitute, which a new move of each broken ref reaches. Once nothing is missing,
-// or the operator has accepted the rest, the slices are listed as replaced. A head moves only if its own commit is lost.
-func (t *task) salvage(ctx context.Context, m *replica.Member, c *catchup.Copier, broken []brokenRef) error {
-	if len(broken) == 0 && t.request.Mode != backend.RepairFull && !t.request.AcceptsLoss {
-		return nil
-	}
-	records, err := listRecords(ctx, m)
-	if err != nil {
-		return err
-	} else if len(broken) == 0 {
-		if isNeeded, err := t.needsClosureCheck(ctx, m, c, records); err != nil || !isNeeded {
-			return err
-		}
-	}
-	s := t.newSubstitute(m, records)
-	defer s.cache.Close()
-	check, err := t.checkServer(ctx, m, t.request.TemporaryDirectory, s.restoreObject)
-	if err != nil {
-		return err
-	}
-	defer check.objects.Remove()
-	links, err := s.finish(ctx, broken)
-	if err != nil {
-		return err
-	}
-	gaps := slices.DeleteFunc(slices.Clone(check.gaps), func(next gap) bool { return c.Absent.HasValue(next.hash) })
-	isSettled := len(gaps) == 0 || t.request.AcceptsLoss
-	for _, next := range gaps {
-		if isSettled {
-			m.Warnf("object %.12s of commit %.12s is lost", next.hash, next.commit)
-		} else {
-			t.addProblem(m, "", next.hash, "commit %.12s needs object %s, which has no intact copy; "+
-				"run `bkv repair` in a clone that has it, or give it up with --accept-loss", next.commit, next.hash)
-		}
-	}
-	if isSettled {
-		entries, err := describeLosses(ctx, m, check, broken)
-		if err = cmp.Or(err, c.Absent.Append(ctx, m, entries, "", nil)); err != nil {
-			return err
-		}
-	}
-	for index, record := range records {
-		isBroken := slices.ContainsFunc(broken, func(ref brokenRef) bool { return ref.Ref == record.Ref })
-		// Without a broken ref, the object index leads to the substitute.
-		if err := t.moveToSubstitute(ctx, c, check, record, links, isBroken || (len(broken) == 0 && index == 0), isSettled); err != nil {
-			return err
-		}
-	}
-	if !isSettled || len(broken) == 0 {
-		return nil
-	}
-	clear(t.broken[m])
-	t.hasVoidedEvidence = t.hasVoidedEvidence || !isStale(m)
-	return c.Absent.Append(ctx, m, nil, catchup.Replaced, broken[0].lost)
+// A salvage handles the slices that have no intact copy on any server. The closure check of one member names the objects that it lacks.
+// Those of which any copy is left go into a substitute (salvage_objects.go), which a new move of each broken ref reaches. Once no object
+// is missing, or the operator has accepted the rest (salvage_history.go), the slices are listed as replaced.
+type salvage struct {
+	*task
+	member     *replica.Member
+	copier     *catchup.Copier
+	check      *serverCheck
+	cache      *objectcache.Overlay
+	downloader *download.Downloader
+	// commits has those that the check has visited, with nil for a lost one.
+	commits map[object.Hash]*object.Commit
+
+	// mutex guards the fields below while the check runs.
+	mutex sync.Mutex
+	// uploads has the intact slices with each commit. links has a link to each slice that another one names, and parts the parts of each.
+	uploads map[object.Hash][]slice.Address
+	links   map[slice.Address]slice.Link
+	parts   map[slice.Address][]slice.Address
+	damaged map[slice.Address]*damagedSlice
+	// unreached has, for each of their objects, the slices on either member that the check has not met.
+	unreached map[object.Hash][]slice.Address
+	// unreachedCommits are the commits of those that a lost header may have led to.
+	unreachedCommits []object.Hash
+	// isDelta has the objects of the deltas in intact slices.
+	isDelta map[object.Hash]bool
+	// isRestored has the result of each search for an object.
+	isRestored map[object.Hash]bool
+	// substitute are the written slices, and pending the records of the next one.
+	substitute  []slice.Link
+	pending     []slice.Record
+	pendingSize int
 }
 
-// needsClosureCheck reports whether m, whose slices are intact, may gain from one: a head is in none of them, or the clone has an object
-// whose loss was accepted.
-func (t *task) needsClosureCheck(ctx context.Context, m *replica.Member, c *catchup.Copier, records []replica.Record) (bool, error) {
+// salvage gives each of broken a complete head on m, or reports the objects that it lacks.
+func (t *task) salvage(ctx context.Context, m *replica.Member, c *catchup.Copier, broken []brokenRef) (err error) {
+	if len(broken) > 0 {
+		if broken, err = t.copySalvagedHeads(ctx, m, c, broken); err == nil && len(broken) > 0 {
+			_, err = t.runSalvage(ctx, m, broken, nil)
+		}
+		return err
+	} else if t.isChecked == nil || t.isChecked[m] {
+		return nil
+	}
+	t.isChecked[m] = true
+	var requested []backend.Head
+	isNeeded, err := t.needsClosureCheck(ctx, m, c)
+	if err == nil && t.request.Mode == backend.RepairFull {
+		requested, err = readDerivedFile[[]backend.Head](ctx, m, requestedHeadsFileName)
+	}
+	if err != nil || (!isNeeded && len(requested) == 0) {
+		return err
+	}
+	incomplete, err := t.runSalvage(ctx, m, nil, requested)
+	if err != nil || len(incomplete) == len(requested) {
+		return err
+	}
+	return writeDerivedFile(ctx, m, requestedHeadsFileName, incomplete)
+}
+
+// requestedHeadsFileName is the file with the lost heads that a repair has left incomplete on a member in service. Each full repair adds
+// the objects of those that its clone has.
+const requestedHeadsFileName = "requested-heads"
+
+// copySalvagedHeads gives m the moves by which a salvage of the other member has followed the heads of broken. It returns the other refs.
+func (t *task) copySalvagedHeads(ctx context.Context, m *replica.Member, c *catchup.Copier, broken []brokenRef) (remaining []brokenRef, _ error) {
+	for _, ref := range broken {
+		var other commitlog.Move
+		if peer := getSource(m); peer != nil {
+			record, err := peer.ReadRecord(ctx, ref.Ref)
+			if other = record.GetMove(); err != nil {
+				return nil, catchup.WrapSourceError(err)
+			}
+		}
+		last, err := ref.GetMove(), catchup.ErrNoCopy
+		hasUnlisted := slices.ContainsFunc(ref.lost, func(address slice.Address) bool { return !c.Absent.HasSlice(address) })
+		if !hasUnlisted && other.Kind == commitlog.MoveHealing && other.Previous == slice.Abbreviate(last.Head) && other.Slice != last.Slice {
+			err = c.SetHead(ctx, ref.Name, last.Head, ref.Ref, other)
+		}
+		if errors.Is(err, catchup.ErrNoCopy) {
+			remaining = append(remaining, ref)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if len(remaining) == 0 {
+		clear(t.broken[m])
+	}
+	return remaining, nil
+}
+
+// requestClosureCheck stores whether this clone's next repair must check the closure of m although all of its slices are intact.
+func (t *task) requestClosureCheck(m *replica.Member, isRequested bool) {
+	if t.Config.Files != nil && isRequested != t.isClosureCheckRequested(m) {
+		_ = t.Config.Files.WriteFile(t.getClosureFileName(m), strconv.AppendBool(nil, isRequested), false) // The next verification repeats that.
+	}
+}
+
+func (t *task) isClosureCheckRequested(m *replica.Member) bool {
+	if t.Config.Files == nil {
+		return false
+	}
+	data, _ := t.Config.Files.ReadFile(t.getClosureFileName(m))
+	return string(data) == "true"
+}
+
+func (t *task) getClosureFileName(m *replica.Member) string {
+	return t.getLocalFileName(fmt.Sprint("closure", m.GetIndex()))
+}
+
+// needsClosureCheck reports whether m, whose slices are intact, may gain from one: a verification has found a missing object, the clone
+// has an object whose loss was accepted, or a head is in none of the slices.
+func (t *task) needsClosureCheck(ctx context.Context, m *replica.Member, c *catchup.Copier) (bool, error) {
+	if t.isClosureCheckRequested(m) {
+		return true, nil
+	}
 	for _, entry := range c.Absent.ListEntries() {
 		if store := t.Config.Local.Store; store != nil {
 			if found, err := store.Has(entry.Object); err != nil || found {
@@ -89,8 +144,15 @@ func (t *task) needsClosureCheck(ctx context.Context, m *replica.Member, c *catc
 			}
 		}
 	}
+	if t.request.Mode != backend.RepairFull {
+		return false, nil
+	}
+	records, err := listRecords(ctx, m)
+	if err != nil {
+		return false, err
+	}
 	errDangling := errors.New("a head is dangling")
-	err := replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
+	err = replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
 		found, err := catchup.HasHead(ctx, t.Session, m, record.GetMove())
 		if errors.Is(err, catchup.ErrNoCopy) || (err == nil && !found) {
 			return errDangling
@@ -103,147 +165,185 @@ func (t *task) needsClosureCheck(ctx context.Context, m *replica.Member, c *catc
 	return false, err
 }
 
-// substitute writes objects that a server lacks into new slices. It is safe for concurrent use.
-type substitute struct {
-	*task
-	member     *replica.Member
-	cache      *objectcache.Overlay
-	downloader *download.Downloader
-
-	mutex   sync.Mutex
-	isAdded map[object.Hash]bool
-	records []slice.Record
-	size    int
-	parts   []slice.Link
-}
-
-func (t *task) newSubstitute(m *replica.Member, records []replica.Record) *substitute {
-	options := download.Options{Members: t.listMembers(), IsQuiet: true}
-	for _, record := range records {
-		options.Heads = append(options.Heads, download.NewTarget(record.Ref, record.GetMove()))
-	}
-	cache := objectcache.NewOverlay(t.Config.Local.Store)
-	return &substitute{task: t, member: m, cache: cache, downloader: download.NewDownloader(t.Session, cache, options), isAdded: map[object.Hash]bool{}}
-}
-
-// restoreObject is the restorer of a serverCheck.
-func (s *substitute) restoreObject(ctx context.Context, hash object.Hash) ([]byte, error) {
-	kind, body, err := s.downloader.Read(ctx, hash)
-	if failure.IsUnavailable(err) && ctx.Err() == nil {
-		return nil, nil
-	} else if err != nil {
+// runSalvage runs a salvage of m. heads are further ones, which no ref has. It returns those of them that stay incomplete.
+func (t *task) runSalvage(ctx context.Context, m *replica.Member, broken []brokenRef, heads []backend.Head) (incomplete []backend.Head, err error) {
+	records, err := listRecords(ctx, m)
+	if err != nil {
 		return nil, err
 	}
-	record := pack.AppendRecord(nil, kind, body)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isAdded[hash] {
-		s.isAdded[hash], s.records, s.size = true, append(s.records, slice.Record{Hash: hash, Kind: kind, Data: record}), s.size+len(record)
+	s := &salvage{
+		task: t, member: m, cache: objectcache.NewOverlay(t.Config.Local.Store), commits: map[object.Hash]*object.Commit{},
+		uploads: map[object.Hash][]slice.Address{}, links: map[slice.Address]slice.Link{}, parts: map[slice.Address][]slice.Address{},
+		damaged: map[slice.Address]*damagedSlice{}, unreached: map[object.Hash][]slice.Address{},
+		isRestored: map[object.Hash]bool{}, isDelta: map[object.Hash]bool{},
 	}
-	if s.size >= cmp.Or(s.Config.Environment.Sizes.Part, upload.DefaultPartSize) {
-		err = s.flush(ctx)
+	defer s.cache.Close()
+	s.downloader = download.NewDownloader(t.Session, s.cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
+	if s.copier, err = t.getCopier(ctx, m); err != nil {
+		return nil, err
+	} else if s.check, err = t.checkServer(ctx, m, t.request.TemporaryDirectory, s); err != nil {
+		return nil, err
 	}
-	return record, err
+	defer s.check.objects.Remove()
+
+	// 1. Restore what the heads need, and every other intact object of a damaged slice.
+	if err := s.restoreObjects(ctx, records, heads); err != nil {
+		return nil, err
+	}
+	// 2. Decide on the heads.
+	h := s.newHistory(records)
+	isSettled := t.request.AcceptsLoss || h.reportNewLosses()
+	if isSettled {
+		err = h.chooseHeads(ctx, broken)
+	}
+	if err == nil {
+		incomplete, err = h.addLostHeads(ctx, heads)
+	}
+	if err == nil && isSettled {
+		err = h.recoverCommits(ctx)
+	}
+	if err == nil {
+		err = s.flushSubstitute(ctx)
+	}
+	// 3. List the losses, move the refs, and only then release the slices.
+	if err == nil && isSettled {
+		err = s.copier.Absent.Append(ctx, m, h.describeLosses(), "", nil)
+	}
+	if err == nil {
+		err = s.moveRefs(ctx, h, broken, isSettled)
+	}
+	if err != nil || !isSettled {
+		return incomplete, err
+	}
+	t.requestClosureCheck(m, false)
+	clear(t.broken[m])
+	lost := slices.SortedFunc(maps.Keys(s.damaged), catchup.CompareLocations)
+	t.hasVoidedEvidence = t.hasVoidedEvidence || (len(lost)+len(s.substitute) > 0 && !isStale(m))
+	return incomplete, s.copier.Absent.Append(ctx, m, nil, catchup.Replaced, lost)
 }
 
-func (s *substitute) flush(ctx context.Context) error {
-	address, err := s.writeSlice(ctx, s.member, nil, s.records)
-	s.RecordSent(len(s.records), address.Length)
-	s.parts, s.records, s.size = append(s.parts, slice.Link{Address: address}), nil, 0
+// moveRefs writes the moves that h has chosen, and those that make the substitute reachable. New refs come first, so that an
+// interruption leaves no commit without one.
+func (s *salvage) moveRefs(ctx context.Context, h *history, broken []brokenRef, isSettled bool) error {
+	needsMove := map[string]bool{}
+	for _, ref := range broken {
+		needsMove[ref.Name] = isSettled || len(s.substitute) > 0
+	}
+	for _, ref := range h.refs {
+		needsMove[ref.name] = needsMove[ref.name] || ref.head != ref.record.GetMove().Head
+	}
+	// One move suffices for the object index to lead to the substitute.
+	if len(s.substitute) > 0 && len(h.refs) > 0 && !slices.Contains(slices.Collect(maps.Values(needsMove)), true) {
+		needsMove[h.refs[0].name] = true
+	}
+	shared := s.listReplacementLinks(h)
+	for _, ref := range slices.Backward(h.refs) {
+		if needsMove[ref.name] {
+			if err := s.moveRef(ctx, ref, shared, isSettled); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listReplacementLinks returns the links that stand in for the damaged slices: their own, those to the parents of the commits that no
+// intact slice has, and those to the substitute.
+func (s *salvage) listReplacementLinks(h *history) (links []slice.Link) {
+	for _, address := range slices.SortedFunc(maps.Keys(s.damaged), catchup.CompareLocations) {
+		if header := s.damaged[address].header; header != nil {
+			links = append(links, header.Links...)
+		}
+	}
+	for _, hash := range h.listNewestFirst() {
+		if len(s.uploads[hash]) == 0 {
+			for _, parent := range h.getParents(hash) {
+				links = append(links, s.linkCommit(parent)...)
+			}
+		}
+	}
+	return append(links, s.substitute...)
+}
+
+// linkCommit returns a link to an intact slice with commit, if there is one.
+func (s *salvage) linkCommit(commit object.Hash) []slice.Link {
+	if len(s.uploads[commit]) == 0 {
+		return nil
+	}
+	address := slices.MinFunc(s.uploads[commit], catchup.CompareLocations)
+	link := s.links[address]
+	link.Address, link.Commit = address, slice.Abbreviate(commit)
+	return []slice.Link{link}
+}
+
+// moveRef appends a move to ref.head, whose slice reaches shared and all that the last move reaches. The check has hashed those slices.
+func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.Link, isSettled bool) (err error) {
+	m, last := s.member, ref.record.GetMove()
+	links := s.linkCommit(ref.head)
+	if !last.Head.IsZero() {
+		links = slices.Insert(links, 0, catchup.NewLink(ref.record.Ref, last))
+	}
+	links = slices.DeleteFunc(sliceutil.RemoveDuplicates(append(links, shared...)), func(link slice.Link) bool {
+		isUnchecked := s.copier.Absent.HasSlice(link.Address) && s.links[link.Address].Address.IsZero()
+		return isUnchecked || s.copier.Absent.IsReplaced(link) || (isSettled && s.damaged[link.Address] != nil)
+	})
+	move := s.newHealingMove(ref.record, ref.head, last.Generation, slice.Address{})
+	if commit := s.commits[ref.head]; commit != nil {
+		move.Generation = commit.Generation
+	}
+	if ref.isMovedBack {
+		move.Author, s.hasDiscardedHeads = backend.LossAuthor, true
+		m.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", ref.name, last.Head, ref.head)
+	}
+	if move.Slice, err = s.writeSlice(ctx, m, links, nil); err != nil {
+		return err
+	}
+	if ref.head != last.Head {
+		s.totals[m].MovedRefCount++
+	}
+	s.broken[m][move.Slice] = !isSettled
+	_, _, err = m.MoveRef(ctx, replica.Record{Ref: commitlog.GetRefID(ref.name)}, func(current replica.Record) (*commitlog.Update, error) {
+		switch head := current.GetMove(); {
+		case head.Slice == move.Slice:
+			return &commitlog.Update{Name: ref.name, IsRepeat: true, Moves: []commitlog.Move{head}}, nil
+		case head.Head != last.Head: // A push has built on the old head.
+			return nil, replica.ErrChanged
+		default:
+			return catchup.NewUpdate(ref.name, head.Sequence, []commitlog.Move{move}), nil
+		}
+	})
 	return err
 }
 
-// finish returns the links that stand in for those of the lost slices: to the substitute, and to the last complete move of each of broken.
-func (s *substitute) finish(ctx context.Context, broken []brokenRef) (links []slice.Link, err error) {
-	if len(s.records) > 0 {
-		err = s.flush(ctx)
+// salvageHeads restores heads, which no ref of m has and which the clone cannot upload alone. It returns those that stay incomplete.
+func (t *task) salvageHeads(ctx context.Context, m *replica.Member, heads []backend.Head) (incomplete []backend.Head, err error) {
+	// Maintenance must not read the whole store in each step.
+	if incomplete = heads; len(heads) > 0 && t.isChecked != nil {
+		incomplete, err = t.runSalvage(ctx, m, nil, heads)
 	}
-	s.totals[s.member].ReplacedCount += len(s.parts)
-	for _, ref := range broken {
-		if !ref.fallback.Head.IsZero() && slices.ContainsFunc(ref.addresses, func(address slice.Address) bool { return slices.Contains(ref.lost, address) }) {
-			links = append(links, catchup.NewLink(ref.Ref, ref.fallback))
-		}
+	for _, head := range incomplete {
+		t.addProblem(m, m.GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit, "no server has commit %.12s of %s, and this clone lacks "+
+			"some of its objects; run `bkv repair` in a clone that has them, or give them up with --accept-loss", head.Commit, head.Name)
 	}
-	return append(links, s.parts...), err
+	if err != nil || len(incomplete) == 0 || isStale(m) {
+		return incomplete, err
+	}
+	requested, err := readDerivedFile[[]backend.Head](ctx, m, requestedHeadsFileName)
+	return incomplete, cmp.Or(err, writeDerivedFile(ctx, m, requestedHeadsFileName, sliceutil.RemoveDuplicates(append(requested, incomplete...))))
 }
 
-// moveToSubstitute repeats the head of record in a move that also reaches links, if needsLinks is set. If its commit is missing and
-// mayMoveBack is set, the move has the newest head that the server still has.
-func (t *task) moveToSubstitute(ctx context.Context, c *catchup.Copier, check *serverCheck, record replica.Record, links []slice.Link, needsLinks, mayMoveBack bool) error {
-	m, last := check.member, record.GetMove()
-	kept, err := findIntactMove(ctx, check, record.Ref, last.Sequence)
-	if err != nil || !mayMoveBack {
-		kept = last
+// announceDiscardedHeads starts new epochs after a ref has moved back. Each clone then compares all of its heads, and pushes back a
+// discarded one whose objects it has. No push is missing from the records, so the snapshot gets no loss.
+func (t *task) announceDiscardedHeads(ctx context.Context) error {
+	if !t.hasDiscardedHeads || !t.IsEveryServerUsable() {
+		return nil
 	}
-	// A last move must not name a replaced slice.
-	needsLinks = needsLinks && (slices.ContainsFunc(links, slice.Link.IsPart) || (mayMoveBack && t.broken[m][last.Slice]))
-	if err != nil || (kept == last && !needsLinks) {
-		return err
-	}
-	var next commitlog.Move
-	if kept.Head.IsZero() || (record.Ref.IsTag && kept.Head != last.Head) {
-		next, err = t.writeLostHistory(ctx, m, record)
-	} else {
-		next = t.newHealingMove(record, kept.Head, kept.Generation, slice.Address{})
-		next.Slice, err = t.writeSlice(ctx, m, append([]slice.Link{catchup.NewLink(record.Ref, kept)}, links...), nil)
-	}
-	if err != nil {
-		return err
-	}
-	return t.replaceHead(ctx, m, c, record, next)
-}
-
-// findIntactMove returns the newest move of ref up to sequence whose commit the server of check has, or zero.
-func findIntactMove(ctx context.Context, check *serverCheck, ref commitlog.RefID, sequence int64) (commitlog.Move, error) {
-	for move, err := range check.member.IterateMoves(ctx, ref, sequence) {
-		found := false
-		if err == nil {
-			found, err = check.objects.Has(move.Head)
+	err := t.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
+		for index := range next.Members {
+			next.Members[index].Epoch, next.Members[index].EpochCount = t.GenerateID(), next.Members[index].EpochCount+1
 		}
-		if err != nil || found {
-			return move, err
-		}
-	}
-	return commitlog.Move{}, nil
-}
-
-// describeLosses returns the entries that let every command skip the gaps of check. A lost commit that was a head continues with the
-// head before it.
-func describeLosses(ctx context.Context, m *replica.Member, check *serverCheck, broken []brokenRef) (entries []loss.Entry, _ error) {
-	lostCommits := map[object.Hash]*loss.Entry{}
-	for _, next := range check.gaps {
-		if next.commit == next.hash {
-			lostCommits[next.hash] = &loss.Entry{Object: next.hash, MaxGeneration: math.MaxInt32}
-		}
-	}
-	for _, next := range check.gaps {
-		if entry := lostCommits[next.hash]; entry == nil {
-			entries = append(entries, loss.Entry{Object: next.hash})
-		} else if child, err := object.ReadCommit(ctx, check.objects, next.commit); err == nil {
-			entry.MaxGeneration = min(entry.MaxGeneration, child.Generation-1)
-		}
-		if next.commit != next.hash {
-			entries = append(entries, loss.Entry{Commit: next.commit}, loss.Entry{Commit: next.commit, Object: next.hash})
-		}
-	}
-	for _, ref := range broken {
-		for move, err := range m.IterateMoves(ctx, ref.Ref, ref.GetMove().Sequence) {
-			if entry := lostCommits[move.Head]; err == nil && entry != nil && len(entry.Ancestors) == 0 {
-				var earlier commitlog.Move
-				if earlier, err = findIntactMove(ctx, check, ref.Ref, move.Sequence); !earlier.Head.IsZero() {
-					entry.Ancestors = []object.Hash{earlier.Head}
-				}
-				entry.MaxGeneration = move.Generation
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-	}
-	for _, next := range check.gaps {
-		if next.commit == next.hash {
-			entries = append(entries, *lostCommits[next.hash])
-		}
-	}
-	return entries, nil
+		return nil
+	})
+	t.hasDiscardedHeads = err != nil
+	return err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -19,6 +18,8 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // ScrubLimitSetting names the setting of a remote with the bytes that each clone's bounded steps may read in a day for the scrub.
@@ -33,7 +34,6 @@ const (
 	maxTemporaryFileAge = time.Hour
 	// listedFileSize and scrubbedMoveSize are about what one name of a listing, and one move with its links, cost to read.
 	listedFileSize, scrubbedMoveSize = 129, 2 << 10
-	maxWitnessReadSize               = 1 << 20
 
 	scrubLease, scrubFileName, digestsFileName = "scrub", "scrub", "digests"
 )
@@ -126,11 +126,16 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 	}
 	if err == nil && continues && progress.IsHashing {
 		lostCount := progress.LostCount
-		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); progress.LostCount > lostCount {
+		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); errors.Is(err, transport.ErrRejected) {
+			m.Warnf("the scrub cannot continue: %v", err) // A step ignores a rejection, which read-only credentials cause too.
+		} else if progress.LostCount > lostCount {
 			m.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
+			t.UpdateCorruptions(sliceutil.Map(progress.Lost, func(address slice.Address) replica.Corruption {
+				return replica.Corruption{URL: m.URL, Address: address}
+			}), nil)
 		}
 	}
-	t.hasMore.CompareAndSwap(false, (progress.IsHashing || progress.NextDirectory != "") && budget.getRemaining() > 0)
+	t.hasMore.CompareAndSwap(false, err == nil && (progress.IsHashing || progress.NextDirectory != "") && budget.getRemaining() > 0)
 	return err
 }
 
@@ -193,23 +198,11 @@ func checkWitnesses(ctx context.Context, m *replica.Member) error {
 	if peer := getSource(m); peer != nil {
 		keeper = peer
 	}
-	info, err := keeper.Client.Stat(ctx, keeper.GetWitnessPath())
-	var extent commitlog.Extent
-	if err == nil {
-		extent, err = keeper.ReadExtent(ctx, keeper.GetWitnessPath(), max(0, info.Size-maxWitnessReadSize), maxWitnessReadSize)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil && keeper != m {
+	positions, err := keeper.ReadWitnessedPositions(ctx, m)
+	if err != nil && keeper != m {
 		return catchup.WrapSourceError(err)
 	} else if err != nil {
 		return err
-	}
-	positions := map[commitlog.RefID]commitlog.Position{}
-	for _, witness := range commitlog.IterateWitnesses(extent.Data) {
-		if witness.Epochs[m.GetIndex()] == m.GetMembership().Epoch {
-			positions[witness.Ref] = witness.Positions[m.GetIndex()]
-		}
 	}
 	return replica.RunParallel(ctx, sortRefs(positions), func(ctx context.Context, ref commitlog.RefID) error { return m.CheckPosition(ctx, ref, positions[ref]) })
 }

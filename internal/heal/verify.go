@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
@@ -17,14 +15,10 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
-	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/replica"
-	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/transfer/download"
-	"github.com/cuvela/bkv/internal/tree"
 )
 
 // ErrOnlyAcceptedLosses is the error of a verification that has found nothing else. It matches failure.ErrCorrupt.
@@ -67,6 +61,9 @@ func (t *task) verifyObjects(ctx context.Context, request backend.VerifyRequest,
 	checks := make([]*serverCheck, len(usable))
 	err := t.runOn(ctx, usable, func(ctx context.Context, m *replica.Member) (err error) {
 		checks[slices.Index(usable, m)], err = t.checkServer(ctx, m, request.TemporaryDirectory, nil)
+		if err == nil {
+			err = checks[slices.Index(usable, m)].checkUnreached(ctx)
+		}
 		return err
 	})
 	var sets []objectindex.Set
@@ -112,14 +109,21 @@ func iterateHashes(ctx context.Context, objects *store.Store) iter.Seq2[object.H
 	}
 }
 
-// verifyExpectedHeads adds a problem for each saved head that no server has, and warns of any other of expected.
-func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head) error {
-	heads, usable := slices.Clone(expected), t.ListUsable()
-	for _, saved := range []map[string]object.Hash{t.State.SavedHeads, t.State.CommonHeads, t.State.MissingHeads} {
-		for name, commit := range saved {
+// listSeenHeads returns the heads that the clone's pushes and fetches have last seen on every server. A verification expects them, so a
+// repair must restore them.
+func (t *task) listSeenHeads() (heads []backend.Head) {
+	for _, seen := range []map[string]object.Hash{t.State.SavedHeads, t.State.CommonHeads, t.State.MissingHeads} {
+		for name, commit := range seen {
 			heads = append(heads, backend.Head{Name: name, Commit: commit})
 		}
 	}
+	return heads
+}
+
+// verifyExpectedHeads adds a problem for each saved head that no server has, and warns of any other of expected.
+func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head) error {
+	usable := t.ListUsable()
+	heads := append(t.listSeenHeads(), expected...)
 	slices.SortFunc(heads, backend.Head.Compare)
 	lost, err := t.selectLost(ctx, usable, slices.Compact(heads))
 	for _, head := range lost {
@@ -133,225 +137,15 @@ func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head)
 	return err
 }
 
-// serverCheck is the hash of every slice that a move on one server reaches, and the closure check of its heads. That check
-// trusts no link: each object that an ancestor of a head adds to its parents must be among the intact ones.
-type serverCheck struct {
-	*task
-	member  *replica.Member
-	absent  *catchup.Absent
-	restore restorer
-	// objects has the commits, tree nodes and chunk lists, and a placeholder for each blob.
-	objects     *store.Temporary
-	objectCount atomic.Int64
-	commitCount int64
-
-	mutex sync.Mutex
-	// deltas are those whose base has not been found. damage has the slices that are not intact.
-	deltas []pack.Entry
-	damage []sliceDamage
-	gaps   []gap
-}
-
-type restorer = func(context.Context, object.Hash) ([]byte, error)
-
-type sliceDamage struct {
-	address slice.Address
-	// isUnreadable is set if the header or the table is lost. lost are the records that are.
-	isUnreadable bool
-	lost         []pack.Entry
-}
-
-// gap is an object that commit adds, and that the server lacks.
-type gap struct {
-	commit, hash object.Hash
-}
-
-// checkServer returns the check of m, whose objects the caller removes. If restore is not nil, a damaged slice
-// counts as empty, and restore is called concurrently for each missing object. It returns the object's record, or nil.
-func (t *task) checkServer(ctx context.Context, m *replica.Member, temporaryDirectory string, restore restorer) (_ *serverCheck, err error) {
-	check := &serverCheck{task: t, member: m, restore: restore}
-	if check.absent, err = catchup.ReadAbsent(ctx, m); err != nil {
-		return nil, err
-	}
-	records, err := listRecords(ctx, m)
-	if err != nil {
-		return nil, err
-	}
-	if check.objects, err = store.OpenTemporary(temporaryDirectory); err != nil {
-		return nil, err
-	}
-	walk := storeWalk{member: m, absent: check.absent, visit: check.addSlices}
-	if err = walk.run(ctx, records); err == nil {
-		err = check.resolveDeltas()
-	}
-	if err == nil {
-		err = check.findGaps(ctx, records)
-	}
-	if err != nil {
-		check.objects.Remove()
-		return nil, err
-	}
-	return check, nil
-}
-
-func (c *serverCheck) addSlices(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
-	headers, err := c.hashSlices(ctx, c.member, addresses, func(address slice.Address, data []byte) error { return c.addRecords(address, data, nil) })
-	if err != nil || c.restore != nil {
-		return headers, err
-	}
-	var pacer catchup.Pacer
-	return headers, pacer.ForEachRun(ctx, catchup.SplitRuns(addresses, func(index int) bool { return headers[index] != nil }), func(run catchup.Run) error {
-		for offset, address := range run.Addresses {
-			data, lost, err := c.reassemble(ctx, []*replica.Member{c.member}, address, false)
-			if err == nil && data != nil {
-				headers[run.Index+offset], _ = slice.DecodeHeader(address, data) // reassemble has verified it
-				err = c.addRecords(address, data, lost)
-			}
-			if err != nil {
-				return err
-			}
-			c.mutex.Lock()
-			c.damage = append(c.damage, sliceDamage{address, data == nil, lost})
-			c.mutex.Unlock()
-		}
-		return nil
-	})
-}
-
-var blobPlaceholder = pack.AppendPlainRecord(nil, object.KindBlob, nil)
-
-// addRecords stores the objects of the verified slice data, except for lost.
-func (c *serverCheck) addRecords(address slice.Address, data []byte, lost []pack.Entry) error {
-	_, entries, records, err := slice.Decode(address, data)
-	isLost := map[int64]bool{}
-	for _, entry := range lost {
-		isLost[entry.Offset] = true
-	}
-	for _, entry := range entries {
-		record := records[entry.Offset:][:entry.Length]
-		if err != nil || isLost[entry.Offset] {
-			continue
-		} else if c.objectCount.Add(1); !entry.Base.IsZero() {
-			c.mutex.Lock()
-			c.deltas = append(c.deltas, entry)
-			c.mutex.Unlock()
-			continue
-		} else if pack.GetRecordKind(record) == object.KindBlob {
-			record = blobPlaceholder
-		}
-		err = c.objects.AddRecord(entry.Hash, record)
+// checkUnreached adds the damage of the uploads that no accepted move reaches, such as those of refused pushes.
+func (c *serverCheck) checkUnreached(ctx context.Context) error {
+	addresses, err := c.listCorruptUnreached(ctx, c.member, &c.walk)
+	for index := 0; err == nil && index < len(addresses); index++ {
+		var lost []pack.Entry
+		_, lost, err = c.reassemble(ctx, []*replica.Member{c.member}, addresses[index], false)
+		c.damage = append(c.damage, sliceDamage{address: addresses[index], lost: lost})
 	}
 	return err
-}
-
-// resolveDeltas adds the target of each delta whose chain of bases is intact.
-func (c *serverCheck) resolveDeltas() (err error) {
-	for previousCount := -1; len(c.deltas) != previousCount && err == nil; {
-		previousCount = len(c.deltas)
-		c.deltas = slices.DeleteFunc(c.deltas, func(delta pack.Entry) bool {
-			hasBase, hasErr := c.objects.Has(delta.Base)
-			if err = cmp.Or(err, hasErr); hasBase && err == nil {
-				err = c.objects.AddRecord(delta.Hash, blobPlaceholder)
-			}
-			return hasBase
-		})
-	}
-	return cmp.Or(err, c.objects.Flush())
-}
-
-// findGaps walks what each ancestor of the heads of records adds to its parents.
-func (c *serverCheck) findGaps(ctx context.Context, records []replica.Record) error {
-	addGap := func(next gap) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.gaps = append(c.gaps, next)
-	}
-	commits := func(yield func(object.Hash, error) bool) {
-		isVisited := map[codec.ID]bool{}
-		var stack []object.Hash
-		for _, record := range records {
-			stack = append(stack, record.GetMove().Head)
-		}
-		for len(stack) > 0 {
-			hash := stack[len(stack)-1]
-			if stack = stack[:len(stack)-1]; isVisited[slice.Abbreviate(hash)] {
-				continue
-			}
-			isVisited[slice.Abbreviate(hash)] = true
-			commit, err := object.ReadCommit(ctx, c, hash)
-			if errors.Is(err, object.ErrMissing) {
-				addGap(gap{hash, hash})
-				stack = append(stack, c.listKnownAncestors(hash)...)
-				continue
-			} else if !yield(hash, err) || err != nil {
-				return
-			}
-			c.commitCount, stack = c.commitCount+1, append(stack, commit.Parents...)
-		}
-	}
-	return pipeline.ForEach(ctx, commits, func(ctx context.Context, commit object.Hash) error {
-		visit := func(hash object.Hash, _ object.Kind) error {
-			found, err := c.hasObject(ctx, hash)
-			if err == nil && !found {
-				addGap(gap{commit, hash})
-			}
-			return err
-		}
-		err := objectwalk.WalkCommit(ctx, c, commit, visit)
-		if !errors.Is(err, object.ErrMissing) {
-			return err
-		}
-		// A parent or a tree node is missing. What a lost parent has added is in this tree too.
-		decoded, err := object.ReadCommit(ctx, c, commit)
-		if err != nil {
-			return err
-		}
-		base := tree.EmptyRoot
-		for _, hash := range slices.Backward(decoded.Parents) {
-			if parent, err := object.ReadCommit(ctx, c, hash); err == nil {
-				base = parent.Tree
-			}
-		}
-		hashes, err := objectwalk.ListReadableObjects(ctx, c, decoded.Tree, base)
-		for _, hash := range append(hashes, decoded.Parents...) {
-			err = cmp.Or(err, visit(hash, 0))
-		}
-		return err
-	})
-}
-
-// listKnownAncestors returns the ancestors that an accepted loss states for commit.
-func (c *serverCheck) listKnownAncestors(commit object.Hash) []object.Hash {
-	for _, entry := range c.absent.ListEntries() {
-		if entry.Object == commit && entry.IsGap() {
-			return entry.Ancestors
-		}
-	}
-	return nil
-}
-
-func (c *serverCheck) hasObject(ctx context.Context, hash object.Hash) (bool, error) {
-	if found, err := c.objects.Has(hash); found || err != nil || c.restore == nil {
-		return found, err
-	}
-	record, err := c.restore(ctx, hash)
-	if err != nil || record == nil {
-		return false, err
-	} else if pack.GetRecordKind(record) == object.KindBlob {
-		record = blobPlaceholder
-	}
-	return true, c.objects.AddRecord(hash, record)
-}
-
-// Prefetch implements object.Reader.
-func (c *serverCheck) Prefetch(context.Context, []object.Hash) error { return nil }
-
-// Read implements object.Reader.
-func (c *serverCheck) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
-	if _, err := c.hasObject(ctx, hash); err != nil {
-		return 0, nil, err
-	}
-	return c.objects.Read(ctx, hash)
 }
 
 // report adds the problems of c to its task, one for each object.
@@ -378,9 +172,12 @@ func (c *serverCheck) report() {
 		}
 	}
 	slices.SortFunc(c.gaps, func(a, b gap) int { return cmp.Or(a.hash.Compare(b.hash), a.commit.Compare(b.commit)) })
+	hasUnexplainedGap := false
 	for _, next := range c.gaps {
+		hasUnexplainedGap = hasUnexplainedGap || !isReported[next.hash] && !c.absent.HasValue(next.hash)
 		reportObject("", next.hash, fmt.Sprintf("commit %.12s needs object %s, which the server lacks; run `bkv repair`", next.commit, next.hash))
 	}
+	c.requestClosureCheck(c.member, hasUnexplainedGap)
 }
 
 // maxListedDirectoryCount is the number of pack directories up to which a quick verification lists all.

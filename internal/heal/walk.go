@@ -2,12 +2,14 @@ package heal
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/download"
@@ -32,6 +34,8 @@ type storeWalk struct {
 	starts map[commitlog.RefID]int64
 	// lost are the slices for which visit has returned no header.
 	lost []slice.Address
+	// covered has the ranges of the visited slices, by pack. Adjacent ones are joined.
+	covered map[codec.ID][]packstore.File
 }
 
 func getKey(address slice.Address) codec.ID {
@@ -41,7 +45,7 @@ func getKey(address slice.Address) codec.ID {
 // run visits the slices of the moves up to the last entries of records. A later call continues with newer moves.
 func (w *storeWalk) run(ctx context.Context, records []replica.Record) error {
 	if w.isQueued == nil {
-		w.isQueued, w.starts = map[codec.ID]bool{}, map[commitlog.RefID]int64{}
+		w.isQueued, w.starts, w.covered = map[codec.ID]bool{}, map[commitlog.RefID]int64{}, map[codec.ID][]packstore.File{}
 	}
 	if err := w.queueMoves(ctx, records); err != nil {
 		return err
@@ -58,6 +62,13 @@ func (w *storeWalk) run(ctx context.Context, records []replica.Record) error {
 			}), nil
 		}}.Run(ctx, roots)
 		w.lost = append(w.lost, closure.ListLost()...)
+		for _, address := range slices.SortedFunc(maps.Keys(closure), catchup.CompareLocations) {
+			if files := w.covered[address.Pack]; len(files) > 0 && files[len(files)-1].To == address.Offset {
+				files[len(files)-1].To = address.GetEnd()
+			} else {
+				w.covered[address.Pack] = append(files, packstore.File{Range: packstore.Range{From: address.Offset, To: address.GetEnd()}})
+			}
+		}
 		return err
 	})
 	for _, record := range records {

@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/slice"
 )
 
@@ -26,25 +30,48 @@ type Corruption struct {
 // corruptionMutex orders the updates of one process. An update that another process overwrites is found again by a later read.
 var corruptionMutex sync.Mutex
 
-// ListCorruptions returns what the clone has found on config.URLs, and has not seen repaired.
-func ListCorruptions(config backend.Config) (list []Corruption) {
+// storedCorruption also has the store directory, by which a finding follows its server to a new URL.
+type storedCorruption struct {
+	Corruption
+	Directory string
+}
+
+func readCorruptions(config backend.Config) (list []storedCorruption) {
 	if data, _ := readFile(config, corruptionSuffix); json.Unmarshal(data, &list) != nil {
 		return nil
 	}
-	return slices.DeleteFunc(list, func(c Corruption) bool { return !slices.Contains(config.URLs, c.URL) })
+	return list
 }
 
-// UpdateCorruptions durably adds found to the clone's list, and removes repaired. It is safe for concurrent use.
+// ListCorruptions returns what the clone has found on config.URLs, and has not seen repaired.
+func ListCorruptions(config backend.Config) (list []Corruption) {
+	for _, stored := range readCorruptions(config) {
+		if slices.Contains(config.URLs, stored.URL) {
+			list = append(list, stored.Corruption)
+		}
+	}
+	return list
+}
+
+// UpdateCorruptions durably adds found to the clone's list, removes repaired, and updates the URLs. It is safe for concurrent use.
 func (s *Session) UpdateCorruptions(found, repaired []Corruption) {
 	corruptionMutex.Lock()
 	defer corruptionMutex.Unlock()
-	stored := ListCorruptions(s.Config)
-	next := slices.DeleteFunc(slices.Clone(stored), func(c Corruption) bool { return slices.Contains(repaired, c) })
-	for _, c := range found {
-		if len(next) < maxCorruptionCount && !slices.Contains(next, c) {
-			next = append(next, c)
+	stored := readCorruptions(s.Config)
+	next := slices.DeleteFunc(slices.Clone(stored), func(c storedCorruption) bool { return slices.Contains(repaired, c.Corruption) })
+	for _, m := range s.Members {
+		for index, c := range next {
+			if c.Directory != "" && c.Directory == m.GetDirectory() && !slices.Contains(s.Config.URLs, c.URL) {
+				next[index].URL = m.URL
+			}
+		}
+		for _, c := range found {
+			if c.URL == m.URL && !slices.ContainsFunc(next, func(other storedCorruption) bool { return other.Corruption == c }) {
+				next = append(next, storedCorruption{c, m.GetDirectory()})
+			}
 		}
 	}
+	next = next[max(len(next)-maxCorruptionCount, 0):]
 	if s.Config.Files == nil || slices.Equal(next, stored) {
 		return
 	}
@@ -52,4 +79,52 @@ func (s *Session) UpdateCorruptions(found, repaired []Corruption) {
 	if err := s.Config.Files.WriteFile(getFileName(s.Config, corruptionSuffix), encoded, true); err != nil {
 		s.Config.Environment.OnWarning(fmt.Sprintf("cannot store the evidence of a server's corruption: %v", err))
 	}
+}
+
+// AcceptInvalidTail is part of the return of a single server to service. If the record of ref ends with invalid bytes, it appends an acknowledged note
+// with the base offset 0. The earlier notes then no longer show the loss of an entry there.
+func (m *Member) AcceptInvalidTail(ctx context.Context, ref commitlog.RefID) error {
+	if len(m.session.GetSnapshot().Members) > 1 {
+		return nil
+	}
+	record, err := m.ReadRecord(ctx, ref)
+	var tail commitlog.Extent
+	if err == nil {
+		tail, err = m.ReadExtent(ctx, m.GetRecordPath(ref), record.view.entry.End, maxScanSize)
+	}
+	if err != nil || tail.CountInvalidBytes(tail.Offset) < commitlog.WindowSize {
+		return err
+	}
+	return m.AppendNote(ctx, ref.GetFeed(), commitlog.Note{Ref: ref, IsAcknowledged: true})
+}
+
+// checkWitnessedTail reports a loss if a recent witness of ref ends in the invalid bytes after its last entry. The notes of a pair do not
+// show that an entry was acknowledged.
+func (m *Member) checkWitnessedTail(ctx context.Context, ref commitlog.RefID, view logView) error {
+	positions, err := m.ReadWitnessedPositions(ctx, m)
+	if offset := positions[ref].Offset; err == nil && offset >= view.entry.End+2*commitlog.WindowSize && offset <= view.extent.GetEnd() {
+		return m.ReportLoss(commitlog.StaleLoss, "%s has no intact entry before offset %d, where one was saved", m.describeRef(ref), offset)
+	}
+	return err
+}
+
+// maxWitnessReadSize bounds the bytes at the end of the witness file that ReadWitnessedPositions reads.
+const maxWitnessReadSize = 1 << 20
+
+// ReadWitnessedPositions returns the position on subject, in its current epoch, of the newest recent witness of each ref on m.
+func (m *Member) ReadWitnessedPositions(ctx context.Context, subject *Member) (map[commitlog.RefID]commitlog.Position, error) {
+	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
+	var extent commitlog.Extent
+	if err == nil {
+		extent, err = m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-maxWitnessReadSize), maxWitnessReadSize)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	positions := map[commitlog.RefID]commitlog.Position{}
+	for _, witness := range commitlog.IterateWitnesses(extent.Data) {
+		if index := subject.GetIndex(); index >= 0 && witness.Epochs[index] == subject.GetMembership().Epoch {
+			positions[witness.Ref] = witness.Positions[index]
+		}
+	}
+	return positions, err
 }

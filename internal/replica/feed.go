@@ -133,7 +133,7 @@ func (m *Member) findLastNote(ctx context.Context, ref commitlog.RefID) (last co
 		var extent commitlog.Extent
 		extent, err = m.ReadExtent(ctx, feedPath, max(0, end-size), min(end, size)+commitlog.NoteSize)
 		for _, note := range commitlog.IterateNotes(extent.Data) {
-			if note.Ref == ref && note.IsAcknowledged && note.BaseOffset > last.BaseOffset {
+			if note.Ref == ref && note.IsAcknowledged && (note.BaseOffset > last.BaseOffset || note.BaseOffset == 0) { // 0 is from AcceptInvalidTail
 				last = note
 			}
 		}

@@ -81,7 +81,7 @@ func (m *Member) checkRecord(ctx context.Context, ref commitlog.RefID, known tai
 			}
 		}
 	}
-	if len(m.session.GetSnapshot().Members) == 1 && view.extent.CountInvalidBytes(view.entry.End) >= commitlog.WindowSize {
+	if len(m.session.Members) == 1 && view.extent.CountInvalidBytes(view.entry.End) >= commitlog.WindowSize {
 		return m.checkInvalidTail(ctx, ref, view)
 	}
 	return nil
@@ -96,6 +96,9 @@ func (m *Member) checkInvalidTail(ctx context.Context, ref commitlog.RefID, view
 		return nil
 	}
 	note, err := m.findLastNote(ctx, ref)
+	if err == nil && len(m.session.GetSnapshot().Members) == 2 {
+		err = m.checkWitnessedTail(ctx, ref, view)
+	}
 	if err != nil {
 		return err
 	}

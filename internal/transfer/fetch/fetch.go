@@ -87,6 +87,7 @@ func (c Client) Fetch(ctx context.Context, patterns backend.Patterns, expected [
 		if err := r.storeUsableHeads(ctx); err != nil {
 			return err
 		}
+		r.downloadRestored(ctx)
 		compared, err := r.compareHeads(ctx, expected)
 		if err != nil {
 			return err

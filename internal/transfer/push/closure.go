@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/upload"
@@ -144,13 +145,29 @@ func (a *attempt) excludeLinks(ctx context.Context, s *server, links []slice.Lin
 			continue
 		}
 		record, err := s.ReadRecord(ctx, commitlog.RefID{Digest: link.Ref, IsTag: link.IsTag})
-		if move := record.GetMove(); err != nil {
+		last := record.GetMove()
+		if err != nil {
 			return err
-		} else if !move.Head.IsZero() {
-			a.mutex.Lock()
-			a.found = append(a.found, upload.Source{Head: move.Head, Link: catchup.NewLink(record.Ref, move)})
-			a.mutex.Unlock()
+		} else if last.Head.IsZero() {
+			continue
 		}
+		heads := []object.Hash{last.Head}
+		// The clone may lack the last head, whose slice also serves the linked one if that is its ancestor.
+		linked, err := s.FindMove(ctx, record.Ref, link.Sequence)
+		if err == nil && linked.Slice == link.Address && !a.local.Graph.Contains(last.Head) {
+			var isIncluded bool
+			if isIncluded, err = catchup.IsAncestor(ctx, a.session, s.Member, linked.Head, linked.Generation, last); isIncluded {
+				heads = append(heads, linked.Head)
+			}
+		}
+		if err != nil && !errors.Is(err, catchup.ErrNoCopy) {
+			return err
+		}
+		a.mutex.Lock()
+		for _, head := range heads {
+			a.found = append(a.found, upload.Source{Head: head, Link: catchup.NewLink(record.Ref, last)})
+		}
+		a.mutex.Unlock()
 	}
 	return a.restart(cause)
 }

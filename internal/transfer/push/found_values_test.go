@@ -20,6 +20,7 @@ func TestPushRestoresALostValueThatIsWrittenAgain(t *testing.T) {
 			servers.Options.Remote.AllowPartial = false
 			author := servers.CloneFrom()
 			CommitKey(t, author, "lost", content)
+			CommitKey(t, author, "later", "text") // A branch leaves a head that has lost a value of its own.
 			ExpectPush(t, author, bkv.PushSaved, nil)
 			operator := servers.CloneLazily()
 			for index := range servers.URLs {

@@ -1,0 +1,45 @@
+package losstest
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+func TestNewBranchIsPushedAfterTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
+	servers := startRemote(t, 2)
+	writer := servers.CloneFrom()
+	pushVersions(t, writer, "first")
+	lab := servers.CloneFrom()
+	commits := pushVersions(t, writer, "second", "third", "fourth", "fifth")
+	corruptObject(servers, commits["third"], 0, 1)
+	acceptLoss(servers)
+
+	MustSucceed(SwitchTo(t.Context(), lab, "lab"))
+	CommitKey(t, lab, "lab/key", "first")
+	_, err := lab.Push(t.Context(), bkv.PushOptions{})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNewBranchIsPushedAfterTheAcceptedLossOfAPack(t *testing.T) {
+	servers := startRemote(t, 1)
+	lab := servers.CloneFrom()
+	pushVersions(t, lab, "first")
+	oldPaths := servers.GlobFiles(0, "packs/*.*")
+	pushVersions(t, servers.CloneFrom(), "lost")
+	lostPaths := slices.DeleteFunc(servers.GlobFiles(0, "packs/*.*"), func(path string) bool { return slices.Contains(oldPaths, path) })
+	pushVersions(t, servers.CloneFrom(), "third", "fourth", "fifth")
+	for _, path := range lostPaths {
+		MustSucceed(os.Remove(path))
+	}
+	acceptLoss(servers)
+
+	MustSucceed(SwitchTo(t.Context(), lab, "lab"))
+	CommitKey(t, lab, "lab/key", "first")
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+}

@@ -1,0 +1,97 @@
+package losstest
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// expirePacks makes the pack files of a server older than the lock timeout.
+func expirePacks(r *Remote, index int) {
+	for _, path := range r.GlobFiles(index, "packs/*") {
+		MustSucceed(os.Chtimes(path, time.Time{}, time.Now().AddDate(0, 0, -1)))
+	}
+}
+
+func TestRollbacksKeepThePushesWhoseEntriesAreLost(t *testing.T) {
+	losses := map[string]func(r *Remote, backup string){
+		"zeroed end": func(r *Remote, _ string) {
+			EditFile(r.GetRecordPath(0, "heads/main"), func(data []byte) []byte { clear(data[len(data)-512:]); return data })
+		},
+		"missing record": func(r *Remote, _ string) { MustSucceed(os.Remove(r.GetRecordPath(0, "heads/main"))) },
+		"documented restore": func(r *Remote, backup string) {
+			for _, pattern := range []string{"heads/*/*", "feeds/*"} {
+				restoreFiles(r, backup, pattern)
+			}
+			removeFiles(t, r.GlobFiles(0, "*/buckets"))
+			r.ReplaceDisk(0, r.BackUp(0))
+		},
+	}
+	for name, lose := range losses {
+		for _, maintainsFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " maintainsFirst=", maintainsFirst), func(t *testing.T) {
+				servers := startRemote(t, 1)
+				operator, lab, backup := servers.CloneLazily(), servers.CloneFrom(), servers.BackUp(0)
+				PushCommits(t, lab, "run", 6, 2)
+				analyst := servers.CloneLazily()
+				lose(servers, backup)
+				expirePacks(servers, 0)
+
+				if maintainsFirst {
+					_, _ = operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // It fails if it notices the loss.
+				}
+				ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+				MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+				ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+				expectValues(servers, "main", ReadAllValues(t, lab, "main"))
+			})
+		}
+	}
+}
+
+func TestEpochOfARehearsedRestoreDoesNotOutrankTheIntactServer(t *testing.T) {
+	servers := startRemote(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	restoreBackups := servers.TakeBackups()
+	ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
+	rehearsed := servers.BackUp(0)
+	restoreBackups()
+	SaveNewCommit(t, lab, "second")
+	servers.ReplaceDisk(0, rehearsed)
+
+	if health := servers.GetHealth(0); health != bkv.ServerLost {
+		t.Errorf("the health of the restored server is %q, expected %q", health, bkv.ServerLost)
+	}
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	servers.ExpectIntact(lab)
+}
+
+func TestShortMarkerDoesNotHideTheLossOfACompletedPack(t *testing.T) {
+	for _, acceptsLoss := range []bool{false, true} {
+		t.Run(fmt.Sprint("acceptsLoss=", acceptsLoss), func(t *testing.T) {
+			servers := startRemote(t, 1)
+			operator, lab := servers.CloneLazily(), servers.CloneFrom()
+			SaveNewCommit(t, lab, "first")
+			path := servers.GlobFiles(0, "packs/*.data")[0]
+			content := MustReturn(os.ReadFile(path))
+			MustSucceed(os.Remove(path))
+			ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			if acceptsLoss {
+				ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+			}
+			MustSucceed(os.WriteFile(path, content, 0o644))
+			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+
+			MustSucceed(os.Remove(path))
+			// After the acceptance, no head depends on that file.
+			if health := servers.GetHealth(0); (health == bkv.ServerLost) == acceptsLoss {
+				t.Errorf("health = %q, expected %q only if main needs the pack", health, bkv.ServerLost)
+			}
+		})
+	}
+}

@@ -1,0 +1,66 @@
+package losstest
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// manyPushCount exceeds the number of missing commits that a scrub lists.
+const manyPushCount = 1010
+
+// startWithoutUpkeep returns a single local server on which no background step replaces the scrub cursor of a repair.
+func startWithoutUpkeep(t *testing.T) *Remote {
+	servers := startLocal(t, 1)
+	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+	return servers
+}
+
+func pushManyCommits(t *testing.T, lab *bkv.Repository) {
+	for index := range manyPushCount {
+		CommitKey(t, lab, "reading", fmt.Sprint(index))
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+	}
+}
+
+func TestAcceptedLossOfManyPushesKeepsTheIntactOnes(t *testing.T) {
+	servers := startWithoutUpkeep(t)
+	intact := SaveNewCommit(t, servers.CloneFrom(), "intact")
+	intactPaths := servers.GlobFiles(0, "packs/*.data")
+	pushManyCommits(t, servers.OpenClone(false))
+	for _, path := range servers.GlobFiles(0, "packs/*.data") {
+		if !slices.Contains(intactPaths, path) {
+			MustSucceed(os.Remove(path))
+		}
+	}
+
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
+	ExpectRevision(t, servers.CloneFrom(), "main", intact)
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+}
+
+func TestQuickRepairReportsAMissingCommitThatTheScrubCouldNotList(t *testing.T) {
+	servers := startWithoutUpkeep(t)
+	first := servers.OpenClone(false)
+	pushManyCommits(t, first)
+	second := servers.OpenClone(true)
+	SaveNewCommit(t, second, "second")
+	lostPaths := servers.GlobFiles(0, "packs/*.data")
+	PushCommits(t, servers.OpenClone(true), "third", 3, 1)
+	for _, path := range lostPaths {
+		EditFile(path, func(data []byte) []byte { return make([]byte, len(data)) })
+	}
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
+
+	ExpectRepair(t, first, bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
+	if statuses, _ := first.GetRemoteStatus(t.Context(), ""); statuses[0].MissingCommitCount == 0 {
+		t.Error("the status has no missing commit")
+	}
+	ExpectRepair(t, second, bkv.RepairOptions{Quick: true}, nil)
+	MustReturn(servers.CloneFrom().Verify(t.Context()))
+}

@@ -1,0 +1,504 @@
+package heal
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/loss"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// history chooses the heads after an accepted loss. A commit is lost if its object has no copy, and incomplete if it adds such an object.
+//
+//  1. A branch moves back to its nearest usable ancestor, and the intact values of its old head go to a recovered/ branch.
+//  2. Every usable commit that no ref then reaches through readable commits gets such a branch too.
+//  3. A tag stays if its commit is then reached, and otherwise gets the commit without keys.
+//
+// A lost or incomplete ancestor stays, since a merge with a clone of the original would apply the changes of a rewritten commit twice.
+// The choices depend only on what is readable, so a repeated repair makes the same ones.
+type history struct {
+	*salvage
+	// refs are those of the member, followed by the new ones.
+	refs []*salvagedRef
+	// gaps has what is certain of each lost commit, and missing the objects without a copy that each other commit adds.
+	gaps    map[object.Hash]*loss.Entry
+	missing map[object.Hash][]object.Hash
+	// firstNeed has the lowest generation of a commit that adds each missing object. gapCount gaps of the check are in these maps.
+	firstNeed map[object.Hash]int64
+	gapCount  int
+	// omitsIncomplete is set if the lost objects were never saved. The other server is then complete, and must stay so.
+	omitsIncomplete bool
+	// isDiscarded has the commits that an earlier acceptance has removed from a ref, and isOmitted the results of isOmittedCommit.
+	isDiscarded, isOmitted map[object.Hash]bool
+	// discarded are the new entries of that kind.
+	discarded []loss.Entry
+	hasLoss   bool
+}
+
+// salvagedRef is a ref with its next head. record is empty for a new one.
+type salvagedRef struct {
+	name        string
+	record      replica.Record
+	head        object.Hash
+	isMovedBack bool
+	// omitted are the unusable commits that the ref has left, newest first.
+	omitted []object.Hash
+}
+
+func (s *salvage) newHistory(records []replica.Record) *history {
+	h := &history{
+		salvage: s, gaps: map[object.Hash]*loss.Entry{}, missing: map[object.Hash][]object.Hash{}, firstNeed: map[object.Hash]int64{},
+		isDiscarded: map[object.Hash]bool{}, isOmitted: map[object.Hash]bool{},
+	}
+	for _, record := range records {
+		h.refs = append(h.refs, &salvagedRef{name: record.Name, record: record, head: record.GetMove().Head})
+	}
+	entries, peer := s.copier.Absent.ListEntries(), getSource(s.member)
+	for _, entry := range entries {
+		h.isDiscarded[entry.Commit] = h.isDiscarded[entry.Commit] || entry.Ref != ""
+	}
+	h.omitsIncomplete = len(s.damaged) > 0 && len(entries) == 0 && peer != nil && !isStale(peer) &&
+		!slices.Contains(slices.Collect(maps.Values(s.broken[peer])), true)
+	h.addGaps()
+	return h
+}
+
+// addGaps adds the gaps that the check has found since the last call.
+func (h *history) addGaps() {
+	for _, next := range h.check.gaps[h.gapCount:] {
+		if next.commit == next.hash {
+			h.gaps[next.hash] = new(h.check.findListedGap(next.hash))
+			h.gaps[next.hash].Object = next.hash
+			continue
+		}
+		generation := h.commits[next.commit].Generation
+		h.missing[next.commit] = append(h.missing[next.commit], next.hash)
+		h.firstNeed[next.hash] = min(generation, cmp.Or(h.firstNeed[next.hash], generation))
+	}
+	h.gapCount = len(h.check.gaps)
+}
+
+func (h *history) visitCommits(ctx context.Context, commits []object.Hash) error {
+	defer h.addGaps()
+	return h.check.findGaps(ctx, commits)
+}
+
+// getParents returns the certain ancestors for a lost commit.
+func (h *history) getParents(hash object.Hash) []object.Hash {
+	if commit := h.commits[hash]; commit != nil {
+		return commit.Parents
+	} else if gap := h.gaps[hash]; gap != nil {
+		return gap.Ancestors
+	}
+	return nil
+}
+
+// listNewestFirst returns the visited commits, each readable one before its parents.
+func (h *history) listNewestFirst() []object.Hash {
+	getGeneration := func(hash object.Hash) int64 { return cmp.Or(h.commits[hash], &object.Commit{}).Generation }
+	return slices.SortedFunc(maps.Keys(h.commits), func(a, b object.Hash) int {
+		return cmp.Or(cmp.Compare(getGeneration(b), getGeneration(a)), a.Compare(b))
+	})
+}
+
+// walkAncestors visits commits and their ancestors once each, nearest first, and continues behind those for which visit returns true.
+func (h *history) walkAncestors(commits []object.Hash, visit func(object.Hash) bool) {
+	isVisited := map[object.Hash]bool{}
+	for queue := slices.Clone(commits); len(queue) > 0; queue = queue[1:] {
+		if hash := queue[0]; !isVisited[hash] {
+			if isVisited[hash] = true; visit(hash) {
+				queue = append(queue, h.getParents(hash)...)
+			}
+		}
+	}
+}
+
+func (h *history) isAncestor(ancestor, descendant object.Hash) (found bool) {
+	minGeneration := cmp.Or(h.commits[ancestor], &object.Commit{}).Generation
+	h.walkAncestors([]object.Hash{descendant}, func(hash object.Hash) bool {
+		found = found || hash == ancestor
+		return !found && (h.commits[hash] == nil || h.commits[hash].Generation > minGeneration)
+	})
+	return found
+}
+
+func (h *history) listHeads() []object.Hash {
+	return sliceutil.Map(h.refs, func(ref *salvagedRef) object.Hash { return ref.head })
+}
+
+// listNewLosses returns the gaps in the history of heads whose loss has not been accepted. What only a restored object leads to was
+// given up with that object, unless a slice has been damaged since.
+func (h *history) listNewLosses(heads []object.Hash) (gaps []gap) {
+	listed := loss.NewSet(h.copier.Absent.ListEntries()...)
+	h.walkAncestors(heads, func(commit object.Hash) bool {
+		wasGivenUp := len(h.damaged) == 0 && listed.IsIncomplete(commit)
+		hashes := h.missing[commit]
+		if h.commits[commit] == nil {
+			hashes = []object.Hash{commit}
+		}
+		for _, hash := range hashes {
+			if !wasGivenUp && !h.copier.Absent.HasValue(hash) {
+				gaps = append(gaps, gap{commit, hash})
+			}
+		}
+		return true
+	})
+	return gaps
+}
+
+// reportNewLosses adds a problem for each new loss of the refs, and reports whether there is none.
+func (h *history) reportNewLosses() (isComplete bool) {
+	gaps := h.listNewLosses(h.listHeads())
+	for _, next := range gaps {
+		h.addProblem(h.member, "", next.hash, "commit %.12s needs object %s, which has no intact copy; "+
+			"run `bkv repair` in a clone that has it, or give it up with --accept-loss", next.commit, next.hash)
+	}
+	return len(gaps) == 0
+}
+
+// isUsable reports whether a ref may have hash as its head: its root node and every object that it adds itself have a copy.
+func (h *history) isUsable(hash object.Hash) bool {
+	commit := h.commits[hash]
+	if commit == nil || h.firstNeed[commit.Tree] > 0 || h.isOmittedCommit(hash) {
+		return false
+	}
+	// Behind a lost parent or tree node, the check also counts what the commit inherits. An intact upload shows that it adds none of that.
+	return !slices.ContainsFunc(h.missing[hash], func(missing object.Hash) bool { return h.firstNeed[missing] == commit.Generation }) ||
+		slices.ContainsFunc(h.uploads[hash], func(address slice.Address) bool {
+			link, isLinked := h.links[address]
+			return (!isLinked || !link.IsPart()) && h.isIntactUpload(address)
+		})
+}
+
+func (h *history) isIntactUpload(address slice.Address) bool {
+	return h.damaged[address] == nil && !h.copier.Absent.IsReplaced(slice.Link{Address: address}) &&
+		!slices.ContainsFunc(h.parts[address], func(part slice.Address) bool { return !h.isIntactUpload(part) })
+}
+
+// isOmittedCommit reports whether hash is unsaved or discarded, and an object of its history is missing for that reason.
+func (h *history) isOmittedCommit(hash object.Hash) bool {
+	isOmitted, isKnown := h.isOmitted[hash]
+	if !isKnown && (h.omitsIncomplete || h.isDiscarded[hash]) {
+		isOmitted = h.commits[hash] == nil || len(h.missing[hash]) > 0 || slices.ContainsFunc(h.getParents(hash), h.isOmittedCommit)
+		h.isOmitted[hash] = isOmitted
+	}
+	return isOmitted
+}
+
+// selectHead returns the nearest usable ancestor of head, or zero, and the commits before it. Of the sides of a merge, it prefers that
+// with previous, the newest usable one of the ref's earlier heads.
+func (h *history) selectHead(head, previous object.Hash) (selected object.Hash, omitted []object.Hash) {
+	selected = previous
+	h.walkAncestors([]object.Hash{head}, func(hash object.Hash) bool {
+		if !h.isUsable(hash) {
+			omitted = append(omitted, hash)
+			return true
+		} else if selected.IsZero() || h.isAncestor(selected, hash) {
+			selected = hash
+		}
+		return false
+	})
+	return selected, omitted
+}
+
+// chooseHeads applies rule 1 to the refs of the member.
+func (h *history) chooseHeads(ctx context.Context, broken []brokenRef) error {
+	isAffected := map[string]bool{}
+	for _, ref := range broken {
+		isAffected[ref.Name] = true
+	}
+	// An earlier acceptance has kept a tag whose commit is readable.
+	isUnusable := func(ref *salvagedRef) bool {
+		return !h.isUsable(ref.head) && (!ref.record.Ref.IsTag || h.commits[ref.head] == nil)
+	}
+	if h.hasLoss = (h.gapCount > 0 && len(broken) > 0) || slices.ContainsFunc(h.refs, isUnusable); !h.hasLoss {
+		return nil
+	}
+	moves, commits := map[*salvagedRef][]commitlog.Move{}, slices.Concat(slices.Collect(maps.Keys(h.uploads)), h.unreachedCommits)
+	for _, damaged := range h.damaged {
+		commits = append(commits, damaged.commits...)
+	}
+	for _, ref := range h.refs {
+		for move, err := range h.member.IterateMoves(ctx, ref.record.Ref, ref.record.GetMove().Sequence) {
+			if err != nil {
+				return err
+			} else if !isAffected[ref.name] && !isUnusable(ref) {
+				break
+			}
+			moves[ref], commits = append(moves[ref], move), append(commits, move.Head)
+		}
+	}
+	if err := h.visitCommits(ctx, commits); err != nil {
+		return err
+	}
+	h.inferAncestors(moves)
+	for _, ref := range h.refs {
+		if !ref.record.Ref.IsTag && !h.isUsable(ref.head) {
+			var previous object.Hash
+			if index := slices.IndexFunc(moves[ref], func(move commitlog.Move) bool { return h.isUsable(move.Head) }); index >= 0 {
+				previous = moves[ref][index].Head
+			}
+			ref.isMovedBack = true
+			ref.head, ref.omitted = h.selectHead(ref.head, previous)
+		}
+	}
+	return nil
+}
+
+// inferAncestors gives each lost commit the ancestors that moves, newest first, and its damaged upload prove. Clients follow those as parents.
+func (h *history) inferAncestors(moves map[*salvagedRef][]commitlog.Move) {
+	addAncestor := func(lost, ancestor object.Hash) {
+		if gap := h.gaps[lost]; !h.check.findListedGap(lost).IsGap() && !slices.Contains(gap.Ancestors, ancestor) {
+			gap.Ancestors = append(gap.Ancestors, ancestor)
+		}
+	}
+	fullHashes := map[codec.ID]object.Hash{}
+	for hash := range h.commits {
+		fullHashes[slice.Abbreviate(hash)] = hash
+	}
+	for _, address := range slices.SortedFunc(maps.Keys(h.damaged), catchup.CompareLocations) {
+		if lost, parents, witness := h.inferParents(address, fullHashes); !lost.IsZero() && !h.gaps[lost].IsGap() {
+			h.gaps[lost].Ancestors, h.gaps[lost].Witness = parents, witness
+		}
+	}
+	// A push is a fast-forward. If only one lost commit can lie between its two heads, the earlier head is an ancestor of that one.
+	for _, ref := range h.refs {
+		for index, move := range moves[ref][:max(len(moves[ref])-1, 0)] {
+			previous := moves[ref][index+1]
+			if move.Kind != commitlog.MovePush || previous.Kind == commitlog.MoveRemoval || move.Previous != slice.Abbreviate(previous.Head) {
+				continue
+			}
+			var lost []object.Hash
+			isReached := false
+			h.walkAncestors([]object.Hash{move.Head}, func(hash object.Hash) bool {
+				commit := h.commits[hash]
+				if isReached = isReached || hash == previous.Head; commit == nil {
+					lost = append(lost, hash)
+				}
+				return commit != nil && commit.Generation > previous.Generation
+			})
+			if !isReached && len(lost) == 1 {
+				addAncestor(lost[0], previous.Head)
+			}
+		}
+	}
+}
+
+// inferParents returns the only lost commit of the damaged upload at address, with its parents and its loss.Entry.Witness. Each commit and
+// link of an upload, except for its head, has a child there. If no readable commit is that child, the lost one is.
+func (h *history) inferParents(address slice.Address, fullHashes map[codec.ID]object.Hash) (lost object.Hash, parents []object.Hash, witness object.Hash) {
+	damaged := h.damaged[address]
+	link, isLinked := h.links[address]
+	members := slices.DeleteFunc(slices.Clone(damaged.commits), func(hash object.Hash) bool { return h.commits[hash] == nil })
+	if !damaged.hasTable || len(members) != len(damaged.commits)-1 || (isLinked && link.IsPart()) ||
+		slices.ContainsFunc(damaged.header.Links, func(link slice.Link) bool { return link.IsPart() && link.Address.CommitLength > 0 }) {
+		return lost, nil, witness
+	}
+	lost = damaged.commits[slices.IndexFunc(damaged.commits, func(hash object.Hash) bool { return h.commits[hash] == nil })]
+	slices.SortFunc(members, func(a, b object.Hash) int { return cmp.Compare(h.commits[a].Generation, h.commits[b].Generation) })
+	hasChild, isDescendant, newest, hasMerge := map[object.Hash]bool{}, map[object.Hash]bool{lost: true}, lost, false
+	for _, member := range members {
+		for _, parent := range h.commits[member].Parents {
+			if hasChild[parent] = true; isDescendant[parent] {
+				isDescendant[member], newest = true, member
+			}
+		}
+		hasMerge = hasMerge || len(h.commits[member].Parents) > 1
+	}
+	if witness = lost; hasMerge { // A parent of lost may have another child, which a walk from newest then reaches.
+		witness = newest
+	}
+	for _, link := range damaged.header.Links {
+		if hash, isKnown := fullHashes[link.Commit]; isKnown {
+			members = append(members, hash)
+		} else if !link.IsPart() {
+			witness = object.Hash{}
+		}
+	}
+	return lost, slices.DeleteFunc(sliceutil.RemoveDuplicates(members), func(hash object.Hash) bool { return hasChild[hash] || isDescendant[hash] }), witness
+}
+
+// addLostHeads gives each of heads, which no ref has, its own ref if that is a fast-forward, and otherwise a recovered/ branch. Without
+// the operator's acceptance it returns the incomplete ones instead.
+func (h *history) addLostHeads(ctx context.Context, heads []backend.Head) (incomplete []backend.Head, _ error) {
+	for _, head := range heads {
+		selected, omitted := h.selectHead(head.Commit, object.Hash{})
+		if !h.request.AcceptsLoss && (selected != head.Commit || len(h.listNewLosses([]object.Hash{head.Commit})) > 0) {
+			if !slices.ContainsFunc(h.copier.Absent.ListEntries(), func(entry loss.Entry) bool { return entry.Ref == head.Name && entry.Commit == head.Commit }) {
+				incomplete = append(incomplete, head)
+			}
+			continue
+		}
+		h.hasLoss = h.hasLoss || len(omitted) > 0
+		ref := h.findRef(head.Name)
+		if ref == nil {
+			ref = &salvagedRef{name: head.Name}
+			h.refs = append(h.refs, ref)
+		}
+		isFree := ref.head.IsZero() || ref.record.GetMove().Kind == commitlog.MoveRemoval || backend.Head{Name: ref.name, Commit: ref.head}.IsEmptiedTag()
+		switch {
+		case backend.IsTag(head.Name) && isFree:
+			ref.head = head.Commit // Rule 3 decides.
+			continue
+		case selected.IsZero() || selected == ref.head || (!backend.IsTag(head.Name) && !isFree && h.isAncestor(selected, ref.head)):
+		case isFree || (!backend.IsTag(head.Name) && h.isAncestor(ref.head, selected)):
+			ref.head = selected
+		default:
+			h.addRecovered(head.Name, selected)
+		}
+		if err := h.discardCommits(ctx, head.Name, selected, omitted); err != nil {
+			return nil, err
+		}
+	}
+	return incomplete, nil
+}
+
+func (h *history) findRef(name string) *salvagedRef {
+	if index := slices.IndexFunc(h.refs, func(ref *salvagedRef) bool { return ref.name == name }); index >= 0 {
+		return h.refs[index]
+	}
+	return nil
+}
+
+// addRecovered adds the recovered/ branch of the ref name for commit, unless a branch has that head.
+func (h *history) addRecovered(name string, commit object.Hash) {
+	recovered := backend.GetRecoveredName(backend.Head{Name: name, Commit: commit})
+	isKept := slices.ContainsFunc(h.refs, func(ref *salvagedRef) bool {
+		return ref.name == recovered || (ref.head == commit && h.commits[commit].Author == backend.LossAuthor)
+	})
+	if !isKept {
+		h.member.Warnf("%s keeps intact commits or values of %s", recovered, name)
+		h.refs = append(h.refs, &salvagedRef{name: recovered, head: commit})
+	}
+}
+
+// discardCommits lists omitted as removed from the ref name, and keeps their intact values in a child of base, which may be zero.
+func (h *history) discardCommits(ctx context.Context, name string, base object.Hash, omitted []object.Hash) error {
+	for _, hash := range omitted {
+		h.discarded = append(h.discarded, loss.Entry{Commit: hash, Ref: name})
+	}
+	index := slices.IndexFunc(omitted, func(hash object.Hash) bool { return h.commits[hash] != nil && h.firstNeed[h.commits[hash].Tree] == 0 })
+	if index < 0 {
+		return nil
+	}
+	commit := &object.Commit{Tree: tree.EmptyRoot, Generation: 1, Author: backend.LossAuthor, Message: fmt.Sprint("Keep the intact values of commit ", omitted[index])}
+	if parent := h.commits[base]; parent != nil {
+		commit.Tree, commit.Generation, commit.Parents = parent.Tree, parent.Generation+1, []object.Hash{base}
+	}
+	root, err := h.applyIntactValues(ctx, commit.Tree, h.commits[omitted[index]].Tree)
+	if err != nil || root == commit.Tree {
+		return err
+	}
+	commit.Tree = root
+	hash, err := h.writeCommit(ctx, commit)
+	if h.addGaps(); err == nil {
+		h.addRecovered(name, hash)
+	}
+	return err
+}
+
+// recoverCommits completes rule 1, and applies rules 2 and 3.
+func (h *history) recoverCommits(ctx context.Context) (err error) {
+	for _, ref := range slices.Clone(h.refs) {
+		err = cmp.Or(err, h.discardCommits(ctx, ref.name, ref.head, ref.omitted))
+	}
+	isReached := map[object.Hash]bool{}
+	markReached := func(head object.Hash) {
+		h.walkAncestors([]object.Hash{head}, func(hash object.Hash) bool {
+			defer func() { isReached[hash] = h.commits[hash] != nil }()
+			return !isReached[hash] && h.commits[hash] != nil
+		})
+	}
+	for _, ref := range h.refs {
+		if !backend.IsTag(ref.name) || h.isUsable(ref.head) {
+			markReached(ref.head)
+		}
+	}
+	for _, hash := range h.listNewestFirst() {
+		if h.hasLoss && !isReached[hash] && h.isUsable(hash) && h.commits[hash].Tree != tree.EmptyRoot {
+			markReached(hash)
+			h.addRecovered(h.findOrigin(hash), hash)
+		}
+	}
+	for _, ref := range slices.Clone(h.refs) {
+		if backend.IsTag(ref.name) && !ref.head.IsZero() && !isReached[ref.head] {
+			base, omitted := h.selectHead(ref.head, object.Hash{})
+			ref.head, ref.isMovedBack, err = object.Hash{}, ref.record.Name != "", cmp.Or(err, h.discardCommits(ctx, ref.name, base, omitted))
+		}
+		if ref.head.IsZero() && err == nil { // A name must not become free, or a tag could name other values.
+			ref.head, err = h.writeCommit(ctx, backend.NewLostHistoryCommit())
+		}
+	}
+	return err
+}
+
+// findOrigin returns the name of a ref that has included commit, or else of one that has moved back, or else of the first.
+func (h *history) findOrigin(commit object.Hash) string {
+	index := slices.IndexFunc(h.refs, func(ref *salvagedRef) bool { return h.isAncestor(commit, cmp.Or(ref.record.GetMove().Head, ref.head)) })
+	if index < 0 {
+		index = slices.IndexFunc(h.refs, func(ref *salvagedRef) bool { return ref.isMovedBack })
+	}
+	return h.refs[max(index, 0)].name
+}
+
+// describeLosses returns the entries that let every command skip the missing objects, and warns of the new ones.
+func (h *history) describeLosses() (entries []loss.Entry) {
+	isListed := map[object.Hash]bool{}
+	addObject := func(hash object.Hash) {
+		if !h.copier.Absent.HasValue(hash) && !isListed[hash] {
+			isListed[hash], entries = true, append(entries, loss.Entry{Object: hash})
+			h.member.Warnf("loss accepted: object %s", hash)
+		}
+	}
+	var retained []object.Hash
+	maxGenerations := map[object.Hash]int64{}
+	h.walkAncestors(h.listHeads(), func(hash object.Hash) bool {
+		retained = append(retained, hash)
+		generation := cmp.Or(h.commits[hash], &object.Commit{Generation: maxGenerations[hash]}).Generation
+		for _, parent := range h.getParents(hash) {
+			if h.commits[parent] == nil {
+				maxGenerations[parent] = max(min(generation-1, cmp.Or(maxGenerations[parent], generation)), 1)
+			}
+		}
+		return true
+	})
+	for _, commit := range retained {
+		if gap := h.gaps[commit]; gap != nil {
+			addObject(commit)
+			gap.MaxGeneration = maxGenerations[commit]
+			entries = append(entries, *gap)
+		}
+		for _, hash := range h.missing[commit] {
+			addObject(hash)
+			entries = append(entries, loss.Entry{Commit: commit}, loss.Entry{Commit: commit, Object: hash})
+		}
+	}
+	for _, entry := range h.discarded {
+		if h.commits[entry.Commit] == nil {
+			addObject(entry.Commit)
+		}
+		for _, hash := range h.missing[entry.Commit] {
+			addObject(hash)
+		}
+	}
+	// A lost tree node or chunk list hides these from the check.
+	for _, address := range slices.SortedFunc(maps.Keys(h.damaged), catchup.CompareLocations) {
+		for _, hash := range h.damaged[address].hashes {
+			if isRestored, isSearched := h.isRestored[hash]; isSearched && !isRestored && h.hasLoss {
+				addObject(hash)
+			}
+		}
+	}
+	return append(entries, h.discarded...)
+}

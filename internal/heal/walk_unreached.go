@@ -1,0 +1,97 @@
+package heal
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// listUnreached returns the whole slices on m that reached has not met, sorted by location.
+func listUnreached(ctx context.Context, m *replica.Member, reached *storeWalk) (unreached []slice.Address, _ error) {
+	names, err := m.GetPacks().ListDirectoryNames(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	err = replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
+		directory, err := m.GetPacks().ListDirectory(ctx, name)
+		for packID, listed := range directory {
+			// A pack that is reached up to its end needs no request.
+			ranges := listed.ListRangesBeyond(packstore.Pack{Files: reached.covered[packID]})
+			for index := 0; err == nil && index < len(ranges); index++ {
+				var addresses []slice.Address
+				addresses, err = m.GetPacks().ListSlices(ctx, packID, listed, ranges[index])
+				mutex.Lock()
+				unreached = append(unreached, slices.DeleteFunc(addresses, func(address slice.Address) bool {
+					return reached.isQueued[getKey(address)]
+				})...)
+				mutex.Unlock()
+			}
+		}
+		return err
+	})
+	slices.SortFunc(unreached, catchup.CompareLocations)
+	return slices.Compact(unreached), err
+}
+
+// minZeroedLength is the shortest run of zeros that counts as the result of a power loss.
+const minZeroedLength = 8
+
+// listCorruptUnreached returns the results of listUnreached that are corrupt and not listed. It omits those with a zeroed or missing part: a power loss,
+// a rollback or `remote gc` does that to an upload which was never acknowledged.
+func (t *task) listCorruptUnreached(ctx context.Context, m *replica.Member, reached *storeWalk) (corrupt []slice.Address, _ error) {
+	addresses, err := listUnreached(ctx, m, reached)
+	if err != nil {
+		return nil, err
+	}
+	addresses = slices.DeleteFunc(addresses, reached.absent.HasSlice)
+	headers, err := t.hashSlices(ctx, m, addresses, nil)
+	for index := 0; err == nil && index < len(addresses); index++ {
+		if headers[index] != nil {
+			continue
+		}
+		var data []byte
+		var lost []pack.Entry
+		data, lost, err = t.reassemble(ctx, []*replica.Member{m}, addresses[index], false)
+		if slices.ContainsFunc(lost, func(entry pack.Entry) bool {
+			record := data[addresses[index].GetRecordsOffset()+entry.Offset:][:entry.Length]
+			return record[0] != 0 && record[len(record)-1] != 0 && !bytes.Contains(record, make([]byte, minZeroedLength))
+		}) {
+			corrupt = append(corrupt, addresses[index])
+		}
+	}
+	return corrupt, err
+}
+
+// settleUnreached writes the corrupt uploads on m that no move reaches again, and lists those without an intact copy as broken.
+func (t *task) settleUnreached(ctx context.Context, m *replica.Member) error {
+	c, err := t.getCopier(ctx, m)
+	var records []replica.Record
+	if err == nil {
+		records, err = listRecords(ctx, m)
+	}
+	if err != nil {
+		return err
+	}
+	reached := &storeWalk{member: m, absent: c.Absent, visit: t.newHeaderVisitor(m)}
+	var corrupt []slice.Address
+	if err = reached.run(ctx, records); err == nil && len(reached.lost) == 0 {
+		corrupt, err = t.listCorruptUnreached(ctx, m, reached)
+	}
+	headers := make([]*slice.Header, len(corrupt))
+	err = cmp.Or(err, t.rewriteSlices(ctx, m, c, corrupt, headers))
+	for index := 0; err == nil && index < len(corrupt); index++ {
+		if headers[index] == nil {
+			err = c.Absent.Append(ctx, m, nil, catchup.Broken, corrupt[index:index+1])
+		}
+	}
+	return err
+}
