@@ -425,7 +425,9 @@ func TestCorruptionOfARefusedUploadIsNoLoss(t *testing.T) {
 		for index := range servers.Roots {
 			CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), value[1000:1032])
 		}
-		MustSucceed(verifyRemote(t, lab)) // no move reaches that upload
+		if err := verifyRemote(t, lab); !errors.Is(err, bkv.ErrCorrupt) {
+			t.Fatalf("verify = %v, expected %v", err, bkv.ErrCorrupt)
+		}
 		MustReturn(servers.CloneLazily().Repair(t.Context(), bkv.RepairOptions{}))
 		syncBranch(t, lab)
 		expectMonitoring(t, lab, true)
