@@ -55,7 +55,10 @@ type formatFile struct {
 	RequiredFeatures []string `json:"required_features,omitempty"`
 }
 
-func (f formatFile) isFinal() bool { return f.Version >= replica.FormatVersion && !f.IsUpgrading }
+// isFinal is false for an old file whose version bit rot has raised, since that keeps its Server.
+func (f formatFile) isFinal() bool {
+	return f.Version >= replica.FormatVersion && !f.IsUpgrading && f.Server.IsZero()
+}
 
 func (s *server) wrapError(err error) error {
 	if err == nil || strings.HasPrefix(err.Error(), s.URL) {

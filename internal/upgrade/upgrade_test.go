@@ -261,15 +261,38 @@ func TestEntryCopyReplacesZerosInTheLengthRecord(t *testing.T) {
 	t.Parallel()
 	f := openFixture(t, "small-single")
 	records := slices.DeleteFunc(f.listRecords(0), func(record *oldformat.Record) bool { return len(record.Updates) == 0 })
-	var body []byte
-	f.EditFiles(0, oldformat.LengthsPath, func(data []byte) []byte {
-		frames := data[records[1].Start : 2*records[1].End-records[1].Start]
-		body = MustReturn(json.Marshal(map[string]any{"Offset": records[1].Start, "Data": frames, "Durable": records[2].After.Position}))
-		clear(frames)
-		return data
+	original := MustReturn(os.ReadFile(filepath.Join(f.Roots[0], oldformat.LengthsPath)))
+	start, end, durable := records[1].Start, 2*records[1].End-records[1].Start, records[2].After.Position
+	prepareFixture := func(anchor [4]byte, suffix ...byte) fixture {
+		f := openFixture(t, "small-single")
+		f.EditFiles(0, oldformat.LengthsPath, func(data []byte) []byte { clear(data[start:end]); return append(data, suffix...) })
+		body := MustReturn(json.Marshal(map[string]any{"Offset": start, "Data": original[start:end], "Durable": oldformat.Position{Offset: durable.Offset, Anchor: anchor}}))
+		MustSucceed(os.WriteFile(filepath.Join(f.Roots[0], "packs/lengths-copies-0"), fmt.Appendf(nil, "\n%s %s\n", codec.ComputeDigest(body), body), 0o666))
+		return f
+	}
+	prepareFixture([4]byte{1}).expectRefusal(repairAdvice) // the copy is that of another record, as after a restore
+	f = prepareFixture(durable.Anchor)
+	f.completeUpgrade()
+	f.expectReflog()
+
+	// A release that ignores the copy has started a fence, and the next entry quotes its replay.
+	nonce := codec.ComputeDigest([]byte("fence 2"))
+	f = prepareFixture(durable.Anchor, oldformat.EncodeFrames(slices.Concat([]byte{byte(oldformat.KindEpoch)}, nonce[:], []byte{2, 0, 0}))...)
+	records = f.listRecords(0)
+	seal := append(appendPosition(slices.Concat([]byte{byte(oldformat.KindSeal)}, nonce[:], []byte{2}), records[len(records)-1].After.Position), 0, 0)
+	f.sendWrites(oldRequest{Operation: "append", Path: oldformat.LengthsPath, Body: oldformat.EncodeFrames(seal)})
+	f.completeUpgrade()
+	if lines := f.readReflog(); len(lines) != len(f.Reflog)-1 {
+		t.Errorf("the reflog is %q, expected it to lack the zeroed move", lines)
+	}
+}
+
+func TestBitRotThatRaisesTheVersionDoesNotStopTheUpgrade(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, "small-single")
+	f.EditFiles(0, "format", func(data []byte) []byte {
+		return bytes.Replace(data, []byte(`"bkv_format":2`), []byte(`"bkv_format":6`), 1)
 	})
-	f.expectRefusal(repairAdvice)
-	MustSucceed(os.WriteFile(filepath.Join(f.Roots[0], "packs/lengths-copies-0"), fmt.Appendf(nil, "\n%s %s\n", codec.ComputeDigest(body), body), 0o666))
 	f.completeUpgrade()
 	f.expectReflog()
 }
@@ -343,4 +366,30 @@ func TestRepairGivesAnOldOrEmptyDiskTheFormatOfItsPeer(t *testing.T) {
 		ExpectRepair(t, f.openClone("lazy"), bkv.RepairOptions{Admit: true}, nil)
 		f.expectContent(lab)
 	}
+}
+
+// The operator has made the format files immutable after the upgrade.
+func TestRepairOfAnUpgradedServerKeepsItsImmutableFormat(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, "small-0.1")
+	f.completeUpgrade()
+	protected := f.withHook(func(next request) error {
+		if next.isWrite() && next.path == "format" {
+			t.Errorf("the client has sent a %s of the format file", next.operation)
+			return transport.ErrRejected
+		}
+		return next.send()
+	})
+	for _, path := range f.GlobFiles(1, "store-*/packs/*/*.data") {
+		MustSucceed(os.Truncate(path, MustReturn(os.Stat(path)).Size()/2))
+	}
+	lab := protected.openClone("lab")
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+	before := f.readFiles("store-*/state")
+	MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+	if MustSucceed(protected.upgrade()); f.readFiles("store-*/state") != before {
+		t.Error("further maintenance or another upgrade has changed the snapshot")
+	}
+	f.expectSavedPush(lab, f.Heads[0])
 }
