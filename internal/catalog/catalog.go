@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
+	"io/fs"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/objectindex"
@@ -25,6 +27,28 @@ type indexClient struct{ *reliable.Client }
 
 func (c indexClient) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
 	return c.ReadReplaceable(ctx, path, offset, length)
+}
+
+// Replace writes a run in pieces if no connection outlasts it. No manifest names the run until it has been read back.
+func (c indexClient) Replace(ctx context.Context, path string, data []byte) error {
+	const maxAttemptCount = 3
+	if objectindex.IsManifest(path) {
+		return c.Client.Replace(ctx, path, data)
+	}
+	for range maxAttemptCount {
+		if isExtended, err := c.ReplaceOrExtend(ctx, path, data); err != nil || !isExtended {
+			return err
+		}
+		stored, err := c.ReadImmutable(ctx, path, 0, int64(len(data))+1)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil || bytes.Equal(stored, data) {
+			return err
+		} else if err := c.Delete(ctx, path); err != nil {
+			return err
+		}
+	}
+	return failure.Errorf(failure.ErrUnreachable, "no connection outlasts %q, and other bytes landed between its pieces", path)
 }
 
 // OpenIndex returns the object index of m. Only a writer checks that its cursors are in the catalog: the entries of any run are

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,35 +18,6 @@ import (
 // replace whose name determines its content, so a lost reply or a late request costs only that fragment.
 
 const minFragmentSize = 4 << 10
-
-// WriteSizer estimates the size of the writes that a link carries between two interruptions. Its limit falls by a quarter with each
-// interruption, and rises by 1/32 with each success. It thus settles where one write in ten fails, and grows without bound if failures
-// are rarer. The zero value is ready for concurrent use.
-type WriteSizer struct {
-	mutex sync.Mutex
-	limit int
-}
-
-// GetLimit returns the size that a write should not exceed.
-func (w *WriteSizer) GetLimit() int {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return cmp.Or(w.limit, slice.MaxLength)
-}
-
-// RecordSuccess records an acknowledged write.
-func (w *WriteSizer) RecordSuccess() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.limit = min(w.limit+w.limit/32, slice.MaxLength)
-}
-
-// RecordInterruption records that the connection has failed during a write of size bytes.
-func (w *WriteSizer) RecordInterruption(size int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.limit = max(min(cmp.Or(w.limit, size), size)*3/4, minFragmentSize)
-}
 
 var errTooLarge = failure.Errorf(failure.ErrInvalid, "the file is too large for the link")
 
@@ -74,7 +44,7 @@ func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address
 			})
 		}
 		if err == nil {
-			sizer.RecordSuccess()
+			sizer.RecordSuccess(len(data))
 		}
 		return err
 	}

@@ -28,7 +28,7 @@ var (
 	ErrWiped      = failure.Errorf(ErrEmpty, "its directory has no store, and %v", ErrRetired)
 )
 
-var errOtherRemote = failure.Errorf(failure.ErrInvalid, "the directory holds another remote than before; check the URL, or add it under another name")
+var errOtherRemote = failure.Errorf(failure.ErrCorrupt, "the directory holds another remote than before; check the URL, or add it under another name")
 
 // discover finds the store directory of each server that is not known as a member, and decides by the cached snapshots who is in service.
 func (s *Session) discover(ctx context.Context) error {

@@ -123,6 +123,9 @@ func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
 		return err
 	}
 	// Round trips 2 and 3: the entries, on one server after the other, so that racing pushes are decided on the first.
+	if len(servers) == len(a.servers) { // the read-back is complete, so a later command starts its own
+		a.uploader.UpdateState(func(state *upload.State) { state.ReadBack = nil })
+	}
 	a.storeSentCommits(selectUsable(servers))
 	for _, next := range servers {
 		peerRefs := copyPeerRefs(next, servers)

@@ -3,6 +3,7 @@ package push_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,7 +30,11 @@ import (
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-func TestMain(m *testing.M) { leaktest.RunTests(m) }
+// TestMain makes package remotetest create format 3.
+func TestMain(m *testing.M) {
+	MustSucceed(os.Setenv("BKV_TEST_FORMAT", fmt.Sprint(replica.FormatVersion)))
+	leaktest.RunTests(m)
+}
 
 const (
 	mainRef, tagRef = "heads/main", "tags/v1"

@@ -95,6 +95,7 @@ func (a *attempt) readBackUnsaved(ctx context.Context, s *server) error {
 		}
 	}
 	for _, u := range unsaved {
+		a.uploader.UpdateState(func(*upload.State) { u.MayBeNamed = u.MayBeNamed || !a.IsUploadOnly })
 		if !u.IsExpired { // `remote gc` may delete an expired upload at any time
 			s.unchecked = append(s.unchecked, a.uploader.ListAddresses(u)...)
 		}

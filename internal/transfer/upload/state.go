@@ -59,6 +59,8 @@ type Upload struct {
 	IsDiscarded bool `json:",omitzero"`
 	// Replaced are the last slices of the discarded uploads of these commits. No new move may name one, or link to it.
 	Replaced []slice.Address `json:",omitempty"`
+	// MayBeNamed is set once an entry may reach the upload. A later upload of its commits then does not replace it.
+	MayBeNamed bool `json:",omitzero"`
 	// IsReported is set once a push has ended with a verdict that covers the upload.
 	IsReported bool `json:",omitzero"`
 	// UnixTime is when the upload began.

@@ -239,7 +239,8 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePa
 			}
 		}
 		state.Unsaved = slices.DeleteFunc(state.Unsaved, func(other *Upload) bool {
-			isReplaced := err == nil && other != upload && (slices.Contains(interrupted, other) || slices.Contains(next.commits, other.Head))
+			isReplaced := err == nil && other != upload && (!other.IsComplete || !other.MayBeNamed) &&
+				(slices.Contains(interrupted, other) || slices.Contains(next.commits, other.Head))
 			if isReplaced {
 				upload.Replaced = append(upload.Replaced, other.Replaced...)
 			}

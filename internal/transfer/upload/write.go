@@ -122,7 +122,7 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 			options.WindowSize = GetWindowSize(len(w.slice.Data))
 		}
 		if err = t.Packs.Append(t.ctx, w.slice, options); err == nil {
-			u.sizer.RecordSuccess()
+			u.sizer.RecordSuccess(len(w.slice.Data))
 			u.finishAppend(t, w)
 			return nil
 		}
