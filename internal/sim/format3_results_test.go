@@ -131,10 +131,13 @@ func (a *storeAuditor) wasFlaggedAfterLoss() bool { return a.isFlagged }
 
 func (a *storeAuditor) needsAdmission() bool { return a.needsAdmitOption() }
 
-// needsAdmitOption reports whether the newest snapshot, or that of the server itself, does not name its store directory.
+// needsAdmitOption reports whether the newest snapshot that counts does not name the store directory.
 func (a *storeAuditor) needsAdmitOption() bool {
 	own, other := a.getVisible().getSnapshot(), a.getPeer().getVisible().getSnapshot()
-	return own.FindMember(a.store) < 0 || (other.Compare(own) >= 0 && other.FindMember(a.store) < 0)
+	if other.FindMember(a.getPeer().store) >= 0 && other.Compare(own) >= 0 {
+		own = other
+	}
+	return own.FindMember(a.store) < 0
 }
 
 func (*storeAuditor) isCommitAppend(r *request) bool {

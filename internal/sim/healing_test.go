@@ -34,6 +34,9 @@ func (w *world) checkHealing() {
 	if w.hasLostData() {
 		for _, c := range w.listClones() {
 			w.waitForExit(w.startCommand(c, "fetch", fetchEverything))
+			if w.initialFormat >= format3 && slices.ContainsFunc(w.servers, isLossUnnoticed) {
+				w.waitForExit(w.startCommand(c, "sync all branches", syncAllBranches)) // only a push of a ref finds the loss of a barrier
+			}
 		}
 		w.runUntilIdle()
 	}
@@ -49,6 +52,8 @@ func (w *world) checkHealing() {
 		w.destroyServer(drawElement(w, w.servers...))
 	}
 }
+
+func isLossUnnoticed(s *server) bool { return s.hasLostData && !s.layout.wasFlaggedAfterLoss() }
 
 // checkRepairResult runs a full repair in c. If that succeeds, so must verify.
 func (w *world) checkRepairResult(c *client) {
