@@ -293,6 +293,9 @@ func (s *Sync) acceptReceipt(ctx context.Context, head backend.Head, receipt *co
 		s.session.RunOn(ctx, usable, func(ctx context.Context, m *replica.Member) error { return m.CheckSnapshot(ctx) }) != nil {
 		return backend.PushResult{}, nil
 	}
+	if !s.pusher.CheckMerged(ctx, s.upload) {
+		return backend.PushResult{}, nil
+	}
 	// A sync that has read only one server is partial, wherever the leader has saved its commit.
 	if s.pusher.RecordMerged(ctx, head, isSaved); isSaved && s.session.IsEveryServerUsable() {
 		return backend.PushResult{Status: backend.UpToDate}, nil

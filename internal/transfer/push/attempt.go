@@ -88,7 +88,7 @@ func (a *attempt) run(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := a.runRound(ctx, a.servers, a.checkSlices, waitsForPeer); err != nil {
+		if err := a.runRound(ctx, a.servers, checkSlices, waitsForPeer); err != nil {
 			return err
 		}
 		if err := a.session.CheckLosses(ctx); err != nil {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
@@ -13,14 +15,7 @@ import (
 // isSaved, and otherwise to one.
 func (p *Pusher) RecordMerged(ctx context.Context, head backend.Head, isSaved bool) {
 	state := &p.session.State
-	isIncluded := func(commit object.Hash) bool {
-		// After a failure to read the history, a later push reads back more than it needs to.
-		isStored, _ := p.session.Config.Local.Store.Has(commit)
-		if isStored {
-			isStored, _ = p.session.Config.Local.Graph.IsAncestor(ctx, commit, head.Commit)
-		}
-		return isStored
-	}
+	isIncluded := func(commit object.Hash) bool { return p.isMerged(ctx, commit, head.Commit) }
 	p.state.Unsaved = slices.DeleteFunc(p.state.Unsaved, func(u *upload.Upload) bool {
 		isMerged := isIncluded(u.Head)
 		u.IsReported = u.IsReported || isMerged
@@ -34,4 +29,34 @@ func (p *Pusher) RecordMerged(ctx context.Context, head backend.Head, isSaved bo
 	}
 	p.state.save(p.session.Config)
 	_ = p.session.SaveState(false) // without it, the next push repeats the last move
+}
+
+// isMerged reports whether head contains commit. After a failure to read the history, a later push reads back more than it needs to.
+func (p *Pusher) isMerged(ctx context.Context, commit, head object.Hash) bool {
+	isStored, _ := p.session.Config.Local.Store.Has(commit)
+	if isStored {
+		isStored, _ = p.session.Config.Local.Graph.IsAncestor(ctx, commit, head)
+	}
+	return isStored
+}
+
+// CheckMerged precedes RecordMerged. The leader has read only the trailer of the offered slice, so it reads those of the other slices that
+// this clone has uploaded for offer, and reports whether each usable server still has them. An offer of one slice needs no request.
+func (p *Pusher) CheckMerged(ctx context.Context, offer Uploaded) bool {
+	usable, unchecked := p.session.ListUsable(), map[*replica.Member][]slice.Address{}
+	for _, u := range p.state.Unsaved {
+		if !u.IsComplete || u.IsExpired || u.IsReported || !p.isMerged(ctx, u.Head, offer.Head) {
+			continue
+		}
+		for _, written := range u.Slices {
+			for _, m := range usable {
+				if written.Acknowledged[m.GetIndex()] && written.Address != offer.Address {
+					unchecked[m] = append(unchecked[m], written.Address)
+				}
+			}
+		}
+	}
+	return len(unchecked) == 0 || p.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
+		return checkSlices(ctx, &server{Member: m, unchecked: unchecked[m]})
+	}) == nil && len(p.session.ListUsable()) == len(usable)
 }

@@ -25,7 +25,7 @@ const maxProbeCount = 64
 // hasTrailer accepts half a trailer, since one corrupt byte is no reason to take a server out of service.
 func hasTrailer(address slice.Address, data []byte) bool {
 	trailer := slice.EncodeTrailer(address)
-	return bytes.HasPrefix(data, trailer[:len(trailer)-codec.IDSize]) || bytes.HasSuffix(data, trailer[len(trailer)-codec.IDSize:])
+	return len(data) == len(trailer) && (bytes.HasPrefix(data, trailer[:len(trailer)-codec.IDSize]) || bytes.HasSuffix(data, trailer[len(trailer)-codec.IDSize:]))
 }
 
 // reduceUnchecked omits each slice that precedes, in its pack, one that this attempt has appended and checks too.
@@ -61,7 +61,7 @@ func (a *attempt) newProbes(s *server) (probes []*replica.Probe, finish func()) 
 }
 
 // checkSlices follows the entries on s. It reports a loss unless s has each of its unchecked slices.
-func (a *attempt) checkSlices(ctx context.Context, s *server) error {
+func checkSlices(ctx context.Context, s *server) error {
 	return replica.RunParallel(ctx, s.unchecked, func(ctx context.Context, address slice.Address) error {
 		_, err := s.GetPacks().ReadRange(ctx, address, address.Length-slice.TrailerSize, slice.TrailerSize, func(data []byte) error {
 			if !hasTrailer(address, data) {
