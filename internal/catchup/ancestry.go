@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -57,6 +58,8 @@ func HasHead(ctx context.Context, session *replica.Session, m *replica.Member, m
 func readParents(ctx context.Context, session *replica.Session, m *replica.Member, generation int64, descendant commitlog.Move,
 ) (map[object.Hash][]object.Hash, Closure, error) {
 	parents, reader := map[object.Hash][]object.Hash{}, download.NewReader(session, m)
+	// linkedCommits has the commit that is needed from each slice. A slice with resent commits may have only older ones, and link to that.
+	linkedCommits := map[slice.Address]codec.ID{}
 	visit := func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 		headers, commits := make([]*slice.Header, len(addresses)), make([]map[object.Hash]*object.Commit, len(addresses))
 		extents := make([]*download.Extent, len(addresses))
@@ -68,19 +71,23 @@ func readParents(ctx context.Context, session *replica.Session, m *replica.Membe
 		}
 		err := reader.Read(ctx, extents)
 		for index, header := range headers {
-			isNeeded := len(commits[index]) == 0
+			isNeeded, hasLinkedCommit := false, false
 			for hash, commit := range commits[index] {
+				hasLinkedCommit = hasLinkedCommit || slice.Abbreviate(hash) == linkedCommits[addresses[index]]
 				if commit.Generation > generation {
 					parents[hash], isNeeded = commit.Parents, true
 				}
 			}
-			if header != nil && !isNeeded { // A part can still have newer commits.
+			if header != nil && hasLinkedCommit && !isNeeded { // A part can still have newer commits.
 				header.Links = slices.DeleteFunc(header.Links, func(link slice.Link) bool { return !link.IsPart() })
 			}
 		}
 		return headers, err
 	}
 	selectLinks := func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
+		for _, link := range links {
+			linkedCommits[link.Address] = link.Commit
+		}
 		return slices.DeleteFunc(links, func(link slice.Link) bool { // a part that only has values
 			return link.IsPart() && link.Address.CommitLength == 0 && link.Address.Length-link.Address.GetRecordsOffset() > pack.GetTableSize(0)+slice.TrailerSize
 		}), nil

@@ -231,6 +231,14 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 		_, err := c.target.TakeBase(ctx, ref, false)
 		return err
 	}
+	// Nobody would look at the ref again if a power loss removed the unsynced entry of a killed push.
+	if last.Head == head.Head && own.IsOnPeer && !own.IsConfirmed && !own.IsOwn && c.target.GetError() == nil {
+		if synced, err := c.target.TakeBase(ctx, ref, false); err != nil {
+			return err
+		} else if synced.GetMove().Head != head.Head {
+			return c.planRef(ctx, ref)
+		}
+	}
 	if c.ReportsLoss && isBehind && record.IsConfirmed && head.Kind != commitlog.MoveHealing && c.target.GetError() == nil {
 		return c.target.ReportLoss(commitlog.StaleLoss, "%s lacks the saved commit %.12s", b.name, last.Head)
 	}

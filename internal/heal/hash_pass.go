@@ -1,12 +1,16 @@
 package heal
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -64,6 +68,9 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 		if records, err = readRecords(ctx, m, refs); err == nil {
 			err = named.queueMoves(ctx, records)
 		}
+	}
+	if err == nil && t.request.Mode == backend.RepairFull && !isStale(m) {
+		err = checkEveryWitness(ctx, m)
 	}
 	byteCount := int64(len(refs)) * listedFileSize
 	for continues, batchSize := true, int64(minHashBatchSize); err == nil && continues && progress.IsHashing; batchSize = min(2*batchSize, maxHashBatchSize) {
@@ -164,4 +171,26 @@ func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, absent *cat
 		p.Ref, p.Sequence = refs[end], math.MaxInt64
 	}
 	return err
+}
+
+// checkEveryWitness reports a loss unless m has the position of each recent witness in its own file, also of those that a later one
+// of the same ref follows. The author of such a push would otherwise take m out of service after the repair.
+func checkEveryWitness(ctx context.Context, m *replica.Member) error {
+	const maxReadSize = 1 << 20
+	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	extent, err := m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-maxReadSize), maxReadSize)
+	var witnesses []commitlog.Witness
+	for _, witness := range commitlog.IterateWitnesses(extent.Data) {
+		if witness.Epochs[m.GetIndex()] == m.GetMembership().Epoch {
+			witnesses = append(witnesses, witness)
+		}
+	}
+	return cmp.Or(err, replica.RunParallel(ctx, witnesses, func(ctx context.Context, witness commitlog.Witness) error {
+		return m.CheckPosition(ctx, witness.Ref, witness.Positions[m.GetIndex()])
+	}))
 }

@@ -94,7 +94,7 @@ func (s Store) followMarkers(ctx context.Context, packID codec.ID, file File, se
 	// One read covers the markers of many small slices.
 	const smallReadSize = 256 << 10
 	var data []byte
-	end = selected.From
+	end, rereadOffset := selected.From, int64(-1)
 	for readSize := int64(slice.MarkerSize); end < selected.To; {
 		if file.To-end < slice.MarkerSize {
 			return whole, end, true, nil
@@ -105,7 +105,10 @@ func (s Store) followMarkers(ctx context.Context, packID codec.ID, file File, se
 			}
 		}
 		address, isValid := slice.DecodeMarker(data)
-		if !isValid || address.Pack != packID || address.Offset != end {
+		if !isValid && rereadOffset != end { // Another request tells a corrupt marker from a corrupt reply.
+			data, readSize, rereadOffset = nil, slice.MarkerSize, end
+			continue
+		} else if !isValid || address.Pack != packID || address.Offset != end {
 			break
 		} else if address.GetEnd() > file.To {
 			return whole, end, true, nil
