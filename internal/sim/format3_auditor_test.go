@@ -17,6 +17,8 @@ import (
 type storeHistory struct {
 	decodedRecords map[string][]acceptedEntry
 	slices         map[slice.Address]*sentSlice
+	// fragments has the sent range files, by their pack and digest, and by their first offset.
+	fragments map[string]map[int64][]byte
 	// moves has each move of each entry that any server has accepted, in the order of their arrival.
 	moves []acceptedMove
 	// refusals are the heads that each process has reported as refused.
@@ -64,6 +66,7 @@ type storeAuditor struct {
 func newStoreAuditor(s *server) layout {
 	if h := s.world.history; h.slices == nil {
 		h.storeHistory = storeHistory{decodedRecords: map[string][]acceptedEntry{}, slices: map[slice.Address]*sentSlice{}, refusals: map[*process][]savedHead{}}
+		h.fragments = map[string]map[int64][]byte{}
 	}
 	return &storeAuditor{server: s, isChecked: map[codec.ID]bool{}, isComplete: map[slice.Address]bool{}}
 }
@@ -179,6 +182,11 @@ func (a *storeAuditor) checkClosure(name string, move commitlog.Move) {
 		if clear(a.isComplete); !a.isDamaged {
 			available = a.getVisible().getStoredObjects()
 		}
+	}
+	// After an accepted loss of one of those objects, the schedules require the closure of each intact commit instead.
+	isNeeded := func(entry loss.Entry) bool { return err == nil && needed.Bit(w.history.getIndex(entry.Object)) == 1 }
+	if slices.ContainsFunc(loss.DecodeEntries(durable.readFile("absent")), isNeeded) {
+		available = needed
 	}
 	a.require(err == nil && isSubset(needed, available), "I5: the slices of %s at %.8s lack part of its closure", name, move.Head)
 	w.checkCommits(move.Head)

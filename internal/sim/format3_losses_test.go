@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/slice"
 )
 
 // The leader's session still has the server of the offers file in service, and only the fork that merges has read the flag.
@@ -121,4 +122,107 @@ func TestStepFlagsTheServerThatHasLostTheHistoryOfItsDivergedHead(t *testing.T) 
 		w.waitForExit(w.startCommand(operator, "maintenance step", runUpkeepStep))
 		w.require(s.layout.wasFlaggedAfterLoss(), "the step has not flagged server1")
 	})
+}
+
+func TestPushDetectsASliceThatLosesTheEndOfItsTrailer(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, lab *client) {
+		s, p := w.servers[1], w.startPush(lab, 1)
+		held := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) })
+		contents := s.disk.copyFiles()
+		data := contents[s.layout.locateUpload(sharedRef).path]
+		data.data, data.durableLength = data.data[:len(data.data)-1], len(data.data)-1
+		s.replaceDisk(contents, 0)
+		w.deliverRequest(held, delivery{})
+		w.requireStatus(p, bkv.PushPartial)
+	})
+}
+
+// The leader, which is the sync itself, links to the offer and reads only the trailer of its last slice.
+func TestSyncIsNotSavedIfAPartOfItsOfferIsLost(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, winner *client) {
+		s, lab := w.servers[1], w.addClone(false)
+		w.sizes.Part = 300
+		before := s.disk.copyFiles()
+		p := w.startCommand(lab, "commit, sync", w.commitKeys(20), syncBranch)
+		w.loseRace(p, winner, w.commitKeys(1))
+		held := w.holdRequest(p, matchRequest(operationAppend, "offers/"))
+		contents := s.disk.copyFiles()
+		maps.DeleteFunc(contents, func(name string, f *file) bool {
+			address, isValid := slice.DecodeMarker(f.data)
+			return before[name] == nil && isValid && address.CommitLength == 0 && w.getSlice(address).sender == p && len(w.getSlice(address).header.Links) == 0 &&
+				address.GetEnd() == int64(len(f.data))
+		})
+		w.require(len(contents) < len(s.disk), "the offer has no part in a pack of its own")
+		s.replaceDisk(contents, 0)
+		w.deliverRequest(held, delivery{})
+		w.require(w.waitForExit(p).status != bkv.PushSaved || s.layout.wasFlaggedAfterLoss(), "%s is saved without a part of its upload", p.name)
+	})
+}
+
+// Without the index file, only the markers name the slices of a pack that the stale member lacks. The auditor checks its return to service.
+func TestReturnToServiceCopiesASliceWhoseMarkerIsReadAsZeros(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		source, target := w.servers[0], w.servers[1]
+		stem := trimStore(strings.TrimSuffix(source.layout.locateUpload(sharedRef).path, "data"))
+		source.disk = source.disk.omitFiles(stem + "index")
+		operator := w.addClone(false)
+		w.pushOwnBranch(operator)
+		w.pushOwnBranch(operator)
+		w.runUntilIdle()
+		target.replaceDisk(renameStore(target.disk.omitFiles(stem), storePrefix+w.drawName()), 0)
+		p := w.startCommand(operator, "repair --quick", repairRemote(true))
+		held := w.holdRequest(p, func(r *request) bool { return r.server == source && matchRequest(operationRead, stem+"data")(r) })
+		data := source.disk[held.path].data
+		source.disk[held.path].data = make([]byte, len(data))
+		w.deliverRequest(held, delivery{})
+		next := w.tryHoldRequest(p, func(r *request) bool {
+			return r.server == source && r.operation == operationRead && strings.Contains(r.path, stem)
+		})
+		source.disk[held.path].data = data
+		w.deliverRequest(next, delivery{})
+		w.requireSuccess(p)
+	})
+}
+
+func TestStepCopiesAgainAnEntryThatAPowerLossHasRemovedSinceTheLastStep(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, operator := w.servers[1], w.addClone(false)
+		p := w.startPush(lab, 1)
+		held := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) })
+		w.killProcess(p)
+		w.landUnsynced(held)
+		for range 2 { // the second step reads the note that the first has added
+			w.runCommand(operator, "maintenance step", runUpkeepStep)
+		}
+		maps.DeleteFunc(s.disk, func(name string, _ *file) bool { return strings.HasPrefix(trimStore(name), "buckets/") })
+		s.losePower(nil, 0)
+		for range 2 {
+			w.expireLocks()
+			w.runCommand(operator, "maintenance step", runUpkeepStep)
+		}
+		w.require(s.holdsHead(w.getLastCommit()), "server1 lacks the head of server0")
+	})
+}
+
+func TestRepairFindsAZeroedEntryThatALaterOneFollows(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		runOnFormat3(t, serverCount, func(w *world, lab *client) {
+			w.killsBackgroundSteps = true
+			w.runUntilIdle()
+			length := len(w.servers[0].disk.getData(w.servers[0].layout.getHeadPath(sharedRef)))
+			operator := w.addClone(false)
+			w.requireStatus(w.startPush(operator, 1), bkv.PushSaved)
+			w.runUntilIdle()
+			for _, s := range w.servers {
+				s.replaceDisk(s.disk, 0)
+				clear(s.disk.getData(s.layout.getHeadPath(sharedRef))[:length-windowSize/8])
+				s.hasHadBitRot = true
+			}
+			w.admitsEachRestore = false
+			w.runCommand(operator, "repair", repairRemote(false))
+			w.runCommand(lab, "commit, sync", w.commitKeys(1), syncBranch)
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,13 +29,39 @@ type sentSlice struct {
 
 // recordSentSlice adds the slice at the start of the data of r to the history, if it is a new one.
 func (w *world) recordSentSlice(r *request) {
-	address, isValid := slice.DecodeMarker(r.data)
-	if !isValid || w.history.slices[address] != nil || strings.HasSuffix(r.path, ".index") || int64(len(r.data)) < address.Length {
+	data := w.joinFragments(r)
+	address, isValid := slice.DecodeMarker(data)
+	if !isValid || w.history.slices[address] != nil || strings.HasSuffix(r.path, ".index") || int64(len(data)) < address.Length {
 		return
 	}
-	w.require(slice.Verify(address, r.data) == nil, "I3: %s sends a corrupt slice", r)
-	header, entries, records, _ := slice.Decode(address, r.data) // Verify has decoded it
-	w.history.slices[address] = &sentSlice{data: r.data, header: header, entries: entries, records: records, sender: r.process}
+	w.require(slice.Verify(address, data) == nil, "I3: %s sends a corrupt slice", r)
+	header, entries, records, _ := slice.Decode(address, data) // Verify has decoded it
+	w.history.slices[address] = &sentSlice{data: data, header: header, entries: entries, records: records, sender: r.process}
+}
+
+// joinFragments returns the data of r. For a range file, it returns all that has been sent without a gap under the same digest.
+func (w *world) joinFragments(r *request) (joined []byte) {
+	stem, suffix, _ := strings.Cut(trimStore(r.path), ".")
+	bounds := strings.Split(suffix, "-")
+	from, err := strconv.ParseInt(bounds[0], 16, 64)
+	if len(bounds) != 3 || err != nil {
+		return r.data
+	}
+	key := stem + bounds[2]
+	if w.history.fragments[key] == nil {
+		w.history.fragments[key] = map[int64][]byte{}
+	}
+	fragments := w.history.fragments[key]
+	if len(r.data) > len(fragments[from]) {
+		fragments[from] = r.data
+	}
+	starts := slices.Sorted(maps.Keys(fragments))
+	for _, start := range starts {
+		if overlap := starts[0] + int64(len(joined)) - start; overlap >= 0 {
+			joined = append(joined, fragments[start][min(overlap, int64(len(fragments[start]))):]...)
+		}
+	}
+	return joined
 }
 
 func (w *world) getSlice(address slice.Address) *sentSlice {
