@@ -96,7 +96,9 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 	var mutex sync.Mutex
 	tornOffsets, recentSizes := map[codec.ID]int64{}, map[codec.ID]int64{}
 	// A server whose time is far behind the client's may have file times that never advance.
-	mayHaveStopped := mayWait && t.Config.Environment.Now().Sub(now) >= timeout
+	// No pack there ever seems idle for a day, so `maintain` closes them all.
+	lag := t.Config.Environment.Now().Sub(now)
+	mayHaveStopped, closesAll := mayWait && lag >= timeout, mayWait && t.duration == 0 && lag >= maxIdleDuration
 	err = replica.RunParallel(ctx, locks, func(ctx context.Context, packID codec.ID) error {
 		info, err := m.Client.Stat(ctx, packs.GetPackPath(packID, packstore.DataSuffix))
 		if errors.Is(err, fs.ErrNotExist) {
@@ -120,7 +122,7 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 			if tornOffsets[packID] = offset; idleDuration < timeout {
 				recentSizes[packID] = info.Size
 			}
-		} else if err == nil && idleDuration >= timeout && (info.Size == 0 || idleDuration >= maxIdleDuration) {
+		} else if err == nil && (closesAll || idleDuration >= timeout && (info.Size == 0 || idleDuration >= maxIdleDuration)) {
 			err = closePack(ctx, packID)
 		}
 		return err

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/remotetest"
 )
+
+var directedSeedFlag = flag.Uint64("directed-seed", 0, "the seed of the latencies and of the recovery in directed tests")
 
 // runDirected runs script on a new remote, with every check of a seeded run, and then the recovery
 // check. The remote has one commit on the shared branch, which the client passed to script has pushed.
@@ -30,8 +33,8 @@ func runDirectedWithFormat(t *testing.T, serverCount, version int, script func(w
 			w.checkRecovery()
 		}
 	}
-	if result := runWorld(t, 0, nil, run); result.Violation != "" {
-		runWorld(t, 0, &trace, run)
+	if result := runWorld(t, *directedSeedFlag, nil, run); result.Violation != "" {
+		runWorld(t, *directedSeedFlag, &trace, run)
 		if testing.Verbose() {
 			t.Fatalf("%s\nthe trace is:\n%s", result.Violation, &trace)
 		}

@@ -30,6 +30,7 @@ func expectSyncError(options bkv.MergeOptions, expected error) step {
 // runSyncWorld runs script on a new pair. Unlike runDirected, it does not require every commit to be saved.
 func runSyncWorld(t *testing.T, seed uint64, script func(w *world, first *client)) {
 	t.Helper()
+	seed += *directedSeedFlag
 	result := runWorld(t, seed, nil, func(w *world) {
 		w.initialFormat = max(w.initialFormat, remotetest.GetDefaultFormat())
 		w.createRemote(2)
