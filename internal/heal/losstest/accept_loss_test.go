@@ -1,11 +1,15 @@
 package losstest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -266,5 +270,83 @@ func TestFullCloneAfterTheAcceptedLossOfAnAncestor(t *testing.T) {
 	}
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAcceptedLossDoesNotIncludeALaterLossInTheSameCommit(t *testing.T) {
+	forEachServerCount(t, func(t *testing.T, servers *Remote) {
+		indexes := []int{0, 1}[:len(servers.URLs)]
+		pushVersions(t, servers.CloneFrom(), "lost", "later")
+		corruptVersion(servers, "lost", indexes...)
+		acceptLoss(servers)
+
+		corruptVersion(servers, "run/lost", indexes...)
+		if len(listUnacceptedProblems(servers)) == 0 {
+			t.Error("verify takes the second loss for an accepted one")
+		}
+		acceptLoss(servers) // It first expects a plain repair to fail.
+		if problems := listUnacceptedProblems(servers); len(problems) > 0 {
+			t.Errorf("the remote has the problems %+v", problems)
+		}
+	})
+}
+
+func TestAcceptedLossNamesTheLostKeysOfAHeadAndEachLostObject(t *testing.T) {
+	servers := startRemote(t, 1)
+	var warnings sync.Map
+	pushVersions(t, servers.CloneFrom(), "ancestor", "intact", "head")
+	corruptVersion(servers, "run/ancestor", 0)
+	corruptVersion(servers, "run/head", 0)
+	servers.Options.Remote.OnWarning = func(message string) { warnings.Store(strings.TrimPrefix(message, servers.URLs[0]+": "), true) }
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
+	for _, expected := range []string{
+		fmt.Sprintf("loss accepted: the value %s of the key %q", newBlob(getVersion("run/head")).Hash, "run/head"),
+		fmt.Sprint("loss accepted: object ", newBlob(getVersion("run/ancestor")).Hash),
+	} {
+		if _, found := warnings.Load(expected); !found {
+			t.Errorf("no warning is %q", expected)
+		}
+	}
+}
+
+// The repair is stopped before each of its writes in turn, and the next one must reach the result of an uninterrupted one.
+func TestInterruptedAcceptanceIsCompletedByTheNextOne(t *testing.T) {
+	servers := startRemote(t, 2)
+	lab := servers.CloneFrom()
+	commits := pushVersions(t, lab, "first", "gap", "kept", "lost")
+	corruptObject(servers, commits["gap"], 0, 1)
+	corruptVersion(servers, "lost", 0, 1)
+	servers.AnnouncesReplacements = false
+	restoreBackups := servers.TakeBackups()
+	var expected map[string]bkv.Hash
+	for limit, isStopped := int64(0), true; isStopped; limit++ {
+		restoreBackups()
+		ctx, cancel := context.WithCancel(t.Context())
+		var count atomic.Int64
+		stop := func(string, []byte) error {
+			if count.Add(1) == limit {
+				cancel()
+			}
+			return ctx.Err()
+		}
+		_, err := createEmptyClone(servers.WithAppendHook(0, stop).WithAppendHook(1, stop)).Repair(ctx, bkv.RepairOptions{AcceptLoss: true})
+		if cancel(); limit == 0 {
+			MustSucceed(err)
+			expected = servers.ReadHeads(0)
+			continue
+		}
+		isStopped = count.Load() >= limit
+		MustReturn(createEmptyClone(servers).Repair(t.Context(), bkv.RepairOptions{AcceptLoss: true}))
+		for index := range servers.URLs {
+			if heads := servers.ReadHeads(index); !maps.Equal(heads, expected) {
+				t.Fatalf("after a stop at append %d, server %d has the heads %.8s, expected %.8s", limit, index, heads, expected)
+			}
+		}
+		if problems := listUnacceptedProblems(servers); len(problems) > 0 {
+			t.Fatalf("after a stop at append %d, the remote has the problems %+v", limit, problems)
+		}
+	}
+	if len(expected) != 3 || expected["heads/main"] != commits["kept"] {
+		t.Errorf("the heads are %.8s, expected main at %.8s and two recovered branches", expected, commits["kept"])
 	}
 }

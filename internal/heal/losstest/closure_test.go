@@ -188,7 +188,7 @@ func TestUnreadableAncestorCreatesNoRecoveredBranch(t *testing.T) {
 func TestRepairInAnOutdatedCloneSendsNoRequestForEachCommit(t *testing.T) {
 	const commitCount = 1500
 	t.Parallel()
-	servers := startOnHTTP(t, 2)
+	servers := newRemote(t, 2)
 	lab := servers.CloneFrom()
 	CommitRandomValues(t, lab, "base", 1, 10)
 	ExpectPush(t, lab, bkv.PushSaved, nil)

@@ -10,7 +10,7 @@ import (
 
 func TestAcceptLossTakesACorruptLocalRecordForNoCopy(t *testing.T) {
 	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
-		servers := startRemote(t, 2)
+		servers := startWithClonesOnDisk(t, 2)
 		pushVersions(t, servers.CloneFrom(), "first")
 		lab := servers.NewClone(t, isLazy)
 		MustSucceed(lab.PutBytes(t.Context(), "note", []byte("intact on the servers")))

@@ -1,6 +1,7 @@
 package losstest
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/reuse"
 	"github.com/cuvela/bkv/internal/slice"
 )
 
@@ -48,4 +50,22 @@ func TestDeltaThatDecodesToOtherBytesFailsTheClosureCheck(t *testing.T) {
 		base.Body = append(base.Body, "other offsets"...)
 		return pack.EncodeDelta(target, base, nil, len(target.Body))
 	})
+}
+
+// The closure check reads no reuse path: an object that an upload omits must be intact in another slice.
+func TestNoReusePathExcusesAnObjectThatNoAncestorHas(t *testing.T) {
+	for content, expectedErr := range map[string]error{"reverted": nil, "new": bkv.ErrCorrupt} {
+		t.Run(content, func(t *testing.T) {
+			servers := startRemote(t, 1)
+			author := servers.CloneFrom()
+			first, second := CommitKey(t, author, "a", "reverted"), CommitKey(t, author, "a", "other")
+			ExpectPush(t, author, bkv.PushSaved, nil)
+			head := CommitKey(t, author, "b", content)
+			records := slices.DeleteFunc(listAddedRecords(t, author, head), func(record slice.Record) bool { return record.Kind == object.KindBlob })
+			appendUpload(servers, head, 3, records, reuse.Path{second, first, MustReturn(author.ReadCommit(t.Context(), first.String())).Tree})
+			if _, err := author.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); !errors.Is(err, expectedErr) {
+				t.Errorf("verify = %v, expected %v", err, expectedErr)
+			}
+		})
+	}
 }

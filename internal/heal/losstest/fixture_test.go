@@ -24,34 +24,32 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/reuse"
 	"github.com/cuvela/bkv/internal/slice"
 )
 
 func TestMain(m *testing.M) { leaktest.RunTests(m) }
 
-func startOnHTTP(t *testing.T, serverCount int) *Remote {
-	r := StartWithFormat(t, serverCount, replica.FormatVersion)
-	r.AnnouncesReplacements = true
-	return r
-}
-
-// startRemote is startOnHTTP with small packs. It calls t.Parallel.
+// startRemote is newRemote with small packs. It calls t.Parallel.
 func startRemote(t *testing.T, serverCount int) *Remote {
 	t.Parallel()
-	return startOnHTTP(t, serverCount).UseSmallPacks()
+	return newRemote(t, serverCount).UseSmallPacks()
 }
 
-// newLocal returns a remote in local directories, whose clones are in memory and start no maintenance.
-func newLocal(t *testing.T, serverCount int) *Remote {
+// newRemote returns a remote in local directories, whose clones are in memory and start no maintenance.
+func newRemote(t *testing.T, serverCount int) *Remote {
 	r := NewLocalWithFormat(t, serverCount, replica.FormatVersion)
-	r.AnnouncesReplacements, r.Options.Remote.StartUpkeep = true, func(string, string, time.Duration) error { return nil }
+	r.AnnouncesReplacements, r.Options.Remote.AllowPartial = true, false
+	r.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+	r.Options.Remote.OnWarning = func(message string) { t.Log("warning:", message) }
 	return r
 }
 
-// startLocal is newLocal, and calls t.Parallel.
-func startLocal(t *testing.T, serverCount int) *Remote {
-	t.Parallel()
-	return newLocal(t, serverCount)
+// startWithClonesOnDisk is startRemote for a test that edits the files of a clone.
+func startWithClonesOnDisk(t *testing.T, serverCount int) *Remote {
+	r := startRemote(t, serverCount)
+	r.Options = WithFileSystem(r.Options, nil)
+	return r
 }
 
 func forEachServerCount(t *testing.T, run func(*testing.T, *Remote)) {
@@ -63,11 +61,7 @@ func forEachServerCount(t *testing.T, run func(*testing.T, *Remote)) {
 // runOnLinks runs test on a pair under a simulated clock.
 func runOnLinks(t *testing.T, test func(*testing.T, *Remote)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		r := newLocal(t, 2)
-		r.Options.Remote.AllowPartial = false
-		test(t, r)
-	})
+	synctest.Test(t, func(t *testing.T) { test(t, newRemote(t, 2)) })
 }
 
 func getStorePath(r *Remote, index int, name string) string {
@@ -110,9 +104,13 @@ func appendMove(r *Remote, index int, name string, edit func(*commitlog.Move)) {
 }
 
 // appendUpload gives main on the first server the head commit, in a new slice with records that links to the last one.
-func appendUpload(r *Remote, head bkv.Hash, generation int64, records []slice.Record) {
+func appendUpload(r *Remote, head bkv.Hash, generation int64, records []slice.Record, paths ...reuse.Path) {
 	link := catchup.NewLink(commitlog.GetRefID("heads/main"), readLastMove(r, 0, "heads/main"))
-	encoded := MustReturn(slice.Encode(slice.Header{Links: []slice.Link{link}}, records))
+	header := slice.Header{Links: []slice.Link{link}}
+	for _, path := range paths {
+		header.ReusePaths = map[codec.ID]reuse.Path{slice.Abbreviate(head): path}
+	}
+	encoded := MustReturn(slice.Encode(header, records))
 	encoded.SetLocation(codec.ID{7}, 0)
 	path := getPackPath(r, 0, encoded.Address, packstore.DataSuffix)
 	MustSucceed(errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, encoded.Data, 0o644)))

@@ -234,7 +234,7 @@ func TestPushRestoresALostValueWhoseChunkListItsCloneAlreadyHad(t *testing.T) {
 }
 
 func TestSecondLazyCloneRestoresItsCommitOnALostLeaf(t *testing.T) {
-	ctx, servers := t.Context(), startLocal(t, 2)
+	ctx, servers := t.Context(), startRemote(t, 2)
 	failed := servers.CloneFrom()
 	CommitKeys(t, failed, "archive", 0, 600)
 	ExpectPush(t, failed, bkv.PushSaved, nil)

@@ -71,7 +71,7 @@ func loseMergeOfLab(t *testing.T, servers *Remote, isLazy bool) (follower, write
 // A merge with an older base would bring back the key that main has deleted.
 func TestMergeIsRefusedIfAGapMayHideItsBase(t *testing.T) {
 	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
-		ctx, servers := t.Context(), startRemote(t, 1)
+		ctx, servers := t.Context(), startWithClonesOnDisk(t, 1)
 		follower, _ := loseMergeOfLab(t, servers, isLazy)
 		MustReturn(follower.Sync(ctx, bkv.SyncOptions{})) // a fast-forward is certain
 		MustReturn(follower.Fetch(ctx, bkv.FetchOptions{}))
@@ -114,7 +114,7 @@ func TestFetchClosesAGapThatARepairHasRestored(t *testing.T) {
 			t.Errorf("the log has %d commits, expected %d", actual, expected)
 		}
 		if !isLazy {
-			servers.Servers[0].Close()
+			servers.Servers[0].IsDown.Store(true)
 		}
 		ExpectValue(t, follower, "main", "run/lost", getVersion("run/lost"))
 	})

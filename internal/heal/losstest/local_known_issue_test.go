@@ -12,7 +12,7 @@ import (
 )
 
 func TestKnownIssueCorruptListOfAcceptedLossesFailsAMerge(t *testing.T) {
-	servers := startRemote(t, 1)
+	servers := startWithClonesOnDisk(t, 1)
 	follower, _ := loseMergeOfLab(t, servers, false)
 	MustReturn(follower.Sync(t.Context(), bkv.SyncOptions{}))
 	MustSucceed(SwitchTo(t.Context(), follower, "side"))
@@ -29,7 +29,7 @@ func TestKnownIssueCorruptListOfAcceptedLossesFailsAMerge(t *testing.T) {
 }
 
 func TestKnownIssueDiscardedCommitOfAnInterruptedPushFailsLaterPushes(t *testing.T) {
-	servers := startRemote(t, 1)
+	servers := startWithClonesOnDisk(t, 1)
 	ctx := t.Context()
 	PushLongHistory(t, servers.CloneFrom())
 	lab := servers.WithAppendHook(0, func(path string, data []byte) error {

@@ -50,13 +50,13 @@ func loseMergeWithItsHeader(t *testing.T, servers *Remote, corruptAncestor func(
 }
 
 func TestAcceptedLossKeepsTheIntactParentOfAMergeThatIsLostWithItsHeader(t *testing.T) {
-	if err := loseMergeWithItsHeader(t, startOnHTTP(t, 1), nil); err != nil {
+	if err := loseMergeWithItsHeader(t, newRemote(t, 1), nil); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAcceptedLossKeepsAnIntactParentInAnotherPack(t *testing.T) {
-	servers := startOnHTTP(t, 1)
+	servers := newRemote(t, 1)
 	AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) { environment.Sizes.Pack = 1 })
 	if err := loseMergeWithItsHeader(t, servers, nil); err != nil {
 		t.Error(err)
@@ -69,7 +69,7 @@ func TestAcceptedLossKeepsAnIntactParentWhoseOwnParentIsCorrupt(t *testing.T) {
 		"incomplete": func(servers *Remote, _ bkv.Hash) { corruptVersion(servers, "draft", 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if err := loseMergeWithItsHeader(t, startOnHTTP(t, 1), corruptAncestor); err != nil {
+			if err := loseMergeWithItsHeader(t, newRemote(t, 1), corruptAncestor); err != nil {
 				t.Error(err)
 			}
 		})
@@ -124,7 +124,7 @@ func TestReflogListsEachMoveOnceAfterAnAcceptedLoss(t *testing.T) {
 }
 
 func TestAcceptedLossOfAPartialPushKeepsNoIncompleteRefusedCommit(t *testing.T) {
-	servers := startOnHTTP(t, 2)
+	servers := newRemote(t, 2)
 	writer := servers.CloneFrom()
 	first := pushVersions(t, writer, "first")["first"]
 	lab := servers.CloneFrom()
@@ -165,7 +165,7 @@ func TestReflogDoesNotMatchAnAcceptedLossWithAPartialPush(t *testing.T) {
 }
 
 func TestAcceptLossSucceedsForItsOwnHeadBehindAGap(t *testing.T) {
-	servers := startOnHTTP(t, 1)
+	servers := newRemote(t, 1)
 	lab := servers.CloneFrom()
 	seen := pushVersions(t, lab, "first", "seen")["seen"]
 	operator := servers.CloneLazily()

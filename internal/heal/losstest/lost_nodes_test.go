@@ -116,7 +116,7 @@ func TestFetchKeepsSeveralDiscardedHeadsThatChangeALostTreeNode(t *testing.T) {
 
 // The closure check of each commit needs the lost root node of its parent.
 func TestOneRepairRestoresAChainOfIncompleteCommits(t *testing.T) {
-	ctx, servers := t.Context(), startOnHTTP(t, 2)
+	ctx, servers := t.Context(), newRemote(t, 2)
 	lab := servers.CloneFrom()
 	CommitKeys(t, lab, "archive", 0, 300)
 	ExpectPush(t, lab, bkv.PushSaved, nil)

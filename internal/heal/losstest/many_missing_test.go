@@ -5,21 +5,13 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-// manyPushCount exceeds the number of missing commits that a scrub lists.
+// manyPushCount exceeds the number of problems that a command reports.
 const manyPushCount = 1010
-
-// startWithoutUpkeep returns a single local server on which no background step replaces the scrub cursor of a repair.
-func startWithoutUpkeep(t *testing.T) *Remote {
-	servers := startLocal(t, 1)
-	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
-	return servers
-}
 
 func pushManyCommits(t *testing.T, lab *bkv.Repository) {
 	for index := range manyPushCount {
@@ -29,7 +21,8 @@ func pushManyCommits(t *testing.T, lab *bkv.Repository) {
 }
 
 func TestAcceptedLossOfManyPushesKeepsTheIntactOnes(t *testing.T) {
-	servers := startWithoutUpkeep(t)
+	t.Parallel()
+	servers := newRemote(t, 1)
 	intact := SaveNewCommit(t, servers.CloneFrom(), "intact")
 	intactPaths := servers.GlobFiles(0, "packs/*.data")
 	pushManyCommits(t, servers.OpenClone(false))
@@ -45,7 +38,8 @@ func TestAcceptedLossOfManyPushesKeepsTheIntactOnes(t *testing.T) {
 }
 
 func TestQuickRepairReportsAMissingCommitThatTheScrubCouldNotList(t *testing.T) {
-	servers := startWithoutUpkeep(t)
+	t.Parallel()
+	servers := newRemote(t, 1)
 	first := servers.OpenClone(false)
 	pushManyCommits(t, first)
 	second := servers.OpenClone(true)

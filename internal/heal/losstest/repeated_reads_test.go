@@ -13,7 +13,7 @@ import (
 
 func TestAcceptLossReadsALostObjectOnceForAllCommits(t *testing.T) {
 	countAttempts := func(copyCount int) int64 {
-		servers := startOnHTTP(t, 2)
+		servers := newRemote(t, 2)
 		SaveNewCommit(t, servers.CloneFrom(), "base")
 		for index := range copyCount {
 			lab := servers.OpenClone(false, "main")

@@ -1,6 +1,7 @@
 package losstest
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,4 +77,34 @@ func TestCommitBeforeTheMergeOfALostLeaderIsRestored(t *testing.T) {
 	ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
 	ExpectValue(t, servers.CloneFrom(), "main", "a/0000-later", "later")
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+}
+
+// Only the leader has the tree nodes of its merge, and only the other lab has a remote branch that reaches the merge.
+func TestRepairsRestoreAMergeThatItsLeaderHasNotFetched(t *testing.T) {
+	for _, isLeaderLazy := range []bool{false, true} {
+		for _, isOperatorFirst := range []bool{false, true} { // whose repair returns the servers to service
+			t.Run(fmt.Sprintf("isLeaderLazy=%t,isOperatorFirst=%t", isLeaderLazy, isOperatorFirst), func(t *testing.T) {
+				ctx, servers := t.Context(), startRemote(t, 2)
+				operator, lab, leader, expected := loseMergeOfLeader(t, servers, isLeaderLazy)
+
+				otherErr := bkv.ErrCorrupt
+				if isOperatorFirst {
+					otherErr = nil
+					ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+					if _, err := lab.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+						t.Fatalf("sync = %v, expected ErrCorrupt", err)
+					}
+				}
+				ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+				ExpectRepair(t, operator, bkv.RepairOptions{}, otherErr) // it must keep the request
+				ExpectRepair(t, leader, bkv.RepairOptions{}, otherErr)
+				ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+				expectValues(servers, "main", expected)
+				for _, clone := range []*bkv.Repository{lab, leader} {
+					MustReturn(clone.Sync(ctx, bkv.SyncOptions{}))
+					servers.ExpectIntact(clone)
+				}
+			})
+		}
+	}
 }

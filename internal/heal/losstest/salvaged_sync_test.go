@@ -160,7 +160,7 @@ func TestRefusedPushDoesNotGetTheBranchAfterAnEarlierRepair(t *testing.T) {
 }
 
 func TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush(t *testing.T) {
-	servers := startOnHTTP(t, 2)
+	servers := newRemote(t, 2)
 	cloneWithout := func(index int) *bkv.Repository {
 		clone := servers.CloneFrom()
 		return reopenClone(servers.WithRequestErrors(index, func(transport.Request) error { return transport.ErrRejected }), clone)

@@ -32,7 +32,7 @@ func TestCloneReportsTheLossThatItsScrubHasFound(t *testing.T) {
 }
 
 func TestFindingOutlastsCommandsThatRepairNothing(t *testing.T) {
-	ctx, servers := t.Context(), startOnHTTP(t, 1)
+	ctx, servers := t.Context(), newRemote(t, 1)
 	SaveNewCommit(t, servers.CloneFrom(), "first")
 	address := readLastMove(servers, 0, "heads/main").Slice
 	SaveNewCommit(t, servers.CloneFrom(), "second")
@@ -59,7 +59,7 @@ func TestFindingOutlastsCommandsThatRepairNothing(t *testing.T) {
 
 // findCorruptHeader lets a lab verify a server whose slice header is corrupted after a backup and a repair. hasFinding syncs that lab.
 func findCorruptHeader(t *testing.T) (servers *Remote, restoreBackups func(...int), hasFinding func() bool) {
-	ctx, servers := t.Context(), startOnHTTP(t, 1)
+	ctx, servers := t.Context(), newRemote(t, 1)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "first")
 	address := readLastMove(servers, 0, "heads/main").Slice
@@ -104,7 +104,7 @@ func TestFindingEndsAfterARepairWhoseScrubCursorIsDeleted(t *testing.T) {
 }
 
 func TestFetchWarnsOfATagThatTheNewURLLacks(t *testing.T) {
-	ctx, servers := t.Context(), startOnHTTP(t, 1)
+	ctx, servers := t.Context(), newRemote(t, 1)
 	var warningCount atomic.Int64
 	servers.Options.Remote.OnWarning = func(message string) {
 		warningCount.Add(int64(strings.Count(message, "tag release was saved at an earlier URL")))

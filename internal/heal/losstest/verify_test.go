@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/fileserver"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/store"
 )
 
 func TestVerifyNamesADamagedObjectAndRepairReplacesOnlyItsSlice(t *testing.T) {
@@ -78,7 +79,7 @@ func TestVerifyAcceptsAnEntryWhoseFirstFrameIsCorrupt(t *testing.T) {
 }
 
 func TestRemoteIsVerifiedInACloneWhoseCommitsAreCorrupt(t *testing.T) {
-	ctx, servers, directory := t.Context(), startRemote(t, 1), t.TempDir()
+	ctx, servers, directory := t.Context(), startWithClonesOnDisk(t, 1), t.TempDir()
 	author := servers.CloneFrom()
 	SaveNewCommit(t, author, "first")
 	clone, _, err := bkv.Clone(ctx, servers.URLs, directory, bkv.CloneOptions{Options: servers.Options})
@@ -99,7 +100,7 @@ func TestRemoteIsVerifiedInACloneWhoseCommitsAreCorrupt(t *testing.T) {
 }
 
 func TestVerifyReportsACorruptObjectOfARefusedPushUntilARepair(t *testing.T) {
-	servers := startLocal(t, 1)
+	servers := startRemote(t, 1)
 	other := servers.CloneFrom()
 	SaveNewCommit(t, other, "base")
 	lab, content := servers.CloneFrom(), GetRevision(20_000, 0)
@@ -117,4 +118,33 @@ func TestVerifyReportsACorruptObjectOfARefusedPushUntilARepair(t *testing.T) {
 	servers.ExpectIntact(other)
 	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 	servers.ExpectIntact(lab)
+}
+
+// Only its push has shown the head to this clone, and no fetch.
+func TestRepairRestoresEveryHeadThatVerifyExpects(t *testing.T) {
+	forEachServerCount(t, func(t *testing.T, servers *Remote) {
+		lab := servers.CloneFrom()
+		SaveNewCommit(t, lab, "first")
+		restoreBackups := servers.TakeBackups()
+		SaveNewCommit(t, lab, "second")
+		MustSucceed(GetStore(lab).UpdateRefs([]store.RefUpdate{{Name: "remotes/origin/main"}}))
+		restoreBackups()
+		ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+		expectCorruptRemote(t, lab)
+
+		ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+		servers.ExpectIntact(lab)
+	})
+}
+
+func TestVerifyIgnoresTheZerosOfARefusedUpload(t *testing.T) {
+	servers := startRemote(t, 1)
+	other := servers.CloneFrom()
+	SaveNewCommit(t, other, "base")
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, other, "other")
+	CommitKey(t, lab, "table", getVersion("refused"))
+	ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
+	servers.FindCopies(0, getVersion("refused"))[0].EditBytes(func(record []byte) { clear(record[100:300]) })
+	servers.ExpectIntact(other)
 }
