@@ -28,7 +28,7 @@ func TestKnownIssueCorruptListOfAcceptedLossesFailsAMerge(t *testing.T) {
 	MustReturn(reopenClone(servers, follower).Sync(t.Context(), bkv.SyncOptions{}))
 }
 
-func TestKnownIssueDiscardedCommitOfAnInterruptedPushFailsLaterPushes(t *testing.T) {
+func TestDiscardedCommitOfAnInterruptedPushFailsNoLaterPush(t *testing.T) {
 	servers := startWithClonesOnDisk(t, 1)
 	ctx := t.Context()
 	PushLongHistory(t, servers.CloneFrom())
@@ -53,9 +53,7 @@ func TestKnownIssueDiscardedCommitOfAnInterruptedPushFailsLaterPushes(t *testing
 		_, _ = lab.Repair(ctx, bkv.RepairOptions{})
 	}
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
-	_, err := lab.Push(ctx, bkv.PushOptions{})
-	if err == nil {
-		_, err = lab.Push(ctx, bkv.PushOptions{})
+	for range 2 {
+		MustReturn(lab.Push(ctx, bkv.PushOptions{}))
 	}
-	knownissue.ExpectFailure(t, "ZS2", "missing or truncated pack", err)
 }

@@ -2,8 +2,10 @@ package push
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/upload"
@@ -38,6 +40,8 @@ func (a *attempt) isInHistory(ctx context.Context, commit object.Hash, refs []*r
 		return true, nil
 	} else if isStored, err := a.local.Store.Has(commit); !isStored || len(heads) == 0 {
 		return false, err
+	} else if _, _, err := a.local.Store.Read(ctx, commit); errors.Is(err, failure.ErrCorrupt) && !a.local.Graph.Contains(commit) {
+		return false, nil // A repair has discarded it. If a head needs it, the plan of the upload fails.
 	}
 	return a.local.Graph.IsAncestorOfAny(ctx, commit, heads)
 }
