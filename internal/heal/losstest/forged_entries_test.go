@@ -13,7 +13,7 @@ import (
 // These tests follow "Protect saved data from a stolen key" in docs/setup.md.
 
 func TestRemovedEntriesStayRemovedIfTheirReadersAreReplaced(t *testing.T) {
-	servers := startRemote(t, 2)
+	servers := startWithClonesOnDisk(t, 2)
 	ctx, operator := t.Context(), servers.CloneFrom()
 	expected := SaveNewCommit(t, operator, "original")
 	backups := []string{servers.BackUp(0), servers.BackUp(1)}

@@ -204,7 +204,7 @@ func TestAcceptLossInACloneThatAloneHasTheLostNodeOfAParent(t *testing.T) {
 func TestLazyImportRestoresALostValue(t *testing.T) {
 	for _, name := range []string{"lost", "renamed"} {
 		t.Run(name, func(t *testing.T) {
-			ctx, servers, content := t.Context(), startRemote(t, 2), GetRevision(2*value.MaxBlobSize, 1)
+			ctx, servers, content := t.Context(), startWithClonesOnDisk(t, 2), GetRevision(2*value.MaxBlobSize, 1)
 			loseValue(t, servers, content, false)
 			lab, directory := servers.CloneLazily(), t.TempDir()
 			ExpectPush(t, lab, bkv.PushUpToDate, nil)

@@ -97,7 +97,7 @@ func TestRepairsRestoreAMergeThatItsLeaderHasNotFetched(t *testing.T) {
 				}
 				ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
 				ExpectRepair(t, operator, bkv.RepairOptions{}, otherErr) // it must keep the request
-				ExpectRepair(t, leader, bkv.RepairOptions{}, otherErr)
+				ExpectRepair(t, leader, bkv.RepairOptions{}, nil)
 				ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 				expectValues(servers, "main", expected)
 				for _, clone := range []*bkv.Repository{lab, leader} {

@@ -100,7 +100,8 @@ func TestRemoteIsVerifiedInACloneWhoseCommitsAreCorrupt(t *testing.T) {
 }
 
 func TestVerifyReportsACorruptObjectOfARefusedPushUntilARepair(t *testing.T) {
-	servers := startRemote(t, 1)
+	t.Parallel()
+	servers := newRemote(t, 1)
 	other := servers.CloneFrom()
 	SaveNewCommit(t, other, "base")
 	lab, content := servers.CloneFrom(), GetRevision(20_000, 0)
