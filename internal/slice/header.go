@@ -48,6 +48,8 @@ type Header struct {
 	Links                                             []Link
 	// ReusePaths are keyed by the start of the hash of a commit of the upload.
 	ReusePaths map[codec.ID]reuse.Path
+	// LinkedCommits are copies of the bodies of some commits in the slices that Links name. They save a lazy clone a request for each.
+	LinkedCommits [][]byte
 	// DeltaDigests are those of the delta records, in ascending order. Only with its base could a delta be checked against its hash.
 	DeltaDigests []codec.ID
 }
@@ -92,6 +94,12 @@ func (h *Header) encode() []byte {
 			buffer = append(buffer, member[:]...)
 		}
 	}
+	if len(h.LinkedCommits)+len(h.DeltaDigests) > 0 {
+		buffer = codec.AppendInt(buffer, len(h.LinkedCommits))
+	}
+	for _, body := range h.LinkedCommits {
+		buffer = codec.AppendBytes(buffer, body)
+	}
 	for _, digest := range h.DeltaDigests {
 		buffer = append(buffer, digest[:]...)
 	}
@@ -114,6 +122,11 @@ func DecodeHeader(address Address, data []byte) (*Header, error) {
 		h.Links = append(h.Links, ReadLink(decoder))
 	}
 	h.ReusePaths = readReusePaths(decoder)
+	if decoder.Len() > 0 {
+		for range decoder.ReadCount(1) {
+			h.LinkedCommits = append(h.LinkedCommits, bytes.Clone(decoder.ReadBytes()))
+		}
+	}
 	for decoder.Len() >= codec.IDSize && !decoder.HasFailed() {
 		h.DeltaDigests = append(h.DeltaDigests, decoder.ReadID())
 	}

@@ -20,7 +20,7 @@ func generateSlice(t testing.TB, seed uint64) (*Slice, Header, []Record) {
 		kind, data := object.Kind(1+random.IntN(4)), bytes.Repeat([]byte{byte(index)}, 1+random.IntN(40))
 		records = append(records, Record{Hash: object.ComputeHash(kind, data), Kind: kind, Data: data})
 	}
-	header := Header{Nonce: codec.ID{1, byte(seed)}, ReusePaths: map[codec.ID]reuse.Path{{2}: {{3}, {4}}}, Links: []Link{
+	header := Header{Nonce: codec.ID{1, byte(seed)}, ReusePaths: map[codec.ID]reuse.Path{{2}: {{3}, {4}}}, LinkedCommits: [][]byte{{5}, {6, 7}}, Links: []Link{
 		{Address: Address{Pack: codec.ID{5}, Offset: 6, Length: 700, HeaderLength: 8, CommitLength: 9}, Commit: codec.ID{1}, Ref: codec.ID{2}, Sequence: 3},
 		{Commit: codec.ID{7}},
 	}}
@@ -43,7 +43,8 @@ func TestDecodeReturnsTheEncodedRecordsWithCommitsFirst(t *testing.T) {
 		if err != nil || len(entries) != len(expectedRecords) {
 			t.Fatalf("seed %d: decoded %d of %d records: %v", seed, len(entries), len(expectedRecords), err)
 		}
-		if !reflect.DeepEqual(header.Links, expected.Links) || !reflect.DeepEqual(header.ReusePaths, expected.ReusePaths) {
+		if !reflect.DeepEqual(header.Links, expected.Links) || !reflect.DeepEqual(header.ReusePaths, expected.ReusePaths) ||
+			!reflect.DeepEqual(header.LinkedCommits, expected.LinkedCommits) {
 			t.Fatalf("seed %d: header %+v, expected %+v", seed, header, expected)
 		}
 		recordsByHash := map[object.Hash]Record{}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -116,7 +117,7 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 		if remaining < 0 {
 			return false, nil
 		}
-		links, err := readCommits(ctx, r, round, func(commits []slice.Record) error {
+		links, copies, err := readCommits(ctx, r, round, func(commits []slice.Record) error {
 			if isFirst || limits.Size == 0 {
 				return cmp.Or(storeRecords(commits, d.Cache.WriteRecord), flusher.recordStored(sumLengths(commits)))
 			}
@@ -128,10 +129,33 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 		if err != nil {
 			return false, err
 		}
-		f.addCommitLinks(links)
+		if f.addCommitLinks(links); limits.Size == 0 && !limits.passesCached {
+			if err := d.storeLinkedCommits(copies, links); err != nil {
+				return false, err
+			}
+		}
 		walk.Add(links...)
 	}
 	return true, storeRecords(buffered, d.Cache.WriteRecord)
+}
+
+// storeLinkedCommits stores those of bodies, which are copies from headers, whose parents are cached or are the heads of links. The walk
+// then skips their slices. Any other copy would hide the link to its ancestors.
+func (d *Downloader) storeLinkedCommits(bodies [][]byte, links []Target) error {
+	isLinked := map[object.Hash]bool{}
+	for _, link := range links {
+		isLinked[link.Head] = true
+	}
+	for _, body := range slices.Backward(bodies) { // a parent follows its child
+		commit, err := object.DecodeCommit(body)
+		if err != nil || slices.ContainsFunc(commit.Parents, func(parent object.Hash) bool { return !isLinked[parent] && d.NeedsDownload(parent) }) {
+			continue
+		}
+		if err := d.Cache.WriteRecord(object.ComputeHash(object.KindCommit, body), pack.AppendRecord(nil, object.KindCommit, body)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func sumLengths(records []slice.Record) (byteCount int64) {
@@ -141,16 +165,17 @@ func sumLengths(records []slice.Record) (byteCount int64) {
 	return byteCount
 }
 
-// readCommits passes the commits of each slice of targets to store, concurrently, and returns their links.
-func readCommits(ctx context.Context, r *Reader, targets []Target, store func([]slice.Record) error) (links []Target, err error) {
-	lists, extents := make([][]Target, len(targets)), make([]*Extent, len(targets))
+// readCommits passes the commits of each slice of targets to store, concurrently, and returns their links and their copies of
+// linked commits.
+func readCommits(ctx context.Context, r *Reader, targets []Target, store func([]slice.Record) error) (links []Target, copies [][]byte, err error) {
+	lists, copyLists, extents := make([][]Target, len(targets)), make([][][]byte, len(targets)), make([]*Extent, len(targets))
 	for index, target := range targets {
 		extents[index] = &Extent{Address: target.Address, Length: getPrefixLength(target.Address), Consume: func(data []byte) error {
 			next, corruption := decodePrefix(target.Address, data)
 			if next == nil {
 				return corruption
 			}
-			lists[index] = next.listLinks(target)
+			lists[index], copyLists[index] = next.listLinks(target), next.LinkedCommits
 			if err := cmp.Or(store(next.commits), corruption); err != nil {
 				return err
 			}
@@ -159,8 +184,5 @@ func readCommits(ctx context.Context, r *Reader, targets []Target, store func([]
 		}}
 	}
 	err = r.Read(ctx, extents)
-	for _, list := range lists {
-		links = append(links, list...)
-	}
-	return links, err
+	return slices.Concat(lists...), slices.Concat(copyLists...), err
 }

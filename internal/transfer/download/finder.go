@@ -174,7 +174,7 @@ func (l *lookup) readCommitsOf(ctx context.Context, targets []Target, maxSize in
 	if targets = l.commitWalk.TakeRound(maxRoundCount); len(targets) == 0 {
 		return nil
 	}
-	links, err := readCommits(ctx, l.reader, targets, func(commits []slice.Record) error { return storeRecords(commits, l.cache.WriteRecord) })
+	links, _, err := readCommits(ctx, l.reader, targets, func(commits []slice.Record) error { return storeRecords(commits, l.cache.WriteRecord) })
 	l.addCommitLinks(links)
 	l.totalCount -= len(l.missing)
 	l.missing = slices.DeleteFunc(l.missing, func(hash object.Hash) bool {

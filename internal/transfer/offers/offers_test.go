@@ -333,3 +333,35 @@ func TestSyncOfTheOnlyWriterIsOnePush(t *testing.T) {
 		}
 	})
 }
+
+// From the second burst on, each offer is its author's merge of a commit with the branch.
+func TestLazyFetchReadsTheOfferedCommitsFromTheirMerge(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		const labCount = 24
+		reader, labs := f.newLab("reader", ""), []*bkv.Repository{}
+		for index := range labCount {
+			labs = append(labs, f.newLab(fmt.Sprint("first/", index), "1"))
+		}
+		MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{Lazy: true}))
+		for burst := range 3 {
+			f.syncAll(labs, bkv.PushSaved)
+			var readCount atomic.Int64
+			for _, server := range f.Servers {
+				server.SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+					if request.Operation == transport.OperationRead && strings.Contains(request.Path, "/packs/") {
+						readCount.Add(1)
+					}
+					return apply(request)
+				})
+			}
+			MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
+			commits := CollectItems(reader.Log(t.Context(), "origin/main"))
+			if t.Logf("%d reads", readCount.Load()); readCount.Load() > labCount/2 || len(commits) < (burst+1)*labCount {
+				t.Errorf("after burst %d, %d reads of packs gave %d commits", burst, readCount.Load(), len(commits))
+			}
+			for index, lab := range labs {
+				CommitKey(t, lab, fmt.Sprint(burst, "/", index), "1")
+			}
+		}
+	})
+}

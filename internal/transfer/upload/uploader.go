@@ -209,7 +209,7 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePa
 		return err
 	}
 	u.UpdateState(func(state *State) { state.Unsaved = append(state.Unsaved, upload) })
-	header := slice.Header{ReusePaths: selector.paths}
+	header := slice.Header{ReusePaths: selector.paths, LinkedCommits: u.listOfferedCommits(ctx, next)}
 	for index, base := range next.bases {
 		link := base.Link
 		link.Commit = slice.Abbreviate(next.parents[index])
@@ -251,6 +251,28 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePa
 		}
 	})
 	return err
+}
+
+// listOfferedCommits returns slice.Header.LinkedCommits for a merge of several offers, each of which is in a pack of its own. An offer
+// is usually one commit, or its author's merge of one with the branch.
+func (u *Uploader) listOfferedCommits(ctx context.Context, next *step) (bodies [][]byte) {
+	const minCount, maxSize = 4, 1 << 10
+	addCommit := func(hash object.Hash) (parents []object.Hash) {
+		commit, err := object.ReadCommit(ctx, u.Local.Store, hash)
+		if err != nil || len(commit.Encode()) > maxSize {
+			return nil
+		}
+		bodies = append(bodies, commit.Encode())
+		return commit.Parents
+	}
+	for index, base := range next.bases {
+		if base.Link.Ref.IsZero() && len(next.bases) >= minCount {
+			if parents := addCommit(next.parents[index]); len(parents) > 1 {
+				addCommit(parents[0])
+			}
+		}
+	}
+	return bodies
 }
 
 // resumeParts offers builder the parts of the interrupted uploads for next, and returns those uploads.
