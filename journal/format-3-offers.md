@@ -46,6 +46,8 @@ A lone sync of a shared branch pushes directly. An offer would cost it three mor
 - **The others join the queue of a sync that reaches only the second server.** It used to wait until they paused: 20 s in `TestSyncOutsideTheQueueDoesNotStarve`, and now 2.7 to 2.9 s.
   That costs each sync one more stat. Writing every offer to both files would also need claims in both.
 - **A conflict cancels the offers of the clone's killed syncs,** whose IDs are stored before they are sent. A search by commit would miss those before the 2 KiB that a sync reads.
+- **The header of a merge of four or more offers has copies of their commits.** A lazy fetch read one pack for each offer, and now reads 1 to 3 for 24 offers. As records of the slice, the copies would
+  make a full fetch take the offers' slices for stored. My first version copied only the offered commit, which from the second burst on is its author's merge, so it saved nothing there.
 - **A sync skips only a server that has not answered.** It once also skipped one whose head it could not fetch, and so split the branch.
 
 ## Open

@@ -19,7 +19,6 @@ import (
 )
 
 func TestRepairNamesTheVersionsThatAreLostWithTheirBase(t *testing.T) {
-	t.Skip("not ported yet")
 	servers, _ := startWithChain(t, 1)
 	servers.FindCopies(0, getRevision(0))[0].EditBytes(flipBit)
 	var mutex sync.Mutex

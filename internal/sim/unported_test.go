@@ -1,8 +1,0 @@
-package sim
-
-// These ported tests still fail.
-func init() {
-	openOnFormat3 = append(openOnFormat3,
-		"TestLazyFetchOfCombinedSyncsReadsFewHeaders",
-	)
-}
