@@ -257,7 +257,8 @@ func TestSyncThatReportsAConflictHasCancelledItsOffer(t *testing.T) {
 			expectSyncError(bkv.MergeOptions{}, bkv.ErrConflict))
 		w.loseRace(author, winner, commitValue("disputed", "winner"))
 		w.deliverRequest(w.holdOffer(author), delivery{})
-		w.deliverRequest(w.holdRequest(author, matchItem(commitlog.ItemReceipt)), delivery{isDropped: true})
+		isRejection := func(r *request) bool { return len(decodeItem(r).Rejected) > 0 }
+		w.deliverRequest(w.holdRequest(author, isRejection), delivery{isDropped: true})
 		w.requireSuccess(author)
 		w.runCommand(winner, "commit, push", commitValue("disputed", "base"), pushBranch)
 		w.requireSavedWithin(time.Minute, w.startSyncs(others))

@@ -49,6 +49,7 @@ Their `TestMain` selects format 3. [format-3-reads.md](../format-3-reads.md#what
 | `sim` `FetchPushesBackAHeadThatAPowerLossHasRemoved` | the same name | The reader first fetches the branch by name, and must have seen the head. **A pattern does not show the entry of a killed writer, which has no note.** New: a clock that is an hour ahead. |
 | `sim` `FetchedTagSurvivesAPowerLoss` | the same name | A new clone must have the tag, durably. **An earlier clone may omit it,** for the same reason. |
 | `sim` `LazySyncDownloadsNothingForAServerThatFailedItsPull` | the same name | It permits reads of the length of a trailer, which show that a linked slice is present. |
+| `sim` `SyncThatReportsAConflictHasCancelledItsOffer` | the same name | It drops the receipt that rejects the offer, and not the first one. Otherwise its mutation passed after some draws. |
 | `sim` `ZeroedPackIsReportedWithFileAndObject` | the same name | The zeroed range starts 20 bytes later, behind the commit, since the header has grown. |
 
 ## Dropped
