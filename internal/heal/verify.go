@@ -19,6 +19,7 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // ErrOnlyAcceptedLosses is the error of a verification that has found nothing else. It matches failure.ErrCorrupt.
@@ -41,6 +42,9 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 		}
 		if err == nil && len(t.problems) > 0 { // `remote gc` may have deleted the upload of a provisional head that has vanished.
 			err = t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return m.CheckSnapshot(ctx) })
+			if errors.Is(err, transport.ErrRejected) { // a new required feature explains undecodable records
+				t.problems = nil
+			}
 		}
 		return err
 	})

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -142,6 +143,15 @@ func (m *Member) CheckDirectory(ctx context.Context) error {
 		return ErrChanged
 	}
 	return err
+}
+
+// CheckFeatures returns an error only if the server now requires a feature that this program lacks, which explains undecodable bytes.
+// It changes nothing that an operation sees.
+func (m *Member) CheckFeatures(ctx context.Context) error {
+	if _, _, err := m.findDirectory(ctx); errors.Is(err, transport.ErrRejected) {
+		return err
+	}
+	return nil
 }
 
 type extendedSilenceKey struct{}

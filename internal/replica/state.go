@@ -359,7 +359,10 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 		stored.DeferredAncestors, stored.SavedAt, stored.SentCommits = s.State.DeferredAncestors, s.State.SavedAt, s.State.SentCommits
 	}
 	if len(stored.servers) == 0 && s.stored != nil {
-		if err := config.Files.WriteFile(getFileName(config, lossSuffix), []byte("{}"), true); err != nil {
+		// A failed fsync has damaged every copy of that directory, at whatever URL.
+		kept := slices.DeleteFunc(s.storedFindings, func(f finding) bool { return f.Reason != commitlog.StaleSyncFailure })
+		encoded, _ := json.Marshal(lossFile{Findings: kept}) // no field can fail
+		if err := config.Files.WriteFile(getFileName(config, lossSuffix), encoded, true); err != nil {
 			return change, err
 		}
 	}

@@ -208,8 +208,12 @@ func (d *Downloader) DownloadRecords(ctx context.Context, hashes []object.Hash) 
 		if d.readLosses(ctx, l.reader); len(d.Losses.SelectUnaccepted(l.missing)) == 0 {
 			return objectcache.NewAcceptedLossError(l.missing[0])
 		}
+		if err = l.reader.GetFailure(); err == nil && l.reader.getFinding() != nil {
+			if err := l.reader.servers[0].CheckFeatures(ctx); err != nil {
+				return err
+			}
+		}
 		d.reportFindings(ctx, l.reader)
-		err = l.reader.GetFailure()
 	}
 	if err != nil {
 		return fmt.Errorf("cannot download data that this clone does not hold: %w", err)

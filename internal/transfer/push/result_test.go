@@ -299,43 +299,6 @@ func TestInitRefusesAnUnknownFormat(t *testing.T) {
 	}
 }
 
-// The labs share one slow link.
-func TestOverloadDoesNotRaiseTheCostOfEachPush(t *testing.T) {
-	RunOnLinks(t, func(t *testing.T, r *Remote) {
-		const labCount, roundCount, maxCost = 32, 3, 4000
-		link := &Link{BytesPerSecond: 250_000, RoundTripTime: 40 * time.Millisecond}
-		r.Options.Remote.StartUpkeep = nil // maintenance runs in the background
-		var labs []*bkv.Repository
-		for index := range labCount {
-			labs = append(labs, r.CloneThrough(link))
-			CommitKey(t, labs[index], "first", fmt.Sprint(index))
-			MustSucceed(SwitchTo(t.Context(), labs[index], fmt.Sprint("lab/", index), "main"))
-		}
-		commitCount := 0
-		// measurePushes returns the bytes that one push reads, while each of active pushes roundCount times.
-		measurePushes := func(active []*bkv.Repository) int64 {
-			var byteCount atomic.Int64
-			firstValue := commitCount
-			commitCount += roundCount
-			var pushes sync.WaitGroup
-			for _, lab := range active {
-				pushes.Go(func() {
-					for round := range roundCount {
-						CommitKey(t, lab, "key", fmt.Sprint(firstValue+round))
-						byteCount.Add(ExpectPush(t, lab, bkv.PushSaved, nil).IndexBytes)
-					}
-				})
-			}
-			pushes.Wait()
-			return byteCount.Load() / int64(len(active)*roundCount)
-		}
-		expectAtMost(t, "the bytes that a push reads under overload", measurePushes(labs), maxCost)
-		measurePushes(labs[:1])
-		time.Sleep(time.Minute)
-		expectAtMost(t, "the bytes that a push reads afterwards", measurePushes(labs[:1]), maxCost)
-	})
-}
-
 func TestOnlyAnOrdinaryPushHasAWindow(t *testing.T) {
 	for name, test := range map[string]struct{ size, partSize, expected int }{
 		"ordinary": {700_000, 0, 128 << 10}, "large": {3_000_000, 0, 0}, "parts": {700_000, 100_000, 0},

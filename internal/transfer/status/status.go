@@ -228,10 +228,12 @@ func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Addre
 		return 0, err
 	}
 	var byteCount atomic.Int64
+	var example atomic.Value
 	err = replica.RunParallel(ctx, slices.DeleteFunc(addresses, absent.HasSlice), func(ctx context.Context, address slice.Address) error {
 		_, err := m.GetPacks().ReadRange(ctx, address, address.Length-1, 1, func([]byte) error { return nil })
 		if errors.Is(err, packstore.ErrAbsent) {
 			byteCount.Add(address.Length)
+			example.Store(m.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
 			return nil
 		}
 		return err
@@ -239,7 +241,7 @@ func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Addre
 	if err == nil && byteCount.Load() > 0 {
 		// `remote gc` may have deleted the upload of a provisional head that has vanished.
 		if err = m.CheckSnapshot(ctx); err == nil {
-			err = m.ReportLoss(commitlog.StaleLoss, "its packs lack %d bytes of the last pushes", byteCount.Load())
+			err = m.ReportLoss(commitlog.StaleLoss, "its packs lack %d bytes of the last pushes, such as those of %s", byteCount.Load(), example.Load())
 		}
 	}
 	return byteCount.Load(), err
