@@ -348,7 +348,7 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 func (c *Copier) appendWindow(ctx context.Context, b *backlog, closure Closure) error {
 	taken := b.moves[:b.takenCount]
 	moves := slices.DeleteFunc(slices.Clone(taken), func(move commitlog.Move) bool {
-		return !closure.IsComplete(move.Slice) || (move != b.last && c.Absent.HasSlice(move.Slice))
+		return !closure.IsComplete(move.Slice) || (move.Sequence != b.last.Sequence && c.Absent.HasSlice(move.Slice))
 	})
 	if err := c.appendMoves(ctx, b, moves); err != nil {
 		return err
@@ -376,6 +376,9 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 			if b.isOvertaken = head.Head != b.head; b.isOvertaken || len(moves) == 0 {
 				moves, next = nil, nil
 			} else {
+				if last := &moves[len(moves)-1]; last.Kind == commitlog.MovePush && last.LatestTime == 0 { // its author was killed
+					last.BoundTime(c.session.GetArrivalTime(false))
+				}
 				next = NewUpdate(b.name, head.Sequence, moves)
 			}
 			return next, nil
@@ -413,7 +416,7 @@ func (c *Copier) SetHead(ctx context.Context, name string, previous object.Hash,
 		move.Kind = commitlog.MoveHealing
 	}
 	if move.Previous = slice.Abbreviate(previous); b.ref != origin {
-		move.Sequence, move.RunStart, move.EarliestTime, move.LatestTime = 1, 0, 0, 0 // the entry dates it
+		move.Sequence, move.RunStart, move.EarliestTime, move.LatestTime, move.ClockLead = 1, 0, 0, 0, 0 // the entry dates it
 	}
 	return c.appendMoves(ctx, b, []commitlog.Move{move})
 }

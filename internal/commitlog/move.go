@@ -33,12 +33,35 @@ type Move struct {
 	IsMirrored bool
 	// EarliestTime and LatestTime bound the time of the move, in Unix seconds. LatestTime is 0 if it is unknown.
 	EarliestTime, LatestTime int64
+	// ClockLead is the author's clock at the time of the entry, minus EarliestTime.
+	ClockLead int64
 	// RunStart is the sequence of the last move whose time precedes its predecessor's, or 0.
 	RunStart int64
 	// Order is a hybrid logical clock for all refs: the time in Unix milliseconds, but greater than that of each move that the author
 	// has seen. A commit thus has its lowest Order on the ref that had it first.
 	Order  int64
 	Author string
+}
+
+const (
+	// MaxClockSkew is the difference in seconds up to which two clocks agree.
+	MaxClockSkew = 2
+	// UnknownTime is the time in a receipt that bounds nothing.
+	UnknownTime = 1<<35 - 1
+)
+
+// BoundTime records that m had happened by unixTime, unless that is 0 or UnknownTime. A time before the author's own reading refutes the
+// author's clock, so that only the servers' clocks remain in LatestTime.
+func (m *Move) BoundTime(unixTime int64) {
+	if unixTime == 0 || unixTime >= UnknownTime {
+		return
+	}
+	if clientTime := m.EarliestTime + m.ClockLead; m.Kind == MovePush && m.ClockLead > 0 && unixTime+MaxClockSkew < clientTime && m.LatestTime >= clientTime {
+		m.LatestTime -= m.ClockLead
+	}
+	if m.LatestTime == 0 || unixTime < m.LatestTime {
+		m.LatestTime = unixTime
+	}
 }
 
 // Update is the payload of an entry in a ref's record.
@@ -92,6 +115,7 @@ func AppendMove(buffer []byte, move Move) []byte {
 	buffer = append(codec.AppendInt(buffer, move.Generation), move.Previous[:]...)
 	buffer = codec.AppendBool(slice.AppendAddress(buffer, move.Slice), move.IsMirrored)
 	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, move.EarliestTime), move.LatestTime), move.RunStart)
+	buffer = codec.AppendInt(buffer, move.ClockLead<<1^move.ClockLead>>63) // zigzag encoding
 	return codec.AppendBytes(codec.AppendInt(buffer, move.Order), move.Author)
 }
 
@@ -102,6 +126,8 @@ func ReadMove(decoder *codec.Decoder) (move Move) {
 	move.Generation, move.Previous = decoder.ReadInt(), decoder.ReadID()
 	move.Slice, move.IsMirrored = slice.ReadAddress(decoder), decoder.ReadBool()
 	move.EarliestTime, move.LatestTime, move.RunStart = decoder.ReadInt(), decoder.ReadInt(), decoder.ReadInt()
+	zigzag := decoder.ReadInt()
+	move.ClockLead = zigzag>>1 ^ -(zigzag & 1)
 	move.Order, move.Author = decoder.ReadInt(), string(decoder.ReadBytes())
 	return move
 }

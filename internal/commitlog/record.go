@@ -155,7 +155,7 @@ type Contents struct {
 	Accepted []Entry
 	// Orphans are entries whose base the record lacks. Each proves that acknowledged bytes were lost.
 	Orphans []Entry
-	// ArrivalTimes has the time of each receipt, by the nonce of its entry.
+	// ArrivalTimes has the earliest time among the receipts of each entry, by its nonce.
 	ArrivalTimes map[codec.ID]int64
 	// IsConfirmed has the nonce of each entry that has a confirmation.
 	IsConfirmed map[codec.ID]bool
@@ -171,7 +171,7 @@ func (e Extent) Decode() (contents Contents) {
 	for next := range iterateFrames(e.Data) {
 		if next.kind == kindReceipt || next.kind == kindConfirmation {
 			if nonce, unixTime := next.fields.ReadID(), next.fields.ReadInt(); !next.fields.HasFailed() {
-				contents.ArrivalTimes[nonce] = cmp.Or(contents.ArrivalTimes[nonce], unixTime)
+				contents.ArrivalTimes[nonce] = min(cmp.Or(contents.ArrivalTimes[nonce], unixTime), unixTime)
 				contents.IsConfirmed[nonce] = contents.IsConfirmed[nonce] || next.kind == kindConfirmation
 			}
 			continue

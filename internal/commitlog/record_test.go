@@ -140,7 +140,7 @@ func TestWindowRule(t *testing.T) {
 func FuzzDecodeUpdate(f *testing.F) {
 	update := Update{Name: "heads/main", Epoch: newNonce(1), IsOnPeer: true, Moves: []Move{
 		{Kind: MoveUpgrade, Sequence: 1, Head: object.Hash{1}},
-		{MovePush, 2, object.Hash{2}, 3, newNonce(4), slice.Address{Pack: newNonce(5), Length: 600, HeaderLength: 70}, true, 8, 9, 1, 7, "lab"},
+		{MovePush, 2, object.Hash{2}, 3, newNonce(4), slice.Address{Pack: newNonce(5), Length: 600, HeaderLength: 70}, true, 8, 9, -3, 1, 7, "lab"},
 	}}
 	if decoded, err := DecodeUpdate(update.Encode()); err != nil || !reflect.DeepEqual(decoded, update) {
 		f.Fatalf("decoded %+v, expected %+v: %v", decoded, update, err)

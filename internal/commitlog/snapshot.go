@@ -31,7 +31,8 @@ type Membership struct {
 
 // Loss says that pushes from before UnixTime may be missing from a member's records.
 type Loss struct {
-	UnixTime int64
+	// StartTime is 0, or a time up to which the records have every push.
+	StartTime, UnixTime int64
 	// Order is at least that of each move that the repair has read.
 	Order int64
 	// HadIntactPeer is set if the other member has supplied every saved push.
@@ -112,7 +113,7 @@ func (s Snapshot) Encode() []byte {
 	}
 	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, s.FeedGeneration), s.CollectionCount), len(s.Losses))
 	for _, loss := range s.Losses {
-		buffer = codec.AppendBool(codec.AppendInt(codec.AppendInt(buffer, loss.UnixTime), loss.Order), loss.HadIntactPeer)
+		buffer = codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, loss.StartTime), loss.UnixTime), loss.Order), loss.HadIntactPeer)
 	}
 	buffer = codec.AppendInt(buffer, len(s.Settings))
 	for _, name := range slices.Sorted(maps.Keys(s.Settings)) {
@@ -134,7 +135,7 @@ func DecodeSnapshot(payload []byte) (Snapshot, error) {
 	}
 	s.FeedGeneration, s.CollectionCount, s.Settings = decoder.ReadInt(), decoder.ReadInt(), map[string]string{}
 	for range decoder.ReadCount(2) {
-		s.Losses = append(s.Losses, Loss{decoder.ReadInt(), decoder.ReadInt(), decoder.ReadBool()})
+		s.Losses = append(s.Losses, Loss{decoder.ReadInt(), decoder.ReadInt(), decoder.ReadInt(), decoder.ReadBool()})
 	}
 	for range decoder.ReadCount(2) {
 		name := string(decoder.ReadBytes())

@@ -236,6 +236,9 @@ func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount i
 	}
 	if err := replica.RunParallel(ctx, sortRefs(sizes), func(ctx context.Context, ref commitlog.RefID) error {
 		record, err := m.ReadRecord(ctx, ref)
+		if err == nil {
+			err = m.NarrowTime(ctx, record)
+		}
 		if _, found := isNoted.Load(notedEntry{ref, record.GetEntryBase()}); err != nil || found {
 			return err
 		}

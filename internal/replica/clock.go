@@ -2,14 +2,33 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
+// A time is exact only if the client's clock and a server's agree. Two servers can share a fault of their host or time source, so
+// they do not outvote the client. In a dispute, the time spans every clock that no stored fact has refuted.
+
 // MaxClockSkew is the difference in seconds up to which two clocks agree.
-const MaxClockSkew = 2
+const MaxClockSkew = commitlog.MaxClockSkew
+
+const (
+	maxClockSkew = MaxClockSkew * time.Second
+	// minSettledDispute is the difference of clocks from which a narrower date is worth further requests.
+	minSettledDispute = time.Minute
+	// clockTick exceeds the resolution of file times in SFTP.
+	clockTick = 1100 * time.Millisecond
+)
 
 // clockOffset bounds a server's clock minus the client's.
-type clockOffset struct{ low, high time.Duration }
+type clockOffset struct {
+	low, high time.Duration
+	// modTime is the file time that has shown the offset.
+	modTime time.Time
+}
 
 // now omits the monotonic reading, which does not advance while the machine is suspended.
 func (s *Session) now() time.Time { return s.Config.Environment.Now().Round(0) }
@@ -20,56 +39,146 @@ func (m *Member) ObserveClock(modTime, sentAt time.Time) {
 	if modTime.IsZero() {
 		return
 	}
-	observed := clockOffset{modTime.Sub(m.session.now()), modTime.Sub(sentAt.Round(0))}
+	observed := clockOffset{modTime.Sub(m.session.now()), modTime.Sub(sentAt.Round(0)), modTime}
 	observed.high = max(observed.high, observed.low)
 	defer m.lock()()
 	// An earlier observation is kept if it is more precise, and neither clock has been set since.
-	const skew = MaxClockSkew * time.Second
-	if old := m.clock; old == nil || observed.high-observed.low < old.high-old.low || observed.low > old.high+skew || observed.high < old.low-skew {
+	if old := m.clock; old == nil || observed.high-observed.low < old.high-old.low || observed.low > old.high+maxClockSkew || observed.high < old.low-maxClockSkew {
 		m.clock = &observed
 	}
 }
 
+// HasImpreciseClock reports whether the server's clock is known only from a slow reply, and disagrees with the client's.
+func (m *Member) HasImpreciseClock() bool {
+	isAgreed := m.session.isTimeAgreed()
+	defer m.lock()()
+	return !isAgreed && (m.clock == nil || m.clock.high-m.clock.low > maxClockSkew)
+}
+
 // MeasureClock observes the server's clock through a derived file, which needs write access.
 func (m *Member) MeasureClock(ctx context.Context) error {
-	clockPath, sentAt := m.GetPath(BucketDirectory+"/clock"), m.session.now()
-	if err := m.Client.Replace(ctx, clockPath, nil); err != nil {
-		return err
-	}
-	info, err := m.Client.Stat(ctx, clockPath)
-	m.ObserveClock(info.ModTime, sentAt)
+	_, err := m.readClock(ctx)
 	return err
 }
 
-// GetTimeBounds returns bounds of the current time in Unix seconds. They are equal if two clocks agree, or if no server's clock has
-// been observed. Otherwise they span all clocks. It is safe for concurrent use.
-func (s *Session) GetTimeBounds() (earliest, latest int64) {
-	const skew = MaxClockSkew * time.Second
-	now := s.now()
+func (m *Member) readClock(ctx context.Context) (time.Time, error) {
+	clockPath, sentAt := m.GetPath(BucketDirectory+"/clock"), m.session.now()
+	if err := m.Client.Replace(ctx, clockPath, nil); err != nil {
+		return time.Time{}, err
+	}
+	info, err := m.Client.Stat(ctx, clockPath)
+	m.ObserveClock(info.ModTime, sentAt)
+	return info.ModTime, err
+}
+
+// listClocks returns the client's clock if a server's agrees with it, and otherwise the client's and then each observed server's.
+func (s *Session) listClocks() (clocks []clockOffset, isAgreed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	clocks, span := []clockOffset{{}}, clockOffset{}
+	clocks = []clockOffset{{}}
 	for _, m := range s.Members {
-		if m.clock == nil {
-			continue
+		if m.clock != nil && m.clock.low <= maxClockSkew && m.clock.high >= -maxClockSkew {
+			return clocks[:1], true
+		} else if m.clock != nil {
+			clocks = append(clocks, *m.clock)
 		}
-		for _, other := range clocks {
-			if m.clock.low <= other.high+skew && other.low <= m.clock.high+skew {
-				return now.Add(other.low).Unix(), now.Add(other.high).Unix()
-			}
-		}
-		clocks, span = append(clocks, *m.clock), clockOffset{min(span.low, m.clock.low), max(span.high, m.clock.high)}
 	}
-	return now.Add(span.low).Unix(), now.Add(span.high).Unix()
+	return clocks, false
+}
+
+func (s *Session) isTimeAgreed() bool {
+	_, isAgreed := s.listClocks()
+	return isAgreed
+}
+
+// EstimateTime returns the current Unix time on a server's clock, if one has been observed. Clients with wrong clocks thus get the
+// same result. It is safe for concurrent use.
+func (s *Session) EstimateTime() int64 {
+	clocks, _ := s.listClocks()
+	return s.now().Add(clocks[min(1, len(clocks)-1)].high).Unix()
+}
+
+// GetTimeBounds returns bounds of the current time in Unix seconds. They are equal if the client's clock agrees with a server's, or if
+// no server's clock has been observed. It is safe for concurrent use.
+func (s *Session) GetTimeBounds() (earliest, latest int64) { return s.boundTime(0) }
+
+// boundTime is GetTimeBounds without the clocks that precede pastTime, unless all do.
+func (s *Session) boundTime(pastTime int64) (earliest, latest int64) {
+	clocks, _ := s.listClocks()
+	now, uncertainty := s.now(), time.Duration(0)
+	for _, clock := range clocks {
+		uncertainty = max(uncertainty, clock.high-clock.low)
+	}
+	clocks[0].high = uncertainty // Move.BoundTime subtracts the client's lead, and must not get less than a server's upper bound
+	pastTime = max(pastTime, s.pastTime.Load())
+	if remaining := slices.DeleteFunc(slices.Clone(clocks), func(clock clockOffset) bool {
+		return now.Add(clock.high).Unix()+MaxClockSkew < pastTime
+	}); len(remaining) > 0 {
+		clocks = remaining
+	}
+	low, high := clocks[0].low, clocks[0].high
+	for _, clock := range clocks {
+		low, high = min(low, clock.low), max(high, clock.high)
+	}
+	return max(0, now.Add(low).Unix()), max(0, now.Add(high).Unix())
+}
+
+// SettleClocks tries to refute the lower clock of a wide dispute that pastTime, a time in the past or 0, leaves open. A slow client is
+// refuted by the newest saved push to any ref, and a server by file times that never advance. A failure only leaves the bounds wide.
+func (m *Member) SettleClocks(ctx context.Context, pastTime int64) {
+	s := m.session
+	if earliest, latest := s.boundTime(pastTime); time.Duration(latest-earliest)*time.Second < minSettledDispute {
+		return
+	}
+	unlock := m.lock()
+	own, check, stateTime := m.clock, m.check, m.stateModTime
+	unlock()
+	switch {
+	case own == nil:
+	case own.low > 0 && check != nil && check.read.wait(ctx) == nil && check.witness != nil:
+		if record, err := m.ReadRecord(ctx, check.witness.Ref); err == nil {
+			s.pastTime.Store(record.GetMove().EarliestTime)
+		}
+	case own.low < 0 && own.modTime.Equal(stateTime) && reliable.Sleep(ctx, clockTick) == nil:
+		if modTime, err := m.readClock(ctx); err == nil && modTime.Equal(stateTime) {
+			s.pastTime.Store(modTime.Add(minSettledDispute).Unix())
+		}
+	}
+}
+
+// GetArrivalTime returns an upper bound of the time of an entry that has been read. Unless isOwnMove is set, the bound needs two
+// agreeing clocks, and is otherwise commitlog.UnknownTime: all clocks of a later command may be below the author's.
+func (s *Session) GetArrivalTime(isOwnMove bool) int64 {
+	if _, latest := s.GetTimeBounds(); isOwnMove || s.isTimeAgreed() {
+		return max(latest, 1)
+	}
+	return commitlog.UnknownTime
+}
+
+// NarrowTime appends a receipt if the current time narrows that of the last move of record, which is the case after a killed push, and
+// for a client whose clock is ahead.
+func (m *Member) NarrowTime(ctx context.Context, record Record) error {
+	move, now := record.GetMove(), m.session.now().Unix()
+	if record.Name == "" || record.Ref.IsTag || move.LatestTime != 0 && move.LatestTime <= now+MaxClockSkew {
+		return nil
+	}
+	if !m.session.isTimeAgreed() {
+		if err := m.MeasureClock(ctx); err != nil || !m.session.isTimeAgreed() {
+			return err
+		}
+	}
+	move.BoundTime(now)
+	_, err := m.appendReceipt(ctx, record, move.LatestTime)
+	return err
 }
 
 // getOrder returns the Move.Order of the current attempt at an operation. It exceeds that of every move and loss that the clone has seen.
 func (s *Session) getOrder() int64 {
-	_, latest := s.GetTimeBounds()
+	now := s.EstimateTime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.order == 0 {
-		s.order = max(1, latest*1000+int64(s.now().Nanosecond()/1e6))
+		s.order = max(1, now*1000+int64(s.now().Nanosecond()/1e6))
 		for _, loss := range s.snapshot.Losses {
 			s.order = max(s.order, loss.Order+1)
 		}

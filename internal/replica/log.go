@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -195,7 +196,7 @@ func (v *logView) setEntry(entry commitlog.Entry) {
 		v.arrivalTime, v.isOwnEntry = 0, false
 	}
 	entry.IsConfirmed = entry.IsConfirmed || v.contents.IsConfirmed[entry.Nonce]
-	v.entry, v.arrivalTime = entry, max(v.arrivalTime, v.contents.ArrivalTimes[entry.Nonce])
+	v.entry, v.arrivalTime = entry, cmp.Or(v.contents.ArrivalTimes[entry.Nonce], v.arrivalTime)
 }
 
 // hasAppended reports whether v.own is the append of r.

@@ -239,7 +239,7 @@ func (m *Member) finishStateView(ctx context.Context, read logRead, replies []tr
 	unlock := m.lock()
 	// The reply to a concurrent read may be newer than this one.
 	if m.state.entry.Nonce == read.known.entry.Nonce || view.entry.Start > m.state.entry.Start {
-		m.state, m.snapshot = view.tail, snapshot
+		m.state, m.snapshot, m.stateModTime = view.tail, snapshot, view.modTime
 	}
 	if m.isRefreshed = true; view.lacksOwn {
 		// The loss belongs to the epoch that the server shows now.

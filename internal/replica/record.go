@@ -71,6 +71,9 @@ func decodeEntry(ref commitlog.RefID, entry commitlog.Entry, arrivalTime int64) 
 	if err != nil || !hasPrefix || commitlog.GetRefID(update.Name) != ref || refname.Validate(shortName) != nil {
 		return Entry{}, failure.Errorf(failure.ErrCorrupt, "the entry at offset %d of record %s is malformed, or belongs to another ref", entry.Start, ref.Digest)
 	}
+	for index := range update.Moves {
+		update.Moves[index].BoundTime(arrivalTime)
+	}
 	return Entry{update, entry.Start, entry.End, arrivalTime, entry.IsConfirmed}, nil
 }
 
@@ -171,12 +174,11 @@ func (m *Member) Fence(ctx context.Context, ref commitlog.RefID) (Record, error)
 
 // AppendReceipt bounds the time of the entry of record, which Commit has returned. It is for a push whose second server has failed.
 func (m *Member) AppendReceipt(ctx context.Context, record Record) (Record, error) {
-	return m.appendAnchored(ctx, record.Ref, m.newReceiptEncoder(record))
+	return m.appendReceipt(ctx, record, m.session.GetArrivalTime(!record.IsRepeat))
 }
 
-func (m *Member) newReceiptEncoder(record Record) func(codec.ID) []byte {
-	_, latest := m.session.GetTimeBounds()
-	return func(nonce codec.ID) []byte { return commitlog.EncodeReceipt(nonce, record.view.entry.Nonce, latest) }
+func (m *Member) appendReceipt(ctx context.Context, record Record, unixTime int64) (Record, error) {
+	return m.appendAnchored(ctx, record.Ref, func(nonce codec.ID) []byte { return commitlog.EncodeReceipt(nonce, record.view.entry.Nonce, unixTime) })
 }
 
 // appendAnchored repeats an append that is no entry until one is acknowledged.
@@ -305,7 +307,7 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 	}
 	if isSingle && err == nil {
 		receipt := logRead{path: read.path, known: record.view.tail, nonce: m.GenerateID()}
-		receipt.appended = m.newReceiptEncoder(record)(receipt.nonce)
+		receipt.appended = commitlog.EncodeReceipt(receipt.nonce, record.view.entry.Nonce, m.session.GetArrivalTime(!update.IsRepeat))
 		var next Record
 		if next, err = m.sendAppend(ctx, base.Ref, receipt, note, attemptCount); err == nil {
 			record = next
@@ -381,13 +383,17 @@ func (s *Session) NewMove(head backend.Head, generation int64, records ...Record
 			previous = last
 		}
 	}
+	for _, m := range s.Members { // a skipped sequence shows that the record lacks a move of a silent or lost server
+		move.Sequence = max(move.Sequence, m.GetSeenMove(head.Name).Sequence+1)
+	}
 	var latest int64
-	move.EarliestTime, latest = s.GetTimeBounds()
+	move.EarliestTime, latest = s.boundTime(previous.EarliestTime)
 	if move.Previous, move.RunStart = codec.ID(previous.Head[:]), previous.RunStart; latest+MaxClockSkew < previous.EarliestTime {
 		move.RunStart = move.Sequence
 	} else if move.EarliestTime < previous.EarliestTime {
 		move.EarliestTime = previous.EarliestTime // which also precedes this move
 	}
+	move.ClockLead = s.now().Unix() - move.EarliestTime
 	return move
 }
 

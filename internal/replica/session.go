@@ -66,6 +66,8 @@ type Session struct {
 	snapshot commitlog.Snapshot
 	// order is the result of getOrder, or 0.
 	order int64
+	// pastTime is the result of SettleClocks: a Unix time that has passed, or 0.
+	pastTime atomic.Int64
 }
 
 // Member is the server at one URL. It may be out of service, or no member of the snapshot.
@@ -95,6 +97,7 @@ type Member struct {
 	// packDirectory is the store directory that RunOnPacks has found.
 	packDirectory string
 	clock         *clockOffset
+	stateModTime  time.Time
 	check         *lossCheck
 }
 

@@ -279,8 +279,8 @@ func (s *Session) SendWitness(records ...Record) {
 		witness.Epochs[index], witness.Positions[index] = member.Epoch, records[index].view.own
 	}
 	// The first server's entry has no upper bound of its time.
-	_, now := s.GetTimeBounds()
-	arrivalTime := cmp.Or(records[len(records)-1].GetMove().LatestTime, max(now, 1))
+	last := records[len(records)-1]
+	arrivalTime := cmp.Or(last.GetMove().LatestTime, s.GetArrivalTime(!last.IsRepeat))
 	for _, m := range s.ListUsable() {
 		m.AppendUnsynced(m.GetWitnessPath(), witness.Encode())
 		unlock := m.lock()

@@ -1,9 +1,15 @@
 package upgrade
 
 import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
 
@@ -12,72 +18,105 @@ const maxTime = 253402300799
 
 // arrival describes the entry of a move.
 type arrival struct {
+	origin oldformat.Origin
+	// sampleIndex is that of the entry. delayIndex is that of the sample by which it had arrived, or 0 if only the upgrade shows that.
+	sampleIndex, delayIndex int
+	end                     int64
+	// isCopy is set if the entry has copied a head without the server's time of its push.
+	isCopy bool
+	// hasServerTime is set if the interval of the move does not rest on a client's clock alone.
+	hasServerTime bool
+}
+
+// lossMarker is an entry that shows the start or the end of a loss of data.
+type lossMarker struct {
 	author string
-	// earliest and latest bound the time at which the entry has arrived. latest is 0 if nothing shows it.
-	earliest, latest int64
-	// isGuess is set if no server's clock was compared with the author's, so that earliest may be too late.
-	isGuess bool
-
-	// end is that of the entry in the length record, and stamp the later of its two clocks.
-	end, stamp int64
+	// The samples with the indexes start and end enclose the pushes that may be lost. moveCount moves precede the marker.
+	start, end, moveCount int
 }
 
-// logClock dates the entries of one length record.
+// logClock collects what one length record shows about the times of its entries.
 type logClock struct {
-	// confirmedTime is the latest time on which two clocks have agreed. It precedes the arrival of every later entry.
-	confirmedTime int64
-	// unbounded are the arrivals without an upper bound, in record order.
-	unbounded []*arrival
-	// byReceipt has the arrivals that expect a receipt, by the nonces of their prompt receipts.
+	server *server
+	// samples begins with the creation of the server, and then has one for each commit entry.
+	samples []clockSample
+	markers []lossMarker
+	// staleIndex is that of the last sample before the current stale flag, plus 1.
+	staleIndex int
+	// inTransit are the arrivals that expect a receipt and have no upper bound. byReceipt has them by the nonces of their prompt receipts.
+	inTransit []*arrival
 	byReceipt map[codec.ID]*arrival
+	lastToken codec.ID
+	// isRepairing has the authors that have appended the label of a repair, and have not moved a ref since.
+	isRepairing map[string]bool
+	// The time of a pack's file dates the entries of release 0.1, which state no server time.
+	packs         map[codec.ID]*datedPack
+	packsByAuthor map[string]*datedPack
 }
 
-// boundClocks returns the time of a commit entry if its two clocks agree or it has only one, and otherwise both times.
-func boundClocks(record *oldformat.Record) (earliest, latest int64) {
-	annotation, _ := oldformat.DecodeAnnotation(record.Push)
-	return spanClocks(record.Time, annotation)
+type datedPack struct {
+	// lastIndex is the last sample that has committed bytes, up to size. undated are the samples of its writer without a server time.
+	lastIndex int
+	size      int64
+	undated   []int
 }
 
-func spanClocks(clientTime int64, annotation oldformat.Annotation) (earliest, latest int64) {
-	clientTime, offset := min(clientTime, maxTime), annotation.ClockOffset
-	if !annotation.HasClockOffset || max(offset, -offset) <= replica.MaxClockSkew {
-		return clientTime, clientTime
+func newLogClock(s *server) *logClock {
+	return &logClock{
+		server: s, samples: []clockSample{{clock: "@server"}}, byReceipt: map[codec.ID]*arrival{}, isRepairing: map[string]bool{},
+		packs: map[codec.ID]*datedPack{}, packsByAuthor: map[string]*datedPack{},
 	}
-	return max(min(clientTime, clientTime+offset), 0), max(clientTime, clientTime+offset+1) // a file's time may be rounded down
 }
 
-// addRecord takes the next record, and returns its arrival if it is an accepted entry. Later records may bound that.
-func (c *logClock) addRecord(record *oldformat.Record, isAccepted bool) *arrival {
-	if prompt := c.byReceipt[record.Nonce]; prompt != nil && record.Kind == oldformat.KindBarrier {
-		delete(c.byReceipt, record.Nonce)
-		c.boundArrivals(prompt.end, prompt.stamp)
-		prompt.latest = prompt.stamp
-	}
-	if record.Kind != oldformat.KindCommit || record.Void {
-		return nil
-	}
-	annotation, _ := oldformat.DecodeAnnotation(record.Push)
-	earliest, latest := spanClocks(record.Time, annotation)
+func newSample(author string, clientTime int64, annotation oldformat.Annotation) clockSample {
+	sample := clockSample{clock: author[strings.LastIndexByte(author, '@')+1:], clientTime: min(clientTime, maxTime)}
 	if annotation.HasClockOffset {
-		// Its author had read the record up to there.
-		if c.boundArrivals(record.Durable.Offset, latest); earliest == latest {
-			c.confirmedTime = max(c.confirmedTime, earliest)
+		sample.setOffset(annotation.ClockOffset, false)
+	}
+	return sample
+}
+
+// addRecord takes the next record, which follows moveCount moves, and returns its arrival if it is an accepted entry with updates.
+func (c *logClock) addRecord(record *oldformat.Record, moveCount int) *arrival {
+	if record.Kind == oldformat.KindBarrier {
+		if prompt := c.byReceipt[record.Nonce]; prompt != nil {
+			prompt.delayIndex = prompt.sampleIndex
+			delete(c.byReceipt, record.Nonce)
+		}
+		if len(c.inTransit) > 0 && slices.Contains(oldformat.ListReceiptNonces(c.lastToken, oldformat.ReceiptPrompt), record.Nonce) {
+			c.boundArrivals(record.End)
 		}
 	}
-	if !isAccepted || len(record.Updates) == 0 {
+	if c.addMarker(record, moveCount); record.Kind != oldformat.KindCommit || record.Void {
 		return nil
 	}
-	origin := oldformat.GetOrigin(record)
-	next := &arrival{author: origin.Author, isGuess: !origin.HasClockOffset, end: record.End, stamp: latest}
-	next.earliest, _ = spanClocks(origin.Time, origin.Annotation)
-	if (earliest != latest || next.isGuess) && !origin.IsReplayed {
-		next.earliest = max(next.earliest, c.confirmedTime)
+	index := len(c.samples)
+	annotation, isAnnotated := oldformat.DecodeAnnotation(record.Push)
+	c.samples, c.lastToken = append(c.samples, newSample(record.Author, record.Time, annotation)), record.Nonce
+	c.boundArrivals(record.Durable.Offset)
+	for _, committed := range record.Slices {
+		pack := cmp.Or(c.packs[committed.Pack], &datedPack{})
+		pack.lastIndex, pack.size = index, max(pack.size, committed.DataOffset+committed.DataLength)
+		c.packs[committed.Pack], c.packsByAuthor[record.Author] = pack, pack
 	}
-	c.unbounded = append(c.unbounded, next)
-	if annotation.HasClockOffset && oldformat.ExpectsReceipt(record.Nonce) {
-		if c.byReceipt == nil {
-			c.byReceipt = map[codec.ID]*arrival{}
-		}
+	if pack := c.packsByAuthor[record.Author]; pack != nil && !annotation.HasClockOffset {
+		pack.undated = append(pack.undated, index)
+	}
+	if len(record.Updates) > 0 && record.Updates[0].Name == "tags/repair" && record.Outcome != oldformat.Accepted {
+		c.isRepairing[record.Author] = true
+	}
+	if record.Outcome != oldformat.Accepted || len(record.Updates) == 0 {
+		return nil
+	}
+	next := &arrival{origin: oldformat.GetOrigin(record), sampleIndex: index, delayIndex: index, end: record.End}
+	// A repair of release 0.1 moves refs in entries that have no slice and no position of the other server.
+	next.isCopy = len(record.Slices) == 0 && record.Peer.Offset == 0 &&
+		(c.isRepairing[record.Author] || !isAnnotated && c.server.format.Count == 2 && record.Durable.Offset > 0)
+	if delete(c.isRepairing, record.Author); next.origin.IsReplayed {
+		next.isCopy = !next.origin.HasClockOffset
+	}
+	if oldformat.ExpectsReceipt(record.Nonce) {
+		next.delayIndex, c.inTransit = 0, append(c.inTransit, next)
 		for _, nonce := range oldformat.ListReceiptNonces(record.Nonce, oldformat.ReceiptPrompt) {
 			c.byReceipt[nonce] = next
 		}
@@ -85,42 +124,269 @@ func (c *logClock) addRecord(record *oldformat.Record, isAccepted bool) *arrival
 	return next
 }
 
-// boundArrivals records that the entries up to endOffset had arrived by unixTime.
-func (c *logClock) boundArrivals(endOffset, unixTime int64) {
-	for ; len(c.unbounded) > 0 && c.unbounded[0].end <= endOffset; c.unbounded = c.unbounded[1:] {
-		c.unbounded[0].latest = unixTime
+// boundArrivals records that the entries up to endOffset had arrived by the last sample.
+func (c *logClock) boundArrivals(endOffset int64) {
+	for ; len(c.inTransit) > 0 && c.inTransit[0].end <= endOffset; c.inTransit = c.inTransit[1:] {
+		c.inTransit[0].delayIndex = cmp.Or(c.inTransit[0].delayIndex, len(c.samples)-1)
 	}
 }
 
-// setTimes gives each of converted the bounds of the same index of moves, which are those of one ref. The lower bounds ascend, so the
-// record is one run. A date that the bounds do not decide is refused.
-func setTimes(converted []commitlog.Move, moves []*move) {
-	isExact := func(m commitlog.Move) bool {
-		return m.LatestTime != 0 && m.LatestTime-m.EarliestTime <= replica.MaxClockSkew
+func (c *logClock) addMarker(record *oldformat.Record, moveCount int) {
+	last := len(c.samples) - 1
+	if marker := (lossMarker{oldformat.GetLossMarker(record), 0, last + 1, moveCount}); marker.author != "" {
+		if record.Before.IsStale() && !record.After.IsStale() {
+			// An epoch whose flag the next entry clears shows no loss.
+			marker.start = cmp.Or(c.staleIndex, last+2) - 1
+			marker.end = max(c.staleIndex, last)
+		}
+		c.markers = append(c.markers, marker)
 	}
-	for index, source := range moves {
-		next := &converted[index]
-		next.EarliestTime, next.LatestTime = source.earliest, source.latest
-		if index == 0 {
+	if !record.After.IsStale() {
+		c.staleIndex = 0
+	} else if c.staleIndex == 0 && record.Kind != oldformat.KindEpoch && record.Kind != oldformat.KindBarrier {
+		c.staleIndex = last + 1
+	}
+}
+
+// addFileTimes completes the samples by the times of the server's files.
+func (c *logClock) addFileTimes(ctx context.Context) error {
+	client, entries := c.server.old.Client, c.samples[1:]
+	lengths, err := client.Stat(ctx, oldformat.LengthsPath)
+	if err != nil {
+		return err
+	}
+	// The directory of claims is as old as the server, or as its copy.
+	claims, err := client.Stat(ctx, "claims")
+	if err != nil || len(entries) == 0 {
+		return oldformat.IgnoreAbsence(err)
+	}
+	creationTime := claims.ModTime.Unix()
+	if creationTime <= entries[0].clientTime+maxSkew {
+		c.samples[0].clientTime = max(creationTime, 0)
+	}
+	if lengths.ModTime.Equal(claims.ModTime) {
+		// File times never advance there, unless the clients' times do not either.
+		isStopped := slices.ContainsFunc(entries, func(entry clockSample) bool {
+			return !(interval{entry.clientTime, entry.clientTime}).admitsTime(entries[0].clientTime)
+		})
+		for index, entry := range entries {
+			const maxObservationAge = 60
+			entries[index].hasServerTime = entry.hasServerTime && (!isStopped || entry.serverTime < creationTime || entry.serverTime > creationTime+maxObservationAge)
+		}
+	} else if slices.ContainsFunc(entries, func(entry clockSample) bool { return !entry.hasServerTime }) {
+		err = c.addPackTimes(ctx, creationTime)
+	}
+	// A clock that is wrong at its next comparison with the server's was probably as wrong before.
+	nextByClock := map[string]clockSample{}
+	for index, sample := range slices.Backward(c.samples) {
+		if next := nextByClock[sample.clock]; sample.hasServerTime {
+			nextByClock[sample.clock] = sample
+		} else if next.isDisputed() {
+			c.samples[index].setOffset(next.serverTime-next.clientTime, true)
+		}
+	}
+	return err
+}
+
+// addPackTimes dates the last entry of each pack by its file. The writer's other entries are assumed to have the same clock offset.
+func (c *logClock) addPackTimes(ctx context.Context, creationTime int64) error {
+	// The files are copies if three clocks predate them.
+	earlierClocks := map[string]bool{}
+	for _, entry := range c.samples[1:] {
+		if entry.clientTime >= creationTime {
+			break
+		}
+		earlierClocks[entry.clock] = true
+	}
+	files, err := c.server.old.Client.List(ctx, oldformat.PacksDirectory)
+	for _, file := range files {
+		name, isData := strings.CutSuffix(file.Name, ".data")
+		packID, _ := codec.ParseID(name)
+		pack := c.packs[packID]
+		if !isData || pack == nil {
 			continue
 		}
-		previous := &converted[index-1]
-		if source.isGuess {
-			previous.LatestTime = 0 // its successor may have come at any earlier time
-		}
-		// A reader takes the next lower bound for an upper bound, so two close ones would pass for an exact time.
-		isClose := next.EarliestTime-previous.EarliestTime <= replica.MaxClockSkew
-		if isClose && (source.isGuess || !isExact(*next) && !isExact(*previous) && next.EarliestTime > previous.EarliestTime) {
-			next.EarliestTime = previous.EarliestTime
+		fileTime, lastTime, isUnchanged := min(max(file.ModTime.Unix(), 0), maxTime), c.samples[pack.lastIndex].clientTime, file.Size == pack.size
+		hasTimeOfCopy := max(fileTime-creationTime, creationTime-fileTime) <= 1 || len(earlierClocks) >= 3 && lastTime < creationTime
+		if !hasTimeOfCopy && (isUnchanged || fileTime < lastTime-maxSkew) { // the time of a later write is only an upper bound
+			for _, index := range pack.undated {
+				c.samples[index].setOffset(fileTime-lastTime, !isUnchanged || index != pack.lastIndex)
+			}
 		}
 	}
-	for index := len(moves) - 1; index >= 0; index-- {
-		next := &converted[index]
-		if index+1 < len(moves) {
-			next.EarliestTime = min(next.EarliestTime, converted[index+1].EarliestTime)
+	return oldformat.IgnoreAbsence(err)
+}
+
+// setTimes follows the last read of h, and sets the times and orders of its moves, and its losses. now is the upgrade's own time.
+func (h *history) setTimes(ctx context.Context, now int64) error {
+	c := h.clock
+	restoreTime, isRestored, err := c.server.old.FindUnrecordedRestore(ctx)
+	if err = cmp.Or(err, c.addFileTimes(ctx)); err != nil {
+		return err
+	}
+	own := clockSample{clock: "@upgrade", clientTime: now}
+	if isRestored {
+		c.markers = append(c.markers, lossMarker{oldformat.GapMarker, 0, len(c.samples), len(h.moves)})
+		h.markMovesSince(restoreTime, len(h.moves))
+	}
+	times := boundTimes(append(c.samples, own))
+	for _, moves := range h.refs {
+		setMoveTimes(moves, times, own)
+	}
+	var order int64
+	markers := c.markers
+	for index := 0; index <= len(h.moves); index++ {
+		for ; len(markers) > 0 && markers[0].moveCount == index; markers = markers[1:] {
+			marker := markers[0]
+			if restoreTime := oldformat.ParseRestoreTime(marker.author); restoreTime != 0 {
+				h.markMovesSince(restoreTime, index)
+			}
+			h.losses = append(h.losses, commitlog.Loss{
+				StartTime: times[marker.start].earliest, UnixTime: min(times[marker.end].latest, maxTime), Order: order, HadIntactPeer: marker.author != oldformat.GapMarker,
+			})
 		}
-		if next.LatestTime != 0 {
-			next.LatestTime = max(next.LatestTime, next.EarliestTime)
+		if index < len(h.moves) {
+			// The moves of one entry share their order, which follows the record, and is comparable between the servers.
+			if index == 0 || h.moves[index].arrival != h.moves[index-1].arrival {
+				order = max(order+1, 1000*h.moves[index].earliest)
+			}
+			h.moves[index].order, h.moves[index].hasServerTime = order, c.samples[h.moves[index].sampleIndex].hasServerTime
 		}
+	}
+	return nil
+}
+
+// markMovesSince marks a gap before those of the first moveCount moves that may have followed a restore at restoreTime.
+func (h *history) markMovesSince(restoreTime int64, moveCount int) {
+	for _, next := range h.moves[:moveCount] {
+		sample := h.clock.samples[next.sampleIndex]
+		if next.origin.IsReplayed {
+			sample = newSample("", next.origin.Time, next.origin.Annotation)
+		}
+		next.followsGap = next.followsGap || cmp.Or(sample.serverTime, sample.clientTime) >= restoreTime-maxSkew
+	}
+}
+
+// setMoveTimes gives moves, which are those of one ref, their intervals from times, which has one for each sample and then for own.
+func setMoveTimes(moves []*move, times []interval, own clockSample) {
+	// The pushes that healing has replayed are in order among themselves, but not with the samples.
+	isReplayed := func(next *move) bool { return next.origin.IsReplayed && !next.isCopy }
+	var originals []clockSample
+	for _, next := range moves {
+		if isReplayed(next) {
+			originals = append(originals, newSample(next.origin.Author, next.origin.Time, next.origin.Annotation))
+		}
+	}
+	originalTimes, originalCount, nextOriginal := boundTimes(append(originals, own)), len(originals), interval{maxTime, maxTime}
+	for _, next := range slices.Backward(moves) {
+		next.interval = times[next.sampleIndex]
+		if next.delayIndex != next.sampleIndex {
+			next.interval = next.extend(times[cmp.Or(next.delayIndex, len(times)-1)].latest)
+		}
+		if isReplayed(next) {
+			originalCount--
+			nextOriginal = originalTimes[originalCount]
+			nextOriginal.latest += max(0, min(next.origin.MaxDelay, next.latest-nextOriginal.latest)) // the push has arrived before its copy
+			next.interval = nextOriginal
+		} else if next.followsGap || next.isCopy { // its time is only an upper bound, and so is that of the next push
+			next.interval = interval{min(next.earliest, nextOriginal.earliest), min(next.latest, nextOriginal.latest)}
+		}
+		next.earliest, next.latest = min(next.earliest, maxTime), min(next.latest, maxTime)
+	}
+}
+
+// dateHistories follows the last read of the length records. A push that both servers have gets what either shows about its time.
+func (u *upgrade) dateHistories(ctx context.Context) error {
+	first, last := u.servers[0].history, u.servers[len(u.servers)-1].history
+	for _, h := range slices.Compact([]*history{first, last}) {
+		if err := h.setTimes(ctx, u.servers[0].environment.Now().Unix()); err != nil {
+			return h.clock.server.wrapError(err)
+		}
+	}
+	for _, h := range []*history{first, last} {
+		for _, moves := range h.refs {
+			var previous interval
+			for _, next := range moves {
+				if next.isCopy && !next.followsGap { // its push lies anywhere after the previous one
+					next.earliest = min(next.earliest, previous.latest+1)
+				}
+				previous = next.interval
+			}
+		}
+	}
+	for name, moves := range first.refs {
+		peers := map[object.Hash]*move{}
+		for _, next := range last.refs[name] {
+			peers[next.Head] = next
+		}
+		for _, own := range moves {
+			if peer := peers[own.Head]; peer != nil {
+				combineTimes(own, peer)
+			}
+		}
+	}
+	// Healing repeats the markers of the other server later. Only the earlier time of the two ends that loss.
+	for index, own := range first.losses {
+		for peerIndex, peer := range last.losses {
+			if first != last && own.Order/1000 == peer.Order/1000 && own.HadIntactPeer == peer.HadIntactPeer &&
+				len(first.losses)-index == len(last.losses)-peerIndex && !own.HadIntactPeer {
+				own.StartTime, own.UnixTime = max(own.StartTime, peer.StartTime), min(own.UnixTime, peer.UnixTime)
+				first.losses[index], last.losses[peerIndex] = own, own
+			}
+		}
+	}
+	return nil
+}
+
+// combineTimes narrows the intervals of the moves to one head on the two servers.
+func combineTimes(own, peer *move) {
+	common := interval{max(own.earliest, peer.earliest), min(own.latest, peer.latest)}
+	for _, pair := range [][2]*move{{own, peer}, {peer, own}} {
+		switch copied, original := pair[0], pair[1]; {
+		case original.followsGap || original.isCopy:
+		case copied.followsGap || copied.isCopy:
+			// A later arrival on the other server is only an upper bound.
+			if copied.hasServerTime && copied.latest >= original.earliest {
+				original.latest = common.latest
+			}
+			if !copied.followsGap {
+				copied.interval, copied.hasServerTime = original.interval, original.hasServerTime
+			}
+			return
+		case copied.origin.IsReplayed && !original.origin.IsReplayed && original.delayIndex != original.sampleIndex:
+			common = original.interval // a copy by release 0.3 lacks the delay of its push
+		}
+	}
+	if own.followsGap || own.isCopy {
+		return
+	} else if common.earliest <= common.latest {
+		own.interval, peer.interval = common, common
+	} else if !own.hasServerTime || !peer.hasServerTime {
+		own.interval = own.extend(peer.earliest).extend(peer.latest)
+		peer.interval = own.interval
+	}
+}
+
+// setTimes gives each of converted the bounds of the same index of moves, which are those of one ref. Both bounds ascend, so the record
+// is one run. A bound that includes a server's clock narrows the neighbors' intervals, and a contradiction widens them.
+func setTimes(converted []commitlog.Move, moves []*move) {
+	intervals := sliceutil.Map(moves, func(next *move) interval { return next.interval })
+	upperBounds := boundByNeighbors(intervals, func(index int) bool { return moves[index].hasServerTime })
+	lowerBounds := boundByNeighbors(intervals, func(index int) bool {
+		return moves[index].hasServerTime && !moves[index].followsGap && !moves[index].isCopy
+	})
+	for index, own := range intervals {
+		if common := (interval{max(own.earliest, lowerBounds[index].earliest), min(own.latest, upperBounds[index].latest)}); common.earliest <= common.latest {
+			intervals[index] = common
+		}
+	}
+	earliest, latest := int64(maxTime), int64(1)
+	for index, own := range slices.Backward(intervals) {
+		earliest = min(earliest, own.earliest)
+		converted[index].EarliestTime, converted[index].ClockLead = earliest, min(moves[index].origin.Time, maxTime)-earliest
+	}
+	for index, own := range intervals {
+		latest = max(latest, own.latest)
+		converted[index].LatestTime = latest
 	}
 }

@@ -33,6 +33,7 @@ type holder struct {
 type move struct {
 	holder
 	*arrival
+	interval
 	name     string
 	sequence int64
 	// order is commitlog.Move.Order. The moves of one entry share it.
@@ -59,6 +60,7 @@ type history struct {
 	packBytes, tableBytes int64
 	replay                *oldformat.Replay
 	isFenced              bool
+	clock                 *logClock
 	// err is set if the server is out of service, or if the record has lost an entry.
 	err error
 }
@@ -67,13 +69,10 @@ type history struct {
 type historyScan struct {
 	*history
 	server *server
-	clock  logClock
 	// unfenced is the state before the first fence.
 	unfenced oldformat.Summary
 	// comparedCount is the number of moves up to the last entry that has compared the servers.
 	comparedCount int
-	// datedLossCount is the number of losses that have their time.
-	datedLossCount int
 }
 
 // readHistory reads the whole length record. It starts from the beginning each time, since a power loss can have removed entries.
@@ -86,7 +85,7 @@ func (s *server) readHistory(ctx context.Context) error {
 	// A release that ignores entry copies may have healed the record without them.
 	for _, usesCopies := range []bool{true, false} {
 		s.history = nil // two would double the memory
-		scan = &historyScan{history: &history{refs: map[string][]*move{}, acceptedLosses: acceptedLosses}, server: s}
+		scan = &historyScan{history: &history{refs: map[string][]*move{}, acceptedLosses: acceptedLosses, clock: newLogClock(s)}, server: s}
 		if scan.replay, err = s.old.ReplayLengths(ctx, usesCopies, scan.addRecord); err != nil {
 			return err
 		} else if scan.isFenced {
@@ -101,12 +100,8 @@ func (s *server) readHistory(ctx context.Context) error {
 	} else if isUnlisted {
 		scan.err = failure.Errorf(failure.ErrCorrupt, "its accepted losses are not listed; run `bkv repair --accept-loss` with release 0.4")
 	}
-	scan.dateLosses(s.environment.Now().Unix())
-	restoreTime, isRestored, err := s.old.FindUnrecordedRestore(ctx)
-	if s.history = scan.history; isRestored {
-		scan.losses = append(scan.losses, commitlog.Loss{UnixTime: restoreTime})
-	}
-	return err
+	s.history = scan.history
+	return nil
 }
 
 // addRecord returns false at the first fence.
@@ -115,14 +110,12 @@ func (h *historyScan) addRecord(record *oldformat.Record) bool {
 		h.unfenced = record.Before
 		return false
 	}
-	h.addLoss(oldformat.GetLossMarker(record))
+	h.markUncomparedMoves(oldformat.GetLossMarker(record))
 	outcome := record.Outcome
-	arrived := h.clock.addRecord(record, outcome == oldformat.Accepted)
+	arrived := h.clock.addRecord(record, len(h.moves))
 	if outcome == oldformat.Voided {
 		return true
 	}
-	_, latest := boundClocks(record)
-	h.dateLosses(latest)
 	for _, next := range record.Slices {
 		h.packBytes, h.tableBytes = h.packBytes+next.GetSize(), h.tableBytes+next.TableLength
 		if strings.HasPrefix(record.Author, oldformat.CopyAuthor) {
@@ -132,7 +125,7 @@ func (h *historyScan) addRecord(record *oldformat.Record) bool {
 			h.laterSlices = append(h.laterSlices, oldSlice{next, h.server})
 		}
 	}
-	origin, order := oldformat.GetOrigin(record), int64(len(h.moves)+1)
+	origin := oldformat.GetOrigin(record)
 	for _, update := range record.Updates {
 		next, earlier := holder{update.Head, oldSlice{update.Slice, h.server}}, h.refs[update.Name]
 		if len(earlier) > 0 {
@@ -142,7 +135,7 @@ func (h *historyScan) addRecord(record *oldformat.Record) bool {
 			h.otherHolders = append(h.otherHolders, next)
 			continue
 		}
-		added := &move{holder: next, arrival: arrived, name: update.Name, order: order, followsGap: origin.FollowsGap()}
+		added := &move{holder: next, arrival: arrived, name: update.Name, followsGap: origin.FollowsGap()}
 		h.moves, h.refs[update.Name] = append(h.moves, added), append(earlier, added)
 	}
 	if origin.HasComparedServers() {
@@ -151,25 +144,11 @@ func (h *historyScan) addRecord(record *oldformat.Record) bool {
 	return true
 }
 
-// addLoss adds what marker, a result of oldformat.GetLossMarker, says about pushes that the record may lack.
-func (h *historyScan) addLoss(marker string) {
-	if marker == "" {
-		return
-	}
-	restoreTime := oldformat.ParseRestoreTime(marker)
-	h.losses = append(h.losses, commitlog.Loss{UnixTime: restoreTime, HadIntactPeer: marker == oldformat.RestoreMarker})
-	// A push that has not reached the other server could not notice the loss, and so may have followed it.
+// markUncomparedMoves takes a result of oldformat.GetLossMarker. A push that has not reached the other server could not notice a loss,
+// and so may have followed it.
+func (h *historyScan) markUncomparedMoves(marker string) {
 	for ; marker == oldformat.RestoreMarker && h.server.format.Count == 2 && h.comparedCount < len(h.moves); h.comparedCount++ {
 		h.moves[h.comparedCount].followsGap = true
-	}
-}
-
-// dateLosses gives unixTime to the losses whose entries have no time.
-func (h *historyScan) dateLosses(unixTime int64) {
-	for ; h.datedLossCount < len(h.losses); h.datedLossCount++ {
-		if loss := &h.losses[h.datedLossCount]; loss.UnixTime == 0 {
-			loss.UnixTime = unixTime
-		}
 	}
 }
 

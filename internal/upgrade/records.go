@@ -35,7 +35,7 @@ func (c *converter) translateMoves(moves []*move) []commitlog.Move {
 		head := c.commits[slice.Abbreviate(next.Head)]
 		converted[index] = commitlog.Move{
 			Kind: commitlog.MoveUpgrade, Sequence: next.sequence, Order: next.order, Head: next.Head, Generation: head.generation,
-			Slice: head.link.Address, IsMirrored: len(c.servers) == 2, Author: next.author[:min(len(next.author), replica.MaxAuthorSize)],
+			Slice: head.link.Address, IsMirrored: len(c.servers) == 2, Author: next.origin.Author[:min(len(next.origin.Author), replica.MaxAuthorSize)],
 		}
 		if index > 0 && !next.followsGap {
 			converted[index].Previous = slice.Abbreviate(moves[index-1].Head)

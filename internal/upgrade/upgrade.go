@@ -228,6 +228,9 @@ func (u *upgrade) convertAfterFence(ctx context.Context, c *converter) error {
 			s.history = peer.history
 		}
 	}
+	if err := u.dateHistories(ctx); err != nil {
+		return err
+	}
 	if err := c.convertHistories(ctx); err != nil {
 		return err
 	}

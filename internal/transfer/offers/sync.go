@@ -337,7 +337,7 @@ func (s *Sync) sendOffer(ctx context.Context) bool {
 				continue
 			}
 		}
-		_, now := s.session.GetTimeBounds()
+		now := s.session.EstimateTime()
 		item := commitlog.Item{
 			Kind: commitlog.ItemOffer, ID: m.GenerateID(), Servers: s.upload.Servers, Scope: s.scope,
 			Head: s.upload.Head, Address: s.upload.Address, Rules: s.rulesDigest,

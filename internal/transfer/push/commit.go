@@ -57,11 +57,14 @@ func (a *attempt) commitOn(ctx context.Context, s *server, peerRefs []serverRef)
 // moveRef appends entries for r on s until one is accepted together with its note, or the ref has diverged.
 func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef, probes ...*replica.Probe) (err error) {
 	current := &s.refs[r.index]
-	if earliest, latest := a.session.GetTimeBounds(); a.early != nil && (!a.hasClock.Load() || latest-earliest > replica.MaxClockSkew) {
+	if a.early != nil && (!a.hasClock.Load() || s.HasImpreciseClock()) {
 		// The append that was to show the server's clock has failed.
 		if current.record, err = s.TakeBase(ctx, current.record.Ref, true); err != nil {
 			return err
 		}
+	}
+	if current.relation == isBehind && !peer.hasEntry && !backend.IsTag(r.Name) {
+		s.SettleClocks(ctx, current.record.GetMove().EarliestTime)
 	}
 	hasSentMove := false
 	record, result, err := s.MoveRef(ctx, current.record, func(record replica.Record) (_ *commitlog.Update, err error) {
@@ -91,9 +94,6 @@ func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef
 func (a *attempt) newMove(r *ref, record, peerRecord replica.Record) commitlog.Move {
 	address, move := a.sending.plan.GetSource(r.Name).Link.Address, peerRecord.GetMove()
 	if move.Head == r.Commit && move.Slice == address && move.Sequence > record.GetMove().Sequence {
-		if move.LatestTime == 0 {
-			move.LatestTime = peerRecord.ArrivalTime
-		}
 		if _, now := a.session.GetTimeBounds(); move.LatestTime == 0 {
 			move.LatestTime = max(now, move.EarliestTime)
 		}

@@ -89,7 +89,10 @@ func (r Reader) resolveDate(ctx context.Context, date backend.Date) (interval, e
 	var lastPushTimes []int64
 	if date.IsRelative() {
 		err = r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
-			if err := m.MeasureClock(ctx); !errors.Is(err, transport.ErrRejected) && !errors.Is(err, transport.ErrNoSpace) && !errors.Is(err, fs.ErrNotExist) {
+			if err := m.MeasureClock(ctx); err == nil {
+				m.SettleClocks(ctx, 0)
+				return nil
+			} else if !errors.Is(err, transport.ErrRejected) && !errors.Is(err, transport.ErrNoSpace) && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			info, err := m.Client.Stat(ctx, m.GetWitnessPath())
@@ -152,7 +155,9 @@ func searchRecord(ctx context.Context, m *replica.Member, record replica.Record,
 			return nil, err
 		}
 	}
-	result.current.tightenLatest(result.record.ArrivalTime)
+	if result.next.RunStart == result.current.RunStart {
+		result.current.BoundTime(result.next.LatestTime)
+	}
 	return result, nil
 }
 
@@ -193,7 +198,7 @@ func (r Reader) combineEstimates(ctx context.Context, estimates []*estimate, dat
 	newer, older := estimates[0], estimates[len(estimates)-1]
 	current := newer.current
 	if older.current.Head == current.Head {
-		current.tightenLatest(older.current.LatestTime)
+		current.BoundTime(older.current.LatestTime)
 		current.Sequence = max(current.Sequence, older.current.Sequence)
 	} else if !older.current.Head.IsZero() {
 		history := fetch.NewHistory(r.session, []download.Target{download.NewTarget(newer.record.Ref, current.Move)})
@@ -245,7 +250,7 @@ func (r Reader) listEarlierCandidates(ctx context.Context, estimates []*estimate
 		}
 		var heads []object.Hash
 		for index, candidate := range moves {
-			if heads = append(heads, candidate.Head); candidate.precedes(date) || (index > 0 && moves[index-1].EarliestTime <= date) {
+			if heads = append(heads, candidate.Head); candidate.precedes(date) {
 				break
 			} else if index == len(moves)-1 && index < maxCandidateCount {
 				heads = append(heads, object.Hash{})
@@ -260,10 +265,10 @@ func (r Reader) listEarlierCandidates(ctx context.Context, estimates []*estimate
 
 // findGap reports whether a move that no usable server has may have followed current by date. candidate describes its head.
 func (r Reader) findGap(estimates []*estimate, current commitlog.Move, date interval) (candidate string, hasGap bool) {
-	nextTime, isContinued := int64(math.MaxInt64), false
+	nextOrder, isContinued := int64(math.MaxInt64), false
 	for _, server := range estimates {
 		if next := server.next.Move; !next.Head.IsZero() && next.Head != current.Head {
-			candidate, nextTime = fmt.Sprintf("any commit up to %.12s", next.Head), min(nextTime, next.EarliestTime)
+			candidate, nextOrder = fmt.Sprintf("any commit up to %.12s", next.Head), min(nextOrder, next.Order)
 			// A server that had missed current has an older previous head.
 			before := server.current.Move
 			before.Sequence = current.Sequence
@@ -273,13 +278,13 @@ func (r Reader) findGap(estimates []*estimate, current commitlog.Move, date inte
 	if candidate != "" && !isContinued {
 		return candidate, true
 	}
-	return "a commit that the servers have lost", hasLossBetween(r.session.GetSnapshot().Losses, max(date.earliest+1, current.EarliestTime), nextTime)
+	return "a commit that the servers have lost", hasLossBetween(r.session.GetSnapshot().Losses, current.Order, nextOrder, date)
 }
 
 // addRecoveredHeads adds to result the recovered branches of name that fork right after the move of found. Every server had lost
 // those pushes, and the branch had moved on before a repair.
 func (r Reader) addRecoveredHeads(ctx context.Context, name string, found *estimate, date interval, result *doubt) error {
-	if found.next.Head.IsZero() || !hasLossBetween(r.session.GetSnapshot().Losses, date.earliest, math.MaxInt64) {
+	if found.next.Head.IsZero() || !hasLossBetween(r.session.GetSnapshot().Losses, 0, math.MaxInt64, interval{date.earliest, math.MaxInt64}) {
 		return nil
 	}
 	records, err := found.member.ReadRefs(ctx, backend.Patterns{backend.BranchPrefix + "recovered/*"})

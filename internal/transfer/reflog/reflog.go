@@ -39,13 +39,6 @@ type move struct {
 	isWitnessed bool
 }
 
-// tightenLatest lowers the upper bound of the time of m to unixTime, unless that is 0.
-func (m *move) tightenLatest(unixTime int64) {
-	if unixTime != 0 && (m.LatestTime == 0 || unixTime < m.LatestTime) {
-		m.LatestTime = unixTime
-	}
-}
-
 // readMoves returns the moves of one record from last backwards, up to the first for which isOldest is true. That is called with
 // the number of newer moves.
 func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last replica.Entry, isOldest func(int, *move) bool) (moves []*move, _ error) {
@@ -62,8 +55,7 @@ func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last
 			if stored.Head == entry.GetMove().Head {
 				current.entryEnds = append(current.entryEnds, entryEnd{ref, entry.Epoch, entry.End})
 			}
-			current.tightenLatest(stored.LatestTime)
-			if current.tightenLatest(entry.ArrivalTime); isOldest(len(moves)-1, current) {
+			if current.BoundTime(stored.LatestTime); isOldest(len(moves)-1, current) {
 				return moves, nil
 			}
 		}
@@ -119,14 +111,14 @@ func (r Reader) ListMoves(ctx context.Context, patterns backend.Patterns, maxCou
 		lastTimes := make([]int64, len(names))
 		for index, name := range names {
 			for _, records := range refs {
-				lastTimes[index] = max(lastTimes[index], records[name].GetMove().EarliestTime)
+				lastTimes[index] = max(lastTimes[index], getSortTime(records[name].GetMove()))
 			}
 		}
 		if slices.Sort(lastTimes); maxCount > 0 && len(names) >= maxCount {
 			minTime = lastTimes[len(names)-maxCount]
 		}
 		servers, err := r.readAllMoves(ctx, refs, func(count int, oldest *move) bool {
-			return maxCount > 0 && (count >= maxCount || oldest.EarliestTime < minTime)
+			return maxCount > 0 && (count >= maxCount || getSortTime(oldest.Move) < minTime)
 		})
 		all = nil
 		for _, name := range names {
@@ -146,7 +138,7 @@ func (r Reader) ListMoves(ctx context.Context, patterns backend.Patterns, maxCou
 		})
 		listed = append(listed, backend.Move{
 			Head: backend.Head{Name: next.name, Commit: next.Head}, Previous: next.previous, Author: next.Author,
-			Time: time.Unix(next.EarliestTime, 0), URLs: next.urls, FollowsGap: next.followsGap,
+			Time: time.Unix(next.EarliestTime+next.ClockLead, 0), URLs: next.urls, FollowsGap: next.followsGap,
 		})
 	}
 	shown := listed[:min(len(listed), cmp.Or(maxCount, len(listed)))]
@@ -171,18 +163,24 @@ func mergeMoves(lists [][]*move, losses []commitlog.Loss) (merged []*move) {
 			next.followsGap = next.Sequence > 1 || next.Kind == commitlog.MoveHealing && !isRecoveredName(next.name)
 			if index+1 < len(list) {
 				before := list[index+1]
-				next.previous, next.followsGap = before.Head, !isSuccessor(before.Move, next.Move) || hasLossBetween(losses, before.EarliestTime, next.EarliestTime)
+				next.previous, next.followsGap = before.Head, !isSuccessor(before.Move, next.Move) ||
+					next.Kind != commitlog.MoveUpgrade && hasLossBetween(losses, before.Order, next.Order, interval{0, math.MaxInt64})
 			}
 			known := moves[key{next.Head, next.Kind == commitlog.MoveHealing}]
 			if known == nil || slices.Contains(known.urls, next.urls[0]) {
 				moves[key{next.Head, next.Kind == commitlog.MoveHealing}], merged = next, append(merged, next)
 				continue
 			}
-			if known.urls = append(known.urls, next.urls...); known.followsGap && !next.followsGap {
-				known.previous, known.followsGap = next.previous, false
+			// The original push is the one without a gap, or else the earlier one.
+			isOriginal := cmp.Or(cmp.Compare(next.EarliestTime, known.EarliestTime), cmp.Compare(next.ClockLead, known.ClockLead)) < 0
+			if known.followsGap == next.followsGap {
+				known.Order = min(known.Order, next.Order)
+			} else if isOriginal = known.followsGap; isOriginal {
+				known.Order = next.Order
 			}
-			if next.EarliestTime < known.EarliestTime {
-				known.EarliestTime, known.Author = next.EarliestTime, next.Author
+			if known.urls = append(known.urls, next.urls...); isOriginal {
+				known.previous, known.followsGap = next.previous, next.followsGap
+				known.EarliestTime, known.ClockLead, known.Author = next.EarliestTime, next.ClockLead, next.Author
 			}
 		}
 	}
@@ -201,23 +199,32 @@ func isSuccessor(before, next commitlog.Move) bool {
 	return next.Kind != commitlog.MoveHealing && next.Sequence <= before.Sequence+1 && next.Previous == slice.Abbreviate(before.Head)
 }
 
-// hasLossBetween reports whether every server may have lost a push, and returned to service between the two times.
-func hasLossBetween(losses []commitlog.Loss, start, end int64) bool {
+// hasLossBetween reports whether every server may have lost a push, and returned to service between the moves with startOrder and
+// endOrder, and after date.
+func hasLossBetween(losses []commitlog.Loss, startOrder, endOrder int64, date interval) bool {
 	return slices.ContainsFunc(losses, func(loss commitlog.Loss) bool {
-		return !loss.HadIntactPeer && start <= loss.UnixTime && loss.UnixTime <= end
+		return !loss.HadIntactPeer && startOrder <= loss.Order && loss.Order < endOrder && loss.StartTime <= date.latest && date.earliest < loss.UnixTime
 	})
+}
+
+// getSortTime returns the time that Order shows if that is possible. The lower bound may come from a slow clock.
+func getSortTime(next commitlog.Move) int64 {
+	if next.Kind == commitlog.MoveUpgrade || next.Kind == commitlog.MovePush && next.EarliestTime <= next.Order/1000 && next.Order/1000 <= next.LatestTime {
+		return next.Order / 1000
+	}
+	return next.EarliestTime
 }
 
 // sortNewestFirst orders moves by time. The moves of one ref, which are adjacent and newest first, keep their order whatever the clocks show.
 func sortNewestFirst(moves []*move) []*move {
 	times, orders := make(map[*move]int64, len(moves)), make(map[*move]int64, len(moves))
 	for index, next := range moves {
-		if times[next], orders[next] = next.EarliestTime, next.Order; index > 0 && moves[index-1].name == next.name {
+		if times[next], orders[next] = getSortTime(next.Move), next.Order; index > 0 && moves[index-1].name == next.name {
 			times[next], orders[next] = min(times[next], times[moves[index-1]]), min(orders[next], orders[moves[index-1]])
 		}
 	}
 	slices.SortStableFunc(moves, func(a, b *move) int {
-		return cmp.Or(cmp.Compare(times[b], times[a]), cmp.Compare(orders[b], orders[a]))
+		return cmp.Or(cmp.Compare(times[b], times[a]), cmp.Compare(orders[b], orders[a]), cmp.Compare(b.name, a.name))
 	})
 	return moves
 }
@@ -266,7 +273,7 @@ func (r Reader) ListServerMoves(ctx context.Context, isOldest func(head backend.
 // countLosses returns backend.OrderedMove.LossCount. A push that only one server is known to have may follow a lost one, however long before the repair it was.
 func countLosses(losses []commitlog.Loss, next *move) (count int) {
 	for _, loss := range losses {
-		// The order of an upgraded move is its rank on one server.
+		// The orders of upgraded moves differ slightly between the servers.
 		if isUpgraded := next.Kind == commitlog.MoveUpgrade; (isUpgraded && next.EarliestTime >= loss.UnixTime) || (!isUpgraded && next.Order > loss.Order) {
 			count += 2
 		}

@@ -92,11 +92,12 @@ func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
 			random, serverCount := rand.New(rand.NewPCG(seed, 0)), min(2, 1+int(seed%4))
 			remote := replicatest.New(t, serverCount)
 			l, hasWrongClocks, hasOutages := newLab(t, remote), seed%3 != 0, serverCount == 2 && seed%2 == 1
+			hasWrongClient := false
 			for range 12 {
 				// One of the clocks is wrong by up to 10 hours.
 				offset, wrongIndex := time.Duration(random.IntN(21)-10)*time.Hour, random.IntN(serverCount+2)
-				if l.clockOffset = 0; hasWrongClocks && wrongIndex == serverCount {
-					l.clockOffset = offset
+				if l.clockOffset = 0; hasWrongClocks && wrongIndex == serverCount && seed%12 != 2 {
+					l.clockOffset, hasWrongClient = offset, true
 				}
 				downIndex := random.IntN(5)
 				for index, server := range remote.Servers {
@@ -110,8 +111,8 @@ func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
 			for _, server := range remote.Servers {
 				server.IsDown.Store(false)
 			}
-			// Two right clocks outvote a wrong one.
-			if count := l.countRefusals(remote.NewClone()); count > 0 && (!hasWrongClocks || (serverCount == 2 && !hasOutages)) {
+			// The client and one server outvote the other server.
+			if count := l.countRefusals(remote.NewClone()); count > 0 && (!hasWrongClocks || (serverCount == 2 && !hasOutages && !hasWrongClient)) {
 				t.Errorf("seed %d: %d dates are refused", seed, count)
 			}
 		})
@@ -192,10 +193,14 @@ func TestRelativeDateNeedsAServersClock(t *testing.T) {
 		for range 3 {
 			l.pushCommit()
 		}
-		reader.Config.Environment.Now = func() time.Time { return time.Now().Add(24 * time.Hour) }
+		remote.Servers[0].ClockOffset.Store(int64(24 * time.Hour))
 		date := backend.Date{Text: "90 minutes ago", Resolve: func(now time.Time) time.Time { return now.Add(-90 * time.Minute) }}
 		if head, err := reflog.NewReader(reader.Open()).FindHeadAtDate(t.Context(), mainRef, date); head != l.heads[0] {
 			t.Errorf("the head is %.8s, with error %v", head, err)
+		}
+		reader.Config.Environment.Now = func() time.Time { return time.Now().Add(48 * time.Hour) }
+		if _, err := reflog.NewReader(reader.Open()).FindHeadAtDate(t.Context(), mainRef, date); !errors.Is(err, bkv.ErrInvalid) {
+			t.Errorf("with a wrong clock, the error is %v", err)
 		}
 		for _, server := range remote.Servers {
 			server.SetHook(func(request transport.Request, apply func(transport.Request) (transport.Reply, error)) (transport.Reply, error) {

@@ -68,7 +68,7 @@ func (r Reporter) ListBranchStatuses(ctx context.Context) (statuses []backend.Br
 				}
 			}
 			byDigest[commitlog.GetRefID(name).Digest.String()] = &backend.BranchStatus{
-				Head: backend.Head{Name: name, Commit: last.Head}, Author: last.Author, Time: time.Unix(last.EarliestTime, 0),
+				Head: backend.Head{Name: name, Commit: last.Head}, Author: last.Author, Time: time.Unix(last.EarliestTime+last.ClockLead, 0),
 			}
 		}
 		// Both servers get each heartbeat, so the second is read only for those that the first has missed.
