@@ -54,8 +54,8 @@ func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOlde
 	var reflogs []backend.ServerMoves
 	var partialErr error
 	err = r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
-		if reflogs, err = session.ListServerMoves(ctx, func(head backend.Head, generation int64) bool {
-			return isOldest(convertMove(backend.OrderedMove{Head: head}), generation)
+		if reflogs, err = session.ListServerMoves(ctx, func(head backend.Head, generation int64, hasLoss bool) bool {
+			return isOldest(convertMove(backend.OrderedMove{Head: head}), generation, hasLoss)
 		}); err == nil {
 			partialErr = session.CheckReadComplete()
 		}

@@ -11,16 +11,19 @@ import (
 // Session.CheckReadComplete.
 type HistoryReader interface {
 	// ListMoves returns the moves of the selected refs, newest first. A push that both servers have is one move. Unless maxCount
-	// is 0, the moves after that many may be incomplete, and each ref then has at least one.
+	// is 0, the moves after that many may be incomplete, and each ref that patterns names has at least one.
 	ListMoves(ctx context.Context, patterns Patterns, maxCount int) ([]Move, error)
 	// ListServerMoves returns what each of Config.URLs has recorded about all refs, for the search of the ref that had a commit first.
-	// Unless a server has lost data, it may omit the moves of a ref before the last for which isOldest is true. isOldest may be nil,
-	// and is called concurrently with the head of a move and its generation.
-	ListServerMoves(ctx context.Context, isOldest func(head Head, generation int64) bool) ([]ServerMoves, error)
+	// It may omit the moves of a ref before the last for which isOldest, which may be nil, is true. After a loss, no move then has a
+	// LossCount of 0.
+	ListServerMoves(ctx context.Context, isOldest IsOldestFunc) ([]ServerMoves, error)
 	// FindHeadAtDate returns the head that the branch name had at date, or zero if it did not exist. If the servers' records leave
 	// that in doubt, it fails with failure.ErrInvalid and names the candidates.
 	FindHeadAtDate(ctx context.Context, name string, date Date) (object.Hash, error)
 }
+
+// IsOldestFunc is called concurrently with the head of a move, its generation, and whether a server has ever lost data.
+type IsOldestFunc func(head Head, generation int64, hasLoss bool) bool
 
 // Move is an accepted change of a branch, or the creation of a tag.
 type Move struct {

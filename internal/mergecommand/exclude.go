@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
@@ -142,29 +143,57 @@ type exclusionChecker struct {
 	Exclusion
 	// acceptedHeads are the commits whose ancestors are not checked.
 	acceptedHeads []Hash
-	// records caches the online results of Remotes.ReadRecords, by the remote's name. They have every move from minGenerations on.
-	records        map[string][]ServerRecord
-	minGenerations map[string]int64
+	// records caches the online results of Remotes.ReadRecords, by the remote's name.
+	records map[string]cachedRecords
+}
+
+// cachedRecords is a result of readRecords for commits.
+type cachedRecords struct {
+	servers       []ServerRecord
+	commits       map[Hash]bool
+	omitsAccepted bool
 }
 
 // newExclusionChecker ignores the zero hashes in acceptedHeads.
 func (m *Merger) newExclusionChecker(exclusion Exclusion, acceptedHeads ...Hash) *exclusionChecker {
-	return &exclusionChecker{m, exclusion, slices.DeleteFunc(acceptedHeads, Hash.IsZero), map[string][]ServerRecord{}, map[string]int64{}}
+	return &exclusionChecker{m, exclusion, slices.DeleteFunc(acceptedHeads, Hash.IsZero), map[string]cachedRecords{}}
 }
 
-// readRecords returns at least the moves from minGeneration on, and those of each excluded branch from its fetched head on.
-func (c *exclusionChecker) readRecords(ctx context.Context, remote string, excluded []repo.Ref, minGeneration int64) (_ []ServerRecord, err error) {
-	if _, isRead := c.records[remote]; !isRead || minGeneration < c.minGenerations[remote] {
-		c.minGenerations[remote] = minGeneration
-		c.records[remote], err = c.Remotes.ReadRecords(ctx, remote, func(move Move, generation int64) bool {
-			if name := remote + "/" + move.Branch; generation >= minGeneration || !c.matchesName(name) && !hasBranch(excluded, name) {
-				return generation < minGeneration
-			}
-			fetched, _, _ := c.Store.GetRef(tracking.GetPrefix(remote) + move.Branch) // after a failure, the whole record is read
-			return move.Commit == fetched
-		})
+// readRecords returns at least the moves that contain one of commits, and those of each excluded branch from its fetched head on.
+// After a loss it returns all moves, unless mayOmitAccepted permits it to stop at an accepted head: no earlier one adds a commit.
+func (c *exclusionChecker) readRecords(ctx context.Context, remote string, excluded []repo.Ref, commits []Hash, mayOmitAccepted bool) ([]ServerRecord, error) {
+	cached, isRead := c.records[remote]
+	if isRead && (mayOmitAccepted || !cached.omitsAccepted) && !slices.ContainsFunc(commits, func(commit Hash) bool { return !cached.commits[commit] }) {
+		return cached.servers, nil
 	}
-	return c.records[remote], err
+	var omitsAccepted atomic.Bool
+	lacksCommits := c.newOwnerFilter(ctx, commits)
+	servers, err := c.Remotes.ReadRecords(ctx, remote, func(move Move, generation int64, hasLoss bool) bool {
+		if hasLoss {
+			isAccepted := mayOmitAccepted && c.Graph.Contains(move.Commit)
+			if isAccepted {
+				isAccepted, _ = c.Graph.IsAncestorOfAny(ctx, move.Commit, c.acceptedHeads) // after a failure, more is read
+			}
+			omitsAccepted.CompareAndSwap(false, isAccepted)
+			return isAccepted
+		} else if !lacksCommits(move, generation) {
+			return false
+		} else if name := remote + "/" + move.Branch; !c.matchesName(name) && !hasBranch(excluded, name) {
+			return true
+		}
+		fetched, _, _ := c.Store.GetRef(tracking.GetPrefix(remote) + move.Branch) // after a failure, the whole record is read
+		isFetched := move.Commit == fetched
+		if !isFetched && c.Graph.Contains(move.Commit) && !fetched.IsZero() {
+			isFetched, _ = c.Graph.IsAncestor(ctx, move.Commit, fetched)
+		}
+		return isFetched
+	})
+	cached = cachedRecords{servers, map[Hash]bool{}, omitsAccepted.Load()}
+	for _, commit := range commits {
+		cached.commits[commit] = true
+	}
+	c.records[remote] = cached
+	return servers, err
 }
 
 // findIndirectMerges returns an entry for each excluded head that has commits in a kept head. If there is none, it
@@ -218,7 +247,7 @@ func (c *exclusionChecker) listOwnedCommits(ctx context.Context, head repo.Ref, 
 		return nil, err
 	}
 	branch := parseBranch(head.Name)
-	records, err := c.readRecords(ctx, branch.remote, excluded, c.findMinGeneration(ctx, shared))
+	records, err := c.readRecords(ctx, branch.remote, excluded, shared, false)
 	if err != nil {
 		return nil, err
 	}

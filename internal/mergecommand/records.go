@@ -23,9 +23,9 @@ type Remotes interface {
 	ReadRecords(ctx context.Context, remote string, isOldest IsOldestFunc) ([]ServerRecord, error)
 }
 
-// IsOldestFunc reports whether no earlier move of a ref is needed, unless a server has lost data. generation is that of move.Commit.
-// It is called concurrently.
-type IsOldestFunc func(move Move, generation int64) bool
+// IsOldestFunc reports whether no earlier move of a ref is needed. generation is that of move.Commit, and hasLoss is set if a
+// server has ever lost data. It is called concurrently.
+type IsOldestFunc func(move Move, generation int64, hasLoss bool) bool
 
 // findMinGeneration returns a generation below which no head contains one of commits.
 func (m *Merger) findMinGeneration(ctx context.Context, commits []Hash) int64 {
@@ -175,19 +175,40 @@ func (m *Merger) findOwners(ctx context.Context, records []ServerRecord, commits
 	return owners, nil
 }
 
-// addFirstMoves adds to firstMoves the earliest moves of record whose heads contain each of commits. A tag counts only without a branch.
-func (m *Merger) addFirstMoves(ctx context.Context, firstMoves map[Hash][]Move, record ServerRecord, commits []Hash) error {
-	// A head contains one of commits only if it contains one of roots, which have no parent among them.
-	var roots []Hash
+// listRoots returns those of commits, which lists parents first, that have no parent among them. A head contains one of commits only
+// if it contains one of those.
+func (m *Merger) listRoots(ctx context.Context, commits []Hash) (roots []Hash, _ error) {
 	isListed := map[Hash]bool{}
 	for _, hash := range commits {
 		commit, err := m.LoadCommit(ctx, hash)
 		if err != nil && !errors.Is(err, object.ErrMissing) { // an accepted loss
-			return err
+			return nil, err
 		}
 		if isListed[hash] = true; !slices.ContainsFunc(commit.Parents, func(parent Hash) bool { return isListed[parent] }) {
 			roots = append(roots, hash)
 		}
+	}
+	return roots, nil
+}
+
+// newOwnerFilter returns the test for a move that contains none of commits. Without a loss, no earlier move of its ref does either.
+func (m *Merger) newOwnerFilter(ctx context.Context, commits []Hash) func(move Move, generation int64) bool {
+	minGeneration := m.findMinGeneration(ctx, commits)
+	roots, rootsErr := m.listRoots(ctx, commits)
+	return func(move Move, generation int64) bool {
+		if generation < minGeneration || rootsErr != nil || !m.Graph.Contains(move.Commit) {
+			return generation < minGeneration
+		}
+		hasRoot, err := m.containsAny(ctx, move.Commit, roots)
+		return !hasRoot && err == nil // findOwners meets any error again
+	}
+}
+
+// addFirstMoves adds to firstMoves the earliest moves of record whose heads contain each of commits. A tag counts only without a branch.
+func (m *Merger) addFirstMoves(ctx context.Context, firstMoves map[Hash][]Move, record ServerRecord, commits []Hash) error {
+	roots, err := m.listRoots(ctx, commits)
+	if err != nil {
+		return err
 	}
 	found := map[Hash][]Move{}
 	for _, move := range record.Moves {

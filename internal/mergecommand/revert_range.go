@@ -81,8 +81,10 @@ func (m *Merger) checkRevertedRange(ctx context.Context, picked pickedChange, en
 // checkRemote checks the range against the records of remote, and adds the commits that those have to isPushed. isDecided is set if
 // one branch other than the current one has pushed them.
 func (c *rangeChecker) checkRemote(ctx context.Context, remote string, isPushed map[Hash]bool) (isDecided bool, _ error) {
-	minGeneration := c.findMinGeneration(ctx, c.commits)
-	records, err := c.Remotes.ReadRecords(ctx, remote, func(_ Move, generation int64) bool { return generation < minGeneration })
+	lacksCommits := c.newOwnerFilter(ctx, c.commits)
+	records, err := c.Remotes.ReadRecords(ctx, remote, func(move Move, generation int64, hasLoss bool) bool {
+		return !hasLoss && lacksCommits(move, generation)
+	})
 	for _, record := range records {
 		err = cmp.Or(err, record.ReadErr)
 	}

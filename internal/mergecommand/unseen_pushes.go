@@ -48,9 +48,12 @@ func (c *exclusionChecker) findUnseenPushes(ctx context.Context, kept, excluded 
 			continue
 		}
 		indirectMerges, err := c.checkRemote(ctx, remote, records, kept, excluded, isAdded)
-		if err == nil && len(indirectMerges) > 0 {
-			if records, err = c.readRecords(ctx, remote, excluded, math.MaxInt64); err == nil {
-				indirectMerges, err = c.checkRemote(ctx, remote, records, kept, excluded, isAdded)
+		// So do the records without the accepted heads.
+		for _, mayOmitAccepted := range []bool{true, false} {
+			if err == nil && len(indirectMerges) > 0 {
+				if records, err = c.readRecords(ctx, remote, excluded, nil, mayOmitAccepted); err == nil {
+					indirectMerges, err = c.checkRemote(ctx, remote, records, kept, excluded, isAdded)
+				}
 			}
 		}
 		if err != nil || len(indirectMerges) > 0 {

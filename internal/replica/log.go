@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -117,6 +118,24 @@ func (m *Member) readToEnd(ctx context.Context, path string, offset, size int64)
 	for length := max(size-offset, 0) + tailReadSize; ; length *= 2 {
 		if extent, err := m.ReadExtent(ctx, path, offset, length); err != nil || int64(len(extent.Data)) < length {
 			return extent, err
+		}
+	}
+}
+
+// IterateLastEntries yields the accepted entries of ref from the end of its record, newest first. It checks and caches nothing, and so
+// reads less than ReadRecord and IterateEntries. It yields an error last.
+func (m *Member) IterateLastEntries(ctx context.Context, ref commitlog.RefID) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		replies, err := m.RunBatch(ctx, 0, newOptionalStat(m.GetRecordPath(ref)))
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		end := Entry{Update: commitlog.Update{Name: "end"}, Start: replies[0].Info.Size}
+		for entry, err := range m.iterateEntries(ctx, ref, end, 2*typicalPushSize) {
+			if (err != nil || entry.Start < end.Start) && !yield(entry, err) {
+				return
+			}
 		}
 	}
 }

@@ -250,7 +250,8 @@ func (h *history) setTimes(ctx context.Context, now int64) error {
 			if index == 0 || h.moves[index].arrival != h.moves[index-1].arrival {
 				order = max(order+1, 1000*h.moves[index].earliest)
 			}
-			h.moves[index].order, h.moves[index].hasServerTime = order, c.samples[h.moves[index].sampleIndex].hasServerTime
+			sample := c.samples[h.moves[index].sampleIndex]
+			h.moves[index].order, h.moves[index].hasServerTime = order, sample.hasServerTime && !sample.isInferred
 		}
 	}
 	return nil

@@ -79,6 +79,8 @@ func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
 		for index := range f.URLs {
 			writers = append(writers, newRecordWriter(f, index))
 		}
+		// Nothing stored here shows the error of an entry that states only its client's time. Release 0.4 trusts it too.
+		var uncheckable [][2]int64
 		now := time.Now().Add(-12 * time.Hour)
 		for index := 0; index < 12 || index == 12 && isSurvivor; index, now = index+1, now.Add(time.Hour) {
 			clientTime, isAnnotated, downIndex := now.Unix(), true, -1
@@ -87,6 +89,9 @@ func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
 				if len(writers) == 2 && random.IntN(4) == 0 {
 					downIndex = random.IntN(2)
 				}
+			}
+			if !isAnnotated {
+				uncheckable = append(uncheckable, [2]int64{min(clientTime, now.Unix()), max(clientTime, now.Unix())})
 			}
 			peers := []oldformat.Position{writers[len(writers)-1].replay.Position, writers[0].replay.Position}
 			for serverIndex, w := range writers {
@@ -116,7 +121,8 @@ func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
 		reader := f.OpenClone(true)
 		for date, expected := range heads {
 			head, err := reader.Resolve(t.Context(), "main@{"+date.UTC().Format(time.RFC3339)+"}")
-			if head != expected && (err == nil || !isFaulty) {
+			isUncheckable := slices.ContainsFunc(uncheckable, func(times [2]int64) bool { return times[0] <= date.Unix() && date.Unix() < times[1] })
+			if head != expected && (err == nil && !isUncheckable || !isFaulty) {
 				t.Errorf("seed %d: main at %s is %.8s (%v), expected %.8s", seed, date, head, err, expected)
 			}
 		}

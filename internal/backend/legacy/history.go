@@ -27,7 +27,7 @@ func (s *Session) ListMoves(ctx context.Context, patterns backend.Patterns, _ in
 }
 
 // ListServerMoves implements backend.HistoryReader.
-func (s *Session) ListServerMoves(ctx context.Context, _ func(backend.Head, int64) bool) (servers []backend.ServerMoves, err error) {
+func (s *Session) ListServerMoves(ctx context.Context, _ backend.IsOldestFunc) (servers []backend.ServerMoves, err error) {
 	reflogs, err := fetch.ListMovesByServer(ctx, s.Servers, backend.Patterns{backend.BranchPrefix + "*", backend.TagPrefix + "*"})
 	for index, reflog := range reflogs {
 		server := backend.ServerMoves{IsUsable: s.Servers.Members[index].GetError() == nil, LossCount: reflog.LossCount}

@@ -41,23 +41,31 @@ type estimate struct {
 
 // FindHeadAtDate implements backend.HistoryReader.
 func (r Reader) FindHeadAtDate(ctx context.Context, name string, date backend.Date) (head object.Hash, _ error) {
-	err := r.readRefs(ctx, backend.Patterns{name}, func(ctx context.Context, refs replica.Refs) error {
+	err := r.session.RunOperation(ctx, func(ctx context.Context) error {
+		refs, err := r.readRefs(ctx, backend.Patterns{name})
+		if err != nil {
+			return err
+		}
 		bounds, err := r.resolveDate(ctx, date)
 		if err != nil {
 			return err
 		}
-		var estimates sync.Map
-		if err := r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
-			found, err := searchRecord(ctx, m, refs[m][name], bounds.latest)
-			estimates.Store(m, found)
-			return err
-		}); err != nil {
-			return err
-		}
+		// The second search starts at the result of the first.
 		var usable []*estimate
+		var hint commitlog.Move
 		for _, m := range r.session.ListUsable() {
-			found, _ := estimates.Load(m)
-			usable = append(usable, found.(*estimate))
+			var found *estimate
+			if err := r.session.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) (err error) {
+				found, err = searchRecord(ctx, m, refs[m][name], bounds.latest, hint.Sequence)
+				return err
+			}); err != nil {
+				return err
+			} else if m.GetError() == nil {
+				usable, hint = append(usable, found), found.next.Move
+			}
+		}
+		if len(usable) == 0 {
+			return r.session.GetFailure(ctx)
 		}
 		var doubt doubt
 		if head, doubt, err = r.combineEstimates(ctx, usable, bounds); err == nil {
@@ -118,8 +126,9 @@ func (r Reader) resolveDate(ctx context.Context, date backend.Date) (interval, e
 	return interval{date.Resolve(time.Unix(earliest, 0)).Unix(), date.Resolve(time.Unix(latest, 0)).Unix()}, err
 }
 
-// searchRecord searches each run of ascending times for the last move whose time may precede date.
-func searchRecord(ctx context.Context, m *replica.Member, record replica.Record, date int64) (*estimate, error) {
+// searchRecord searches each run of ascending times for the last move whose time may precede date. The move with nextSequence,
+// unless that is 0, probably follows it.
+func searchRecord(ctx context.Context, m *replica.Member, record replica.Record, date, nextSequence int64) (*estimate, error) {
 	result := &estimate{member: m, record: replica.Record{Ref: record.Ref}}
 	// findMove returns the last move up to the entry last whose key is at most limit, with its entry, and the move after it.
 	findMove := func(last replica.Entry, getKey func(commitlog.Move) int64, limit int64) (found replica.Entry, next commitlog.Move, _ error) {
@@ -129,7 +138,17 @@ func searchRecord(ctx context.Context, m *replica.Member, record replica.Record,
 		}
 		return found, append(slices.Clip(following.Moves), next)[0], err
 	}
-	for last := record.Entry; last.Name != ""; {
+	last := record.Entry
+	if nextSequence > last.GetMove().RunStart {
+		// Sequences are evenly spaced, so their search takes few steps.
+		hinted, _, err := m.SearchEntries(ctx, record.Ref, last, func(entry replica.Entry) int64 { return entry.Moves[0].Sequence }, nextSequence)
+		if err != nil {
+			return nil, err
+		} else if hinted.GetMove().EarliestTime > date && hinted.GetMove().RunStart == last.GetMove().RunStart {
+			last = hinted
+		}
+	}
+	for last.Name != "" {
 		runStart := min(last.GetMove().RunStart, last.GetMove().Sequence)
 		if result.record.Name == "" || last.GetMove().EarliestTime > date {
 			found, next, err := findMove(last, func(candidate commitlog.Move) int64 {

@@ -4,11 +4,13 @@ package reflog
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"math"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
@@ -41,8 +43,12 @@ type move struct {
 
 // readMoves returns the moves of one record from last backwards, up to the first for which isOldest is true. That is called with
 // the number of newer moves.
-func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last replica.Entry, isOldest func(int, *move) bool) (moves []*move, _ error) {
-	for entry, err := range m.IterateEntries(ctx, ref, last) {
+func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last replica.Entry, isOldest func(int, *move) bool) ([]*move, error) {
+	return collectMoves(m, ref, m.IterateEntries(ctx, ref, last), isOldest)
+}
+
+func collectMoves(m *replica.Member, ref commitlog.RefID, entries iter.Seq2[replica.Entry, error], isOldest func(int, *move) bool) (moves []*move, _ error) {
+	for entry, err := range entries {
 		if err != nil {
 			return nil, err
 		}
@@ -63,18 +69,13 @@ func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last
 	return moves, nil
 }
 
-// readRefs runs an operation that passes the selected records to read, and then checks the servers for losses.
-func (r Reader) readRefs(ctx context.Context, patterns backend.Patterns, read func(context.Context, replica.Refs) error) error {
-	return r.session.RunOperation(ctx, func(ctx context.Context) error {
-		refs, err := r.session.ReadRefs(ctx, patterns)
-		if err == nil {
-			err = r.session.CheckLosses(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		return read(ctx, refs)
-	})
+// readRefs returns the selected records, after a check of the servers for losses.
+func (r Reader) readRefs(ctx context.Context, patterns backend.Patterns) (replica.Refs, error) {
+	refs, err := r.session.ReadRefs(ctx, patterns)
+	if err == nil {
+		err = r.session.CheckLosses(ctx)
+	}
+	return refs, err
 }
 
 // refMoves has the moves of each ref by name, newest first.
@@ -103,34 +104,49 @@ func (r Reader) readAllMoves(ctx context.Context, refs replica.Refs, isOldest fu
 	return servers, err
 }
 
-// ListMoves implements backend.HistoryReader. With maxCount, it reads no record further back than the last move of that many refs.
+// readListedMoves is readAllMoves for patterns. With maxCount, it reads no record further back than the last move of that many refs.
+func (r Reader) readListedMoves(ctx context.Context, patterns backend.Patterns, maxCount int) (map[*replica.Member]refMoves, error) {
+	refs, err := r.readRefs(ctx, patterns)
+	if err != nil {
+		return nil, err
+	}
+	names, minTime := refs.ListNames(), int64(math.MinInt64)
+	lastTimes := make([]int64, len(names))
+	for index, name := range names {
+		for _, records := range refs {
+			lastTimes[index] = max(lastTimes[index], getSortTime(records[name].GetMove()))
+		}
+	}
+	if slices.Sort(lastTimes); maxCount > 0 && len(names) >= maxCount {
+		minTime = lastTimes[len(names)-maxCount]
+	}
+	return r.readAllMoves(ctx, refs, func(count int, oldest *move) bool {
+		return maxCount > 0 && (count >= maxCount || getSortTime(oldest.Move) < minTime)
+	})
+}
+
+// ListMoves implements backend.HistoryReader.
 func (r Reader) ListMoves(ctx context.Context, patterns backend.Patterns, maxCount int) (listed []backend.Move, _ error) {
-	var all []*move
-	if err := r.readRefs(ctx, patterns, func(ctx context.Context, refs replica.Refs) error {
-		names, minTime := refs.ListNames(), int64(math.MinInt64)
-		lastTimes := make([]int64, len(names))
-		for index, name := range names {
-			for _, records := range refs {
-				lastTimes[index] = max(lastTimes[index], getSortTime(records[name].GetMove()))
-			}
+	var servers map[*replica.Member]refMoves
+	if err := r.session.RunOperation(ctx, func(ctx context.Context) (err error) {
+		if servers = nil; maxCount > 0 && maxCount <= maxRecentCount && slices.Equal(patterns, backend.Patterns{"*"}) {
+			servers, err = r.readRecentMoves(ctx, maxCount)
 		}
-		if slices.Sort(lastTimes); maxCount > 0 && len(names) >= maxCount {
-			minTime = lastTimes[len(names)-maxCount]
-		}
-		servers, err := r.readAllMoves(ctx, refs, func(count int, oldest *move) bool {
-			return maxCount > 0 && (count >= maxCount || getSortTime(oldest.Move) < minTime)
-		})
-		all = nil
-		for _, name := range names {
-			var lists [][]*move
-			for _, m := range r.session.ListUsable() {
-				lists = append(lists, servers[m][name])
-			}
-			all = append(all, mergeMoves(lists, r.session.GetSnapshot().Losses)...)
+		if servers == nil && err == nil {
+			servers, err = r.readListedMoves(ctx, patterns, maxCount)
 		}
 		return err
 	}); err != nil {
 		return nil, err
+	}
+	lists, all := map[string][][]*move{}, []*move(nil)
+	for _, m := range r.session.ListUsable() {
+		for name, moves := range servers[m] {
+			lists[name] = append(lists[name], moves)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(lists)) {
+		all = append(all, mergeMoves(lists[name], r.session.GetSnapshot().Losses)...)
 	}
 	for _, next := range sortNewestFirst(all) {
 		slices.SortFunc(next.urls, func(a, b string) int {
@@ -230,14 +246,21 @@ func sortNewestFirst(moves []*move) []*move {
 }
 
 // ListServerMoves implements backend.HistoryReader.
-func (r Reader) ListServerMoves(ctx context.Context, isOldest func(head backend.Head, generation int64) bool) ([]backend.ServerMoves, error) {
+func (r Reader) ListServerMoves(ctx context.Context, isOldest backend.IsOldestFunc) ([]backend.ServerMoves, error) {
 	var servers map[*replica.Member]refMoves
-	if err := r.readRefs(ctx, backend.Patterns{"*"}, func(ctx context.Context, refs replica.Refs) (err error) {
-		mayOmit := isOldest != nil && len(r.session.GetSnapshot().Losses) == 0
+	if err := r.session.RunOperation(ctx, func(ctx context.Context) error {
+		refs, err := r.readRefs(ctx, backend.Patterns{"*"})
+		if err != nil {
+			return err
+		}
+		var hasOmitted atomic.Bool
+		hasLoss := len(r.session.GetSnapshot().Losses) > 0
 		servers, err = r.readAllMoves(ctx, refs, func(_ int, oldest *move) bool {
-			return mayOmit && isOldest(backend.Head{Name: oldest.name, Commit: oldest.Head}, oldest.Generation)
+			isLast := isOldest != nil && isOldest(backend.Head{Name: oldest.name, Commit: oldest.Head}, oldest.Generation, hasLoss)
+			hasOmitted.CompareAndSwap(false, isLast)
+			return isLast
 		})
-		if err == nil && len(r.session.GetSnapshot().Losses) > 0 {
+		if err == nil && hasLoss && !hasOmitted.Load() {
 			err = r.markWitnessed(ctx, servers)
 		}
 		return err

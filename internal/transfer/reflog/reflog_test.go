@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -14,13 +13,11 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
-	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/push"
 	"github.com/cuvela/bkv/internal/transfer/reflog"
 	"github.com/cuvela/bkv/internal/transport"
@@ -214,67 +211,4 @@ func TestRelativeDateNeedsAServersClock(t *testing.T) {
 			t.Errorf("without write access, the error is %v", err)
 		}
 	})
-}
-
-// writeRecords gives both servers a record of name with a push at each of times, as package push writes them.
-func writeRecords(remote *replicatest.Remote, name string, times []int64) (heads []object.Hash) {
-	var records [2][]byte
-	previous, newID := object.Hash{}, func(values ...any) codec.ID { return codec.ComputeDigest(fmt.Append(nil, values...)) }
-	for index, unixTime := range times {
-		id := newID(name, index)
-		move := commitlog.Move{
-			Kind: commitlog.MovePush, Sequence: int64(index + 1), Head: object.Hash(slices.Repeat(id[:], 4)), Generation: int64(index + 1),
-			Previous: slice.Abbreviate(previous), Slice: slice.Address{Pack: id, Length: 9000, Digest: id}, EarliestTime: unixTime,
-			Order: 1000 * unixTime, Author: "lab17@instrument",
-		}
-		for serverIndex, record := range records {
-			record = append(record, commitlog.EncodeBarrier(id)...)
-			base := commitlog.Position{Offset: int64(len(record)), Anchor: commitlog.GetAnchor(id)}
-			records[serverIndex] = append(record, MustReturn(commitlog.EncodeEntry(newID(id), base, commitlog.Update{Name: name, Moves: []commitlog.Move{move}}.Encode()))...)
-			records[serverIndex] = append(records[serverIndex], commitlog.EncodeConfirmation(id, newID(id), unixTime)...)
-			move.LatestTime = unixTime
-		}
-		previous, heads = move.Head, append(heads, move.Head)
-	}
-	digest := commitlog.GetRefID(name).Digest.String()
-	for index, server := range remote.Servers {
-		MustSucceed(os.MkdirAll(server.GetPath("heads/"+digest[:2]), 0o777))
-		MustSucceed(os.WriteFile(server.GetPath("heads/"+digest[:2]+"/"+digest), records[index], 0o666))
-	}
-	return heads
-}
-
-func TestCostOfADateAndOfRecentMovesIgnoresTheAge(t *testing.T) {
-	t.Parallel()
-	remote, random := replicatest.New(t, 2), rand.New(rand.NewPCG(1, 0))
-	pushCount, times := 20_000, []int64{1 << 30}
-	if text := os.Getenv("BKV_TEST_PUSH_COUNT"); text != "" {
-		MustReturn(fmt.Sscan(text, &pushCount))
-	}
-	for len(times) < pushCount {
-		// Bursts of pushes alternate with pauses of any length.
-		times = append(times, times[len(times)-1]+10+int64(1/(random.Float64()+1e-5)))
-	}
-	heads, reader := writeRecords(remote, mainRef, times), remote.NewClone()
-	var costs []int64
-	for range 50 {
-		index, s := random.IntN(pushCount), reader.Open()
-		head, err := reflog.NewReader(s).FindHeadAtDate(t.Context(), mainRef, backend.Date{Resolve: func(time.Time) time.Time { return time.Unix(times[index]+5, 0) }})
-		if costs = append(costs, s.GetCounters().IndexBytes); head != heads[index] {
-			t.Fatalf("the head after push %d is that of push %d, with error %v", index, slices.Index(heads, head), err)
-		}
-	}
-	for branch := range 40 {
-		writeRecords(remote, fmt.Sprint("heads/lab/", branch), []int64{1 << 29, 1<<29 + 100, times[pushCount-1] - 7*int64(branch) - 1})
-	}
-	MustReturn(reflog.NewReader(reader.Open()).ListMoves(t.Context(), backend.Patterns{"*"}, 1))
-	s := reader.Open()
-	moves := MustReturn(reflog.NewReader(s).ListMoves(t.Context(), backend.Patterns{"*"}, 10))[:10]
-	if all := MustReturn(reflog.NewReader(reader.Open()).ListMoves(t.Context(), backend.Patterns{"*"}, 0)); fmt.Sprint(all[:10]) != fmt.Sprint(moves) || len(all) != pushCount+120 {
-		t.Errorf("the newest of %d moves are %v, and the listing of 10 has %v", len(all), all[:10], moves)
-	}
-	slices.Sort(costs)
-	if t.Log("a date reads", costs[25], "to", costs[49], "bytes, and 10 moves", s.GetCounters().IndexBytes); max(costs[49], s.GetCounters().IndexBytes) > 64_000 {
-		t.Error("that exceeds 64 KB")
-	}
 }

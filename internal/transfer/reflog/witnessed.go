@@ -2,8 +2,6 @@ package reflog
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -28,12 +26,8 @@ type entryEnd struct {
 func (r Reader) markWitnessed(ctx context.Context, servers map[*replica.Member]refMoves) error {
 	members := r.session.GetSnapshot().Members
 	return r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
-		info, err := m.Client.Stat(ctx, m.GetWitnessPath())
-		var extent commitlog.Extent
-		if err == nil {
-			extent, err = m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-maxWitnessReadSize), min(info.Size, maxWitnessReadSize))
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		extent, err := readTail(ctx, m, m.GetWitnessPath(), maxWitnessReadSize)
+		if err != nil {
 			return err
 		}
 		isWitnessed := map[entryEnd]bool{}
