@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
@@ -24,6 +26,8 @@ type recordWriter struct {
 	token  codec.ID
 	// hasMissedPush is set from an outage until the next entry.
 	hasMissedPush bool
+	// lacksReceipts makes the entries those of releases 0.2 and 0.3.
+	lacksReceipts bool
 }
 
 func newRecordWriter(f fixture, index int) *recordWriter {
@@ -49,6 +53,9 @@ func appendPosition(buffer []byte, p oldformat.Position) []byte {
 func (w *recordWriter) appendPush(index int, serverTime, clientTime int64, peer oldformat.Position, isAnnotated bool) {
 	var nonce, push codec.ID
 	binary.BigEndian.PutUint64(nonce[:], uint64(index+1)<<32|1<<17|1<<1)
+	if w.lacksReceipts {
+		nonce[len(nonce)-1] |= 1
+	}
 	bits := uint64(serverTime-clientTime+0x1_5555_5555)<<4 | 1<<3
 	if peer.Offset == 0 {
 		bits |= uint64(oldformat.FlagSingleCopy)
@@ -65,7 +72,9 @@ func (w *recordWriter) appendPush(index int, serverTime, clientTime int64, peer 
 	payload = codec.AppendBytes(codec.AppendInt(append(payload, push[:]...), clientTime), "lab@machine")
 	payload = codec.AppendBytes(append(update.Slice.Append(append(payload, 0, 1)), 1), update.Name)
 	w.appendEntry(slices.Concat(payload, w.token[:], update.Head[:], []byte{1}))
-	w.appendEntry(append([]byte{byte(oldformat.KindBarrier)}, oldformat.ListReceiptNonces(nonce, oldformat.ReceiptPrompt)[0][:]...))
+	if !w.lacksReceipts {
+		w.appendEntry(append([]byte{byte(oldformat.KindBarrier)}, oldformat.ListReceiptNonces(nonce, oldformat.ReceiptPrompt)[0][:]...))
+	}
 	w.token, w.hasMissedPush = nonce, false
 }
 
@@ -127,4 +136,41 @@ func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
 			}
 		}
 	}
+}
+
+// upgradeWithoutReceipts upgrades a single server with a push of release 0.3 at each of times, and returns a reader and the heads.
+func upgradeWithoutReceipts(t *testing.T, times ...time.Time) (*bkv.Repository, []bkv.Hash) {
+	f := openFixture(t, "long-1")
+	w := newRecordWriter(f, 0)
+	w.lacksReceipts = true
+	for index, sentAt := range times {
+		w.appendPush(index, sentAt.Unix(), sentAt.Unix(), oldformat.Position{}, true)
+	}
+	MustSucceed(os.WriteFile(filepath.Join(f.Roots[0], oldformat.LengthsPath), w.data, 0o666))
+	MustSucceed(os.RemoveAll(filepath.Join(f.Roots[0], "buckets")))
+	f.completeUpgrade()
+	return f.OpenClone(true), f.Heads
+}
+
+func formatRevision(date time.Time) string { return "main@{" + date.UTC().Format(time.RFC3339) + "}" }
+
+func TestEntriesWithoutReceiptsKeepTheirDates(t *testing.T) {
+	t.Parallel()
+	start := time.Now().Add(-time.Hour)
+	reader, heads := upgradeWithoutReceipts(t, start, start.Add(time.Minute), start.Add(2*time.Minute))
+	for index, head := range heads[:3] {
+		ExpectRevision(t, reader, formatRevision(start.Add(time.Duration(index)*time.Minute+7*time.Second)), head)
+	}
+}
+
+// The second entry arrives 14 s after its time, and has the bytes of a prompt one.
+func TestKnownIssueDelayOfAnEarlierReleaseGivesAWrongHead(t *testing.T) {
+	t.Parallel()
+	sentAt := time.Now().Add(-time.Hour)
+	reader, heads := upgradeWithoutReceipts(t, sentAt.Add(-time.Hour), sentAt)
+	var failure error
+	if head, _ := reader.Resolve(t.Context(), formatRevision(sentAt.Add(7*time.Second))); head == heads[1] {
+		failure = errors.New("the date gives a head that no server had yet")
+	}
+	knownissue.ExpectFailure(t, "H1", "no server had yet", failure)
 }
