@@ -40,8 +40,10 @@ const (
 func (h *Healer) GetNeed(ctx context.Context) backend.MaintenanceNeed {
 	s := h.session
 	usable := s.ListUsable()
-	if len(usable) == 0 {
-		return backend.MaintenanceNeed{IsDue: h.canReturnBoth()}
+	// A full server saves no push, and a rollback may free its space.
+	isFull := slices.ContainsFunc(s.Members, func(m *replica.Member) bool { return errors.Is(m.GetError(), transport.ErrNoSpace) })
+	if len(usable) == 0 || isFull {
+		return backend.MaintenanceNeed{IsDue: isFull || h.canReturnBoth()}
 	}
 	first, peer := usable[0], usable[0].GetPeer()
 	isDue := s.MergedOfferCount.Swap(0) >= pushesPerStep || s.GetCounters().DataBytes >= largePushSize || (peer != nil && canReturn(peer))
@@ -358,12 +360,14 @@ func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete, mayWai
 		count, err = t.sweepNotes(ctx, m)
 		next.Notes, next.NotesPause = now, getPause()
 	}
+	isFull := false
 	if err == nil && next != previous {
-		if err = m.RestoreReserve(ctx); err == nil || errors.Is(err, transport.ErrNoSpace) {
+		err = m.RestoreReserve(ctx)
+		if isFull = errors.Is(err, transport.ErrNoSpace); err == nil || isFull {
 			err = errors.Join(m.RestoreFormat(ctx), writeDerivedFile(ctx, m, sweepsFileName, next))
 		}
 	}
-	if err != nil {
+	if err != nil || isFull { // The index would take the space of the reserve, which `remote gc` needs.
 		return err
 	}
 	hasMore, err := indexer.Update(ctx, t.Session, m, indexer.Options{Duration: t.duration, ListsRecords: isComplete, Verifies: t.request.Mode == backend.RepairFull})

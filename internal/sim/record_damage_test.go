@@ -127,3 +127,24 @@ func TestRepairedServerStaysInServiceWithoutItsDerivedFiles(t *testing.T) {
 		w.runCommand(w.addClient(), "clone, verify", verifyRemote)
 	})
 }
+
+// A paused earlier release, or a backup from during the upgrade, can bring back an old format file beside the store directory.
+func TestMaintenanceReplacesAnOldOrCorruptFormatFile(t *testing.T) {
+	for _, content := range []string{`{"bkv_format":1}`, `{"bkv_format":2}`, "\x00"} {
+		for serverCount := 1; serverCount <= 2; serverCount++ {
+			runOnFormat3(t, serverCount, func(w *world, lab *client) {
+				w.runUntilIdle()
+				expected := w.servers[0].disk.getData(formatPath)
+				for _, s := range w.servers {
+					s.recordLoss()
+					s.disk[formatPath], s.hasLostData = (&file{data: []byte(content)}).copyFile(), false
+				}
+				w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+				w.runCommand(lab, "maintain", runCompleteUpkeep)
+				for _, s := range w.servers {
+					w.require(bytes.Equal(s.disk.getData(formatPath), expected), "server%d has the format file %q", s.index, s.disk.getData(formatPath))
+				}
+			})
+		}
+	}
+}

@@ -116,7 +116,8 @@ func TestRepairByANewCloneRestoresAPushAfterALateLock(t *testing.T) {
 		w.deliverRequest(lock, delivery{})
 		w.expireLocks()
 		epoch := s.getStoreView().getSnapshot().Members[1].Epoch
-		w.runCommand(w.addClient(), "repair", runRepair(bkv.RepairOptions{}))
+		w.admitsEachRestore = false // the operator does not know of the restore
+		w.runCommand(w.addClient(), "repair", repairRemote(false))
 		w.require(s.getStoreView().getSnapshot().Members[1].Epoch != epoch, "the repair started no epoch")
 		w.requireServed(s, saved)
 	})

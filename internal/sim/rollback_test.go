@@ -164,20 +164,24 @@ func TestHalfFinishedRollbackCausesNoWarningOfCorruption(t *testing.T) {
 func TestRollbackWorksOnAFullDisk(t *testing.T) {
 	for _, isTorn := range []bool{false, true} {
 		runOnFormat3(t, 1, func(w *world, lab *client) {
-			s, other, freeSpace := w.servers[0], w.addClone(false), runUpkeepStep
+			s, other := w.servers[0], w.addClone(false)
 			if isTorn {
 				w.tearPush(lab, 200)
 			} else {
 				p := w.startPush(w.addClone(false), 100)
 				w.holdRequest(p, isCommitAppend)
 				w.killProcess(p)
-				freeSpace = collectGarbage
+				w.sizes.Reserve = 4000 // for the small files of a step, and the snapshots and fences of a collection
+				s.disk[s.getStorePath("reserve")] = (&file{data: make([]byte, w.sizes.Reserve)}).copyFile()
 			}
 			w.expireLocks()
 			s.capacity = s.disk.getUsedBytes()
 			err := w.waitForExit(w.startPush(other, 1)).err
 			w.require(err == nil || errors.Is(err, transport.ErrNoSpace), "the push ended with %v", err)
-			w.runCommand(other, "free space", freeSpace)
+			if w.runUntilIdle(); !isTorn {
+				w.require(s.getStoreView().readFile("buckets/catalog") == nil, "a step has used the reserve for the index")
+				w.runCommand(other, "remote gc", collectGarbage)
+			}
 			w.runCommand(other, "push", pushBranch)
 			w.runCommand(other, "maintain", runCompleteUpkeep)
 			w.require(len(s.getStoreView().readFile("reserve")) > 0, "the reserve was not written again")

@@ -57,8 +57,12 @@ func (s *server) listTableCopies(address slice.Address) [][]byte {
 	return [][]byte{table, index[offset:][:len(table)]}
 }
 
-// recordLoss precedes a test's changes of the files of s, and tells the auditor of them.
-func (s *server) recordLoss() { s.replaceDisk(s.disk, 0) }
+// recordLoss precedes a test's changes of the files of s, and tells the auditor of them. Such damage is no restore, so its repair needs
+// no admission.
+func (s *server) recordLoss() {
+	s.world.admitsEachRestore = false
+	s.replaceDisk(s.disk, 0)
+}
 
 // truncateSlice cuts the data file at the start of the slice at address.
 func (s *server) truncateSlice(address slice.Address) {
