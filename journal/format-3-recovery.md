@@ -3,7 +3,7 @@
 ## Problem
 
 The simulation found members that returned to service with a dangling move, in 0.5% of its loss schedules. Format 3 also needed more of the operator than 0.4, and its syncs gave up behind
-a holder of the copy lease. [Porting the old tests](ported-tests/membership-and-restores.md) then failed 34 of about 125 at first. About half of those were faults of the product.
+a holder of the copy lease. [Porting the old tests](ported-tests/membership-and-restores.md) then failed 34 of about 140 at first. About half of those were faults of the product.
 
 ## Decisions
 

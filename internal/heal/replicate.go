@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 )
 
 // movesPerSecond sizes the windows of a bounded step, so that a typical link completes one.
@@ -75,6 +76,15 @@ func (t *task) settleDivergence(ctx context.Context, m *replica.Member, c *catch
 	yields, peerYields := isStale(m) && !isStale(peer), isStale(peer) && !isStale(m)
 	if ref.IsTag && yields == peerYields {
 		yields, peerYields = m.GetIndex() == 0, m.GetIndex() == 1
+	}
+	// A repair has returned an emptied tag to its commit.
+	isReturnedBy := func(move, next commitlog.Move) bool {
+		return backend.Head{Name: own.Name, Commit: move.Head}.IsEmptiedTag() && next.Kind == commitlog.MoveHealing && next.Previous == slice.Abbreviate(move.Head)
+	}
+	if isReturnedBy(ownMove, otherMove) {
+		return c.SetHead(ctx, own.Name, ownMove.Head, ref, otherMove)
+	} else if isReturnedBy(otherMove, ownMove) {
+		return nil
 	}
 	keep := func(move commitlog.Move) error {
 		if c.Absent.HasSlice(move.Slice) {

@@ -301,6 +301,7 @@ func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) er
 		return err
 	}
 	heads := slices.Concat(t.request.Tracked, t.request.SavedHeads, t.listSeenHeads(), listed[0], listed[1])
+	heads = slices.DeleteFunc(heads, backend.Head.IsEmptiedTag)
 	lost, err := t.selectLost(ctx, members, slices.Compact(slices.SortedFunc(slices.Values(heads), backend.Head.Compare)))
 	if err != nil || len(lost)+len(listed[0])+len(listed[1]) == 0 {
 		return err
@@ -407,6 +408,9 @@ func (t *task) containsHead(ctx context.Context, m *replica.Member, head backend
 		if isForward = move.Kind != commitlog.MoveHealing; !isForward || ref.IsTag || move.Generation <= generation {
 			break
 		}
+	}
+	if (backend.Head{Name: head.Name, Commit: last.Head}).IsEmptiedTag() {
+		return false, nil // A recovered/ branch does not return the tag to its commit.
 	}
 	recovered, err := m.ReadRecord(ctx, commitlog.GetRefID(backend.GetRecoveredName(head)))
 	if err != nil || recovered.Name != "" || last.Head.IsZero() || ref.IsTag {

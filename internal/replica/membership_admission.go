@@ -16,7 +16,8 @@ import (
 func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Member, _ error) {
 	next := s.GetSnapshot()
 	for _, m := range s.Members {
-		isReadmissible := isExplicit && m.GetDirectory() != ""
+		// A notice shows that a replacement may have the only copy of later pushes.
+		isReadmissible := isExplicit && m.GetDirectory() != "" && (!m.hasRetirementNotice() || len(s.ListUsable()) > 0)
 		if err := m.GetError(); m.HasFailed() || (errors.Is(err, ErrRetired) && !isReadmissible) {
 			return nil, err
 		} else if m.GetIndex() < 0 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -80,6 +81,36 @@ func TestEachCloneRestoresWhatItSavedAfterBothServersWereLost(t *testing.T) {
 	expectRepair(t, early, bkv.RepairOptions{}, nil)
 	expectRepair(t, late, bkv.RepairOptions{Quick: true}, nil)
 	servers.ExpectIntact(late)
+}
+
+func TestSingleServerStaysOutOfServiceUntilItsHeadsAreRestoredOrDiscarded(t *testing.T) {
+	servers := startWithSmallPacks(t, 1)
+	ctx, lab := t.Context(), servers.PushHistory("old")
+	backup := servers.BackUp(0)
+	other := servers.CloneFrom()
+	saved := CommitRandomValues(t, other, "saved", 2, 100)
+	ExpectPush(t, other, bkv.PushSaved, nil)
+	operator := servers.CloneLazily()
+	servers.ReplaceDisk(0, backup)
+
+	if result := expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt); len(result.Problems) != 1 || result.Problems[0].Object != saved {
+		t.Errorf("problems = %v, expected the head %s", result.Problems, saved)
+	}
+	if _, err := lab.ListRemote(ctx, ""); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Errorf("listing gave %v, expected ErrCorrupt", err)
+	}
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	MustReturn(operator.Fetch(ctx, bkv.FetchOptions{}))
+	CommitRandomValues(t, lab, "diverging", 1, 10)
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+
+	// The clone that has the head keeps it as a branch, and can then merge it.
+	expectRepair(t, other, bkv.RepairOptions{}, nil)
+	if head := MustReturn(servers.CloneFrom().Resolve(ctx, fmt.Sprintf("origin/recovered/main-%.8s", saved))); head != saved {
+		t.Errorf("the recovered branch is at %s, expected %s", head, saved)
+	}
+	MustReturn(other.Sync(ctx, bkv.SyncOptions{}))
+	servers.ExpectIntact(other)
 }
 
 func TestLossOnBothServersIsAcceptedByOneCommand(t *testing.T) {
@@ -208,6 +239,64 @@ func TestLateScrubCursorDoesNotReportAnAcceptedLossAgain(t *testing.T) {
 	}
 }
 
+// emptyTag saves the tag release from the returned clone, and accepts its loss in another. With isRestored the servers lose
+// the whole push, and otherwise one value.
+func emptyTag(t *testing.T, servers *Remote, isRestored bool) (lab *bkv.Repository, commit bkv.Hash) {
+	lab = servers.CloneFrom()
+	pushVersions(t, lab, "first")
+	restoreBackups := servers.TakeBackups()
+	commit = pushVersions(t, lab, "tagged")["tagged"]
+	MustReturn(lab.CreateTag(t.Context(), "release", commit.String()))
+	MustReturn(lab.Push(t.Context(), bkv.PushOptions{Tags: true}))
+	operator := servers.CloneLazily()
+	if indexes := []int{0, 1}[:len(servers.URLs)]; isRestored {
+		restoreBackups(indexes...)
+	} else {
+		corruptVersion(servers, "tagged", indexes...)
+	}
+	expectRepair(t, reopenClone(servers, operator), bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectValuesOnEachServer(servers, "release", nil)
+	return reopenClone(servers, lab), commit
+}
+
+func TestRepairReturnsAnEmptiedTagToItsCommit(t *testing.T) {
+	t.Parallel()
+	for _, options := range []struct{ isRestored, fetchesFirst bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", options), func(t *testing.T) {
+			forEachServerCount(t, func(t *testing.T, servers *Remote) {
+				lab, commit := emptyTag(t, servers, options.isRestored)
+				reader := servers.CloneFrom()
+				emptied := MustReturn(reader.Resolve(t.Context(), "release"))
+				if options.fetchesFirst {
+					MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+				}
+				expectRepair(t, lab, bkv.RepairOptions{}, nil)
+				expectRepair(t, reader, bkv.RepairOptions{}, nil) // it has the emptied tag
+				MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
+				ExpectRevision(t, reader, "release", commit)
+				if slices.Contains(slices.Collect(maps.Values(servers.ReadHeads(0))), emptied) {
+					t.Error("a recovered branch has the commit without keys")
+				}
+				expectIdleRepair(servers)
+				expectValuesOnEachServer(servers, "release", ReadAllValues(t, lab, commit.String()))
+			})
+		})
+	}
+}
+
+func TestFetchFromAnotherRepositoryLeavesAnEmptiedTag(t *testing.T) {
+	ctx, servers, otherServers := t.Context(), startWithSmallPacks(t, 1), newRemote(t, 1)
+	emptyTag(t, servers, false)
+	reader, writer := servers.CloneFrom(), otherServers.CloneFrom()
+	emptied := MustReturn(reader.Resolve(ctx, "release"))
+	MustReturn(writer.CreateTag(ctx, "release", commitVersions(t, writer, "foreign").String()))
+	MustReturn(writer.Push(ctx, bkv.PushOptions{Tags: true}))
+
+	MustSucceed(reader.AddRemote(ctx, "other", otherServers.URLs...))
+	MustReturn(reader.Fetch(ctx, bkv.FetchOptions{Remote: "other"}))
+	ExpectRevision(t, reader, "release", emptied)
+}
+
 func TestFetchReturnsAnEmptiedTagAfterARestore(t *testing.T) {
 	ctx, servers := t.Context(), startWithSmallPacks(t, 1)
 	lab := servers.CloneFrom()
@@ -239,6 +328,45 @@ func backUpLengthRecords(servers *Remote) (restoreBackups func()) {
 			MustSucceed(errors.Join(os.RemoveAll(packs), os.Rename(servers.GlobFiles(index, "store-*/packs")[0], packs)))
 			restoreDisk(servers, index, backup)
 		}
+	}
+}
+
+func TestRepairFindsARetainedPushWhoseSliceTheCloneHasForgotten(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		serverCount                     int
+		hasLaterPush, hasAbortedAppends bool
+	}{{1, false, false}, {2, true, false}, {2, false, false}, {1, true, true}, {1, false, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			servers := startRemote(t, test.serverCount)
+			SaveNewCommit(t, servers.CloneFrom(), "first")
+			restoreBackups := backUpLengthRecords(servers)
+			pushVersions(t, servers.CloneFrom(), "second", "third")
+			lab, packs := servers.CloneLazily(), []string(nil)
+			for index := range servers.Roots {
+				packs = append(packs, servers.BackUp(index))
+			}
+			if test.hasLaterPush {
+				SaveNewCommit(t, lab, "later")
+			}
+			expected := ReadAllValues(t, servers.CloneFrom(), "main")
+			for index, backup := range packs {
+				servers.ReplaceDisk(index, backup)
+			}
+			restoreBackups()
+			if test.hasAbortedAppends {
+				editFiles(servers, 0, "packs/*.data", func(data []byte) []byte { return append(data, data[:100]...) })
+			}
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+			lab = reopenClone(servers, lab)
+			if _, err := lab.Fetch(t.Context(), bkv.FetchOptions{}); err == nil && servers.ReadHeads(0)["heads/main"] != MustReturn(lab.Resolve(t.Context(), "main")) {
+				t.Fatal("the fetch has succeeded, expected it to report or restore the lost head")
+			}
+
+			expectRepair(t, lab, bkv.RepairOptions{}, nil)
+			expectValuesOnEachServer(servers, "main", expected)
+			servers.ExpectIntact(lab)
+		})
 	}
 }
 

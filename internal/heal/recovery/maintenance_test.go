@@ -478,7 +478,7 @@ func TestMaintenanceListsAnOlderMoveWithoutItsSlice(t *testing.T) {
 	}
 }
 
-func TestMissingPackDirectoryIsALoss(t *testing.T) {
+func TestMaintenanceHealsAServerWithoutItsPackDirectory(t *testing.T) {
 	servers := startRemote(t, 2)
 	lab := servers.CloneFrom()
 	servers.Servers[1].IsDown.Store(true)
