@@ -53,7 +53,7 @@ func (s *Session) discover(ctx context.Context) error {
 	}
 	for _, m := range unknown {
 		if err := m.GetError(); errors.Is(err, errOtherRemote) && m.GetDirectory() == "" {
-			return err // the URL has never been that of a member
+			return failure.Errorf(failure.ErrInvalid, "%s", err.Error()) // the URL has never been that of a member
 		}
 	}
 	if first, last := s.Members[0], s.Members[len(s.Members)-1]; len(unknown) == 1 && first != last && first.GetDirectory() == last.GetDirectory() &&
