@@ -63,6 +63,5 @@ A test counts the bytes that are read from a store of 11 MB: 91 KB for one short
 ## Open
 
 - A failed mirrored lookup costs several requests for each slice, as in that benchmark.
-- A branch that moves back gets no `recovered/` branch for the intact values of its lost head.
-- `verify` checks a delta's checksum and base, and does not decode it. It keeps about 20 bytes in memory for each push, and 80 for each delta.
+- `verify` keeps about 20 bytes in memory for each push, and 80 for each delta.
 - Temporary files are removed only over SFTP and on local paths. `min-free-space` does not exist.

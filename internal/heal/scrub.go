@@ -120,7 +120,7 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 		budget.spent.Add(byteCount)
 		return !isExpired() && budget.getRemaining() > 0, writeDerivedFile(ctx, m, scrubFileName, &progress)
 	}
-	continues := true
+	continues, lastHashEnd := true, progress.LastHashEnd
 	if progress.NextDirectory != "" {
 		continues, err = t.compareListings(ctx, m, &progress, finishBatch)
 	}
@@ -134,6 +134,9 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 				return replica.Corruption{URL: m.URL, Address: address}
 			}), nil)
 		}
+	}
+	if err == nil && t.duration == 0 && !progress.LastHashEnd.Equal(lastHashEnd) { // A bounded step cannot tell which slices no move reaches.
+		err = t.settleUnreached(ctx, m)
 	}
 	t.hasMore.CompareAndSwap(false, err == nil && (progress.IsHashing || progress.NextDirectory != "") && budget.getRemaining() > 0)
 	return err

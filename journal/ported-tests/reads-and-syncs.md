@@ -41,7 +41,7 @@ Their `TestMain` selects format 3. [format-3-reads.md](../format-3-reads.md#what
 | `branchsync` `RacedSyncWaitsOnceForAServerWhoseWritesHang` | the same name | The rival pushes at the first append, and the sync must have merged it. The old hook on `format` matched nothing. |
 | `tracking` `PullStoresTheCorruptionOfEitherServer` | the same name | The corrupt header is that in the data file, as a fetch reads no index file. |
 | `tracking` `CorruptionOfARefusedUploadIsNoLoss` | the same name | Unchanged. New: its author's sync then saves intact values. |
-| `tracking` `FetchInALazyCloneEndsTheReportOfADiscardedCorruptHead` | the same name | The commit is corrupt too, since a lost value alone discards no head. |
+| `tracking` `FetchInALazyCloneEndsTheReportOfADiscardedCorruptHead` | the same name | Unchanged. |
 | `tracking` `ServerStateOfTheFirstReleaseIsEvidenceForItsOwnURLOnly` | `StateOfAServerIsEvidenceForItsOwnURLOnly` | The same script with the state of format 3. |
 | `tracking` `PushWithoutTheSecondPositionRaisesNoAlarm`, `CloneHasASavedTagThatTheSecondServerHasLost` | the same names | The lost appends are the confirmation and the witness. The old hook matched nothing on format 3. |
 | `tracking` `FetchRestoresALostPushAtomically`, `LazyFetchRestoresTheCompleteHeadsAtomically` | `FetchRestoresEveryRefOfALostPush`, `LazyFetchRestoresTheCompleteHeads` | Without the check of a single entry. |

@@ -110,6 +110,9 @@ func TestAcceptedLossLeavesEveryIntactCommitReachable(t *testing.T) {
 			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
 			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil) // It may still restore discarded commits.
 			expectIdleRepair(servers)
+			if seed%2 == 1 { // The damaged packs are then gone.
+				MustReturn(createEmptyClone(servers).CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{}))
+			}
 			if len(servers.URLs) == 2 && random.IntN(2) == 0 {
 				servers.ReplaceDisk(random.IntN(2), "")
 				ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)

@@ -2,10 +2,12 @@ package losstest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -13,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectwalk"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/value"
 )
 
@@ -121,20 +124,28 @@ func TestPushReplacesAnInheritedLostTreeNode(t *testing.T) {
 	expectValueAfterReplacements(t, servers, "main", GetTestKey("archive", 1000), "new")
 }
 
-// The slice's table names the value behind the lost root node, so the push can restore that node without hiding a loss.
-func TestPushOnALostTreeNodeThatHidesAListedValueRestoresTheNode(t *testing.T) {
+// expectPushOnLostNode syncs a commit that replaces a lost root node, behind which a value is lost too. With losesTable nothing lists that
+// value, so the new commit would fail the closure check.
+func expectPushOnLostNode(t *testing.T, losesTable bool) {
 	ctx, servers := t.Context(), startRemote(t, 2)
 	commits := pushVersions(t, servers.CloneFrom(), "first", "incomplete")
-	lab := servers.CloneLazily()
+	lab, address := servers.CloneLazily(), readLastMove(servers, 0, "heads/main").Slice
 	MustSucceed(SwitchTo(ctx, lab, "lab"))
 	commit := CommitKey(t, lab, "later", "value")
 	pushVersions(t, servers.CloneFrom(), "other")
 	corruptVersion(servers, "incomplete", 0, 1)
 	corruptObject(servers, MustReturn(object.ReadCommit(ctx, GetStore(lab), commits["incomplete"])).Tree, 0, 1)
+	for index := 0; losesTable && index < 2; index++ {
+		corruptSlice(servers, index, address, address.Length-slice.TrailerSize-1)
+	}
 	acceptLoss(servers)
 	lab = reopenClone(servers, lab)
-	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
-	expectValueAfterReplacements(t, servers, "origin/lab", "later", "value")
+	if _, err := lab.Sync(ctx, bkv.SyncOptions{}); !losesTable {
+		MustSucceed(err)
+		expectValueAfterReplacements(t, servers, "origin/lab", "later", "value")
+	} else if !errors.Is(err, bkv.ErrCorrupt) || !strings.Contains(err.Error(), "cherry-pick") {
+		t.Fatalf("Sync = %v, expected ErrCorrupt with advice", err)
+	}
 
 	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
 	MustSucceed(SwitchTo(ctx, lab, "again", "origin/main"))
@@ -143,6 +154,12 @@ func TestPushOnALostTreeNodeThatHidesAListedValueRestoresTheNode(t *testing.T) {
 	MustReturn(lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 	expectValueAfterReplacements(t, servers, "origin/again", "later", "value")
+}
+
+func TestPushOnALostTreeNodeThatHidesALostValueIsRefused(t *testing.T) { expectPushOnLostNode(t, true) }
+
+func TestPushOnALostTreeNodeThatHidesAListedValueRestoresTheNode(t *testing.T) {
+	expectPushOnLostNode(t, false)
 }
 
 func TestLazyCloneWithALostChunkListReplacesItsValue(t *testing.T) {

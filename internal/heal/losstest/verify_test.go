@@ -99,7 +99,7 @@ func TestRemoteIsVerifiedInACloneWhoseCommitsAreCorrupt(t *testing.T) {
 	}
 }
 
-func TestVerifyReportsACorruptObjectOfARefusedPushUntilARepair(t *testing.T) {
+func expectCorruptRefusedPushUntilHealed(t *testing.T, heal func(*bkv.Repository)) {
 	t.Parallel()
 	servers := newRemote(t, 1)
 	other := servers.CloneFrom()
@@ -115,10 +115,20 @@ func TestVerifyReportsACorruptObjectOfARefusedPushUntilARepair(t *testing.T) {
 	if !errors.Is(err, bkv.ErrCorrupt) || len(result.Problems) != 1 || result.Problems[0].Object != record.Hash {
 		t.Fatalf("verify = %v with problems %v, expected one for object %s", err, result.Problems, record.Hash)
 	}
-	ExpectRepair(t, other, bkv.RepairOptions{}, nil)
+	heal(other)
 	servers.ExpectIntact(other)
 	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 	servers.ExpectIntact(lab)
+}
+
+func TestVerifyReportsACorruptObjectOfARefusedPushUntilARepair(t *testing.T) {
+	expectCorruptRefusedPushUntilHealed(t, func(clone *bkv.Repository) { ExpectRepair(t, clone, bkv.RepairOptions{}, nil) })
+}
+
+func TestVerifyReportsACorruptObjectOfARefusedPushUntilACompleteScrub(t *testing.T) {
+	expectCorruptRefusedPushUntilHealed(t, func(clone *bkv.Repository) {
+		MustReturn(clone.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+	})
 }
 
 // Only its push has shown the head to this clone, and no fetch.

@@ -1,0 +1,53 @@
+# Losses on every server in format 3
+
+[The specification](../docs/format/remote-3.md#slices-without-an-intact-copy) has the rules, and `internal/heal/salvage*.go` the code.
+
+## Problem
+
+The first `--accept-loss` of format 3 moved a branch only if its head commit was lost, and then to an earlier *push*. It dropped the intact commits of that push, the other
+side of a lost merge, and the intact objects behind a lost tree node. Release 0.4 keeps all of these, with a head selector, a commit inventory and a rebuild of each upload.
+[The ported tests](ported-tests/losses-and-verification.md) were the measure: 103 of 128 passed with the first version of the design below.
+
+## Decisions
+
+| question | options | choice and reason |
+|---|---|---|
+| What is restored? | whole commits, parents first, as in 0.4; single objects | Objects. A substitute needs no closure of its own, so one repair in each clone suffices, in any order. Four alternating commits of two lazy clones took three repairs in 0.4, and take two. |
+| Which commits get a `recovered/` branch? | three searches, for merges, gaps and lost headers, as in 0.4; one rule | One rule: every usable commit that no ref reaches through readable commits. It gives the branches of 0.4 in every ported test. |
+| What does a healing move reach? | the new head's closure; all that the last move reached | All. No acceptance then lets `remote gc` free an object that a later restoration needs. |
+| Does a head with a lost value move back? | no, as `absent` lists the value; yes, as in 0.4 | Yes. Otherwise a read of that key fails on the branch until someone writes it again. |
+| Where are other copies found? | the downloader's search; the tables of the slices that the check has not met | The tables. The search repeats for each lost object: 1,010 lost pushes took 34 s with it and 11 s without, setup included. It remains for the bases of deltas. |
+| How does the second server follow? | its own salvage; a copy of the first one's moves | A copy, so both have one address, and the reflog has one move. It runs its own only for refs that the first lacks. |
+| How do clones learn of a move backwards? | the collection count; new epochs | New epochs, without a loss in the snapshot. A clone compares all of its heads only after an epoch, and a loss would make `revert` doubt the owner of every commit. |
+| Is a corrupt upload that no move reaches a problem? | no; yes; unless it has zeros | Unless it has zeros. A power loss zeroes an unacknowledged append, which would fail `verify` on an intact remote. A full repair or a complete scrub ends the report. |
+| Does every full repair check the closure? | yes; on evidence | On evidence, since the check reads the store again: a lost slice, a dangling head, a lost object in the clone, or this clone's `verify`. |
+
+## Costs
+
+A local pair with 1,002 pushes on 201 branches, 10.7 MB on each server, and nearly every value a delta. One run each.
+
+| command | seconds | read requests | bytes read |
+|---|---|---|---|
+| `verify` | 0.3 | 4,460 | 46 MB |
+| `repair` | 0.6 | 17,899 | 29 MB |
+| `repair --accept-loss` of a value that every branch inherits | 1.9 | 34,776 | 56 MB |
+
+`verify` reads each delta and its bases a second time to decode them, which doubles its bytes in this worst case. A salvage moves one ref at a time, at several round trips each.
+
+## Faults that the ported tests found
+
+- `verify` expected the heads that only a push had seen, and `repair` did not restore them. Both now use one list.
+- No fetch closed a gap whose commit had been restored, so a merge stayed refused for ever.
+- A sync without a new commit did not send a lost value that had been written again.
+- A quick repair exited 0 while the scrub listed lost slices.
+- A single server whose last entry was zeroed never returned to service: the note of that entry flagged it again.
+- One server of a pair, named alone, served an old head behind a bad sector.
+- A scrub with a rejected read repeated its step without end, and its findings did not reach `status`. A finding ended with `set-url`.
+- A new branch on a replaced slice sent its whole history again, and failed in a lazy clone that lacked a lost value.
+- My own first version scanned the records of a slice without a header, and published a corrupt record that decoded to another commit. Only a table now proves a commit.
+
+## Open
+
+- UG21, UG22 and ZS1 are as in 0.4. All three are refusals.
+- Intact commits behind a lost head stay unreachable if the slice's table is lost in the data file and the index file on both servers.
+- A missing object in intact slices, which only a faulty writer causes, is restored only by a repair in a clone whose `verify` has found it.
