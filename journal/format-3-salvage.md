@@ -50,4 +50,4 @@ A local pair with 1,002 pushes on 201 branches, 10.7 MB on each server, and near
 
 - UG21, UG22 and ZS1 are as in 0.4. All three are refusals.
 - Intact commits behind a lost head stay unreachable if the slice's table is lost in the data file and the index file on both servers.
-- A missing object in intact slices, which only a faulty writer causes, is restored only by a repair in a clone whose `verify` has found it.
+- A missing object in intact slices, which only a faulty writer causes, is restored only by a repair in a clone whose `verify` has found it, or with `--accept-loss`.

@@ -131,10 +131,10 @@ func (t *task) getClosureFileName(m *replica.Member) string {
 	return t.getLocalFileName(fmt.Sprint("closure", m.GetIndex()))
 }
 
-// needsClosureCheck reports whether m, whose slices are intact, may gain from one: a verification has found a missing object, the clone
-// has an object whose loss was accepted, or a head is in none of the slices.
+// needsClosureCheck reports whether m, whose slices are intact, may gain from one: the operator or a verification expects a missing object,
+// the clone has an object whose loss was accepted, or a head is in none of the slices.
 func (t *task) needsClosureCheck(ctx context.Context, m *replica.Member, c *catchup.Copier) (bool, error) {
-	if t.isClosureCheckRequested(m) {
+	if t.request.AcceptsLoss || t.isClosureCheckRequested(m) {
 		return true, nil
 	}
 	for _, entry := range c.Absent.ListEntries() {

@@ -179,7 +179,7 @@ func (c *serverCheck) report() {
 	hasUnexplainedGap := false
 	for _, next := range c.gaps {
 		hasUnexplainedGap = hasUnexplainedGap || !isReported[next.hash] && !c.absent.HasValue(next.hash)
-		reportObject("", next.hash, fmt.Sprintf("commit %.12s needs object %s, which the server lacks; run `bkv repair`", next.commit, next.hash))
+		reportObject("", next.hash, fmt.Sprintf("commit %.12s needs object %s, which the server lacks; run `bkv repair` in this clone", next.commit, next.hash))
 	}
 	c.requestClosureCheck(c.member, hasUnexplainedGap)
 }

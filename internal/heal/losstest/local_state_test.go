@@ -24,6 +24,8 @@ func TestKnownIssueCorruptListOfAcceptedLossesFailsAMerge(t *testing.T) {
 	CommitKey(t, follower, "note", "text")
 	_, err := follower.Merge(t.Context(), []string{"side"}, bkv.MergeOptions{})
 	knownissue.ExpectFailure(t, "ZS1", "fails its checksum", err)
+	MustReturn(follower.Fetch(t.Context(), bkv.FetchOptions{}))
+	MustReturn(follower.Merge(t.Context(), []string{"side"}, bkv.MergeOptions{}))
 	MustSucceed(os.Remove(path))
 	MustReturn(reopenClone(servers, follower).Sync(t.Context(), bkv.SyncOptions{}))
 }

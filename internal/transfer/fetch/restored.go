@@ -18,14 +18,16 @@ func (r *reading) downloadRestored(ctx context.Context) {
 	if losses == nil || (!wasRepaired && losses.IsEmpty()) || !r.IsEveryServerUsable() {
 		return
 	}
-	heads, id := r.listHeads(r.ListUsable(), r.refs.ListNames()), r.GetSnapshot().ID
+	heads := r.listHeads(r.ListUsable(), r.refs.ListNames())
+	// With the count, a clone whose list is corrupt or deleted reads it again.
+	encodeState := func() []byte { return fmt.Append(nil, r.GetSnapshot().ID, " ", losses.CountEntries()) }
 	fileName := fmt.Sprint("checked-losses-", codec.ComputeDigest([]byte(r.Config.Name)))
-	if checked, _ := r.Config.Files.ReadFile(fileName); bytes.Equal(checked, id[:]) && !slices.ContainsFunc(getHashes(heads), losses.IsGap) {
+	if checked, _ := r.Config.Files.ReadFile(fileName); bytes.Equal(checked, encodeState()) && !slices.ContainsFunc(getHashes(heads), losses.IsGap) {
 		return
 	}
 	if err := download.NewDownloader(r.Session, r.Config.Local.Store, download.Options{Heads: heads, IsQuiet: true}).DownloadRestored(ctx); err != nil {
 		r.Members[0].Warnf("cannot look for restored copies of the accepted losses: %v", err)
 	} else {
-		_ = r.Config.Files.WriteFile(fileName, id[:], false) // The next fetch then looks again.
+		_ = r.Config.Files.WriteFile(fileName, encodeState(), false) // The next fetch then looks again.
 	}
 }
