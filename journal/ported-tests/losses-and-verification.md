@@ -1,10 +1,10 @@
 # Ported tests: corruption, verification and accepted losses
 
-Names omit the prefix `Test`. Every new test is in `internal/heal/losstest`, unless its row names another package. Of 147 tests, 90 are ported, 41 changed or replaced, and 16 dropped.
+Names omit the prefix `Test`. Every new test is in `internal/heal/losstest`, unless its row names another package. Of 147 tests, 89 are ported, 42 changed or replaced, and 16 dropped.
 [format-3-salvage.md](../format-3-salvage.md) lists the faults that the port has found.
 
 All now run on local directories instead of HTTP. `corruptObject` fails if it finds no record. A corrupt header or table is also removed from the pack's index file.
-`ExpectRepair` admits a disk that the test has replaced.
+`expectRepair` admits a disk that the test has replaced.
 
 ## Ported with the same fault, limits and assertions
 
@@ -15,7 +15,7 @@ All now run on local directories instead of HTTP. `corruptObject` fails if it fi
 | `repair` | `PushRestoresALostValueThatIsWrittenAgain`, `RepairRestoresOneOfTheLostValuesOfACommit`, `PushOfALazyCloneRestoresALostTreeNode`, `PushReplacesAnInheritedLostTreeNode`, `LazyCloneWithALostChunkListReplacesItsValue`, `LostDeltaBaseBehindALostTreeNodeIsNoNewLoss`, `AcceptLossInACloneThatAloneHasTheLostNodeOfAParent`, `LazyImportRestoresALostValue`, `PushRestoresALostValueWhoseChunkListItsCloneAlreadyHad`, `SecondLazyCloneRestoresItsCommitOnALostLeaf`, `SyncAfterARestoreAndTheAcceptedLossOfAnotherBranchsAncestor`, `AcceptLossKeepsSavedCommitsAfterTheRepairOfARestoredPair` |
 | `repair` | `RefsThatNoServerHasGetACommitWithoutKeys`, `BackupHasTheAcceptedLosses`, `KnownIssueKeyInALostTreeNodeCannotBeWritten`, `KnownIssueCommitThatWasPushedAfterALossIsNotMergedAcrossItsGap`, `OlderCloneMergesAcrossAGapWithKnownParents`, `MergeIsRefusedIfAGapMayHideItsBase`, `UnpublishedCommitIsMergedAcrossAGapWithUnknownParents`, `FetchClosesAGapThatARepairHasRestored`, `PushOfADiscardedHeadNeedsItsLostValue`, `LostValueCanBeOverwritten`, `LogUntilCrossesTheLostParentOfAMerge`, `NewBranchIsPushedAfterTheAcceptedLossOfAnotherBranchsAncestor` |
 | `repair` | `NewBranchIsPushedAfterTheAcceptedLossOfAPack`, `ClonesWorkAfterAnAcceptedLoss`, `PushSendsTheLostCommitThatItsCloneHasSeenAsTheHead`, `PushOnTopOfALostTreeNodeSendsItsCommit`, `SyncCrossesAGapAfterARefusedPush`, `StatusIsSavedAfterTheAcceptedLossOfAnotherBranchsAncestor`, `RoutineScrubReportsNoMissingCommitThatNoRefNeeds`, `StatusOfAnUnsavedHistoryCrossesAGap`, `SyncOfAnIntactBranchAfterTheAcceptedLossOfAnotherBranchsAncestor`, `LostCommitInTheHistoryOfARefDoesNotHideItsLostHead`, `SyncPushesBackALostHeadAfterTheAcceptedLossOfAnotherBranchsAncestor`, `SyncAfterAnAcceptedLossAndTheReplacementOfBothServers` |
-| `repair` | `RollbacksKeepThePushesWhoseEntriesAreLost`, `EpochOfARehearsedRestoreDoesNotOutrankTheIntactServer`, `RepeatedRepairInALazyCloneRestoresItsCommitAfterTheParent`, `KnownIssueCorruptListOfAcceptedLossesFailsAMerge`, `AcceptedLossKeepsTheIntactParentOfAMergeThatIsLostWithItsHeader`, `AcceptedLossKeepsAnIntactParentInAnotherPack`, `AcceptedLossKeepsAnIntactParentWhoseOwnParentIsCorrupt`, `FetchPushesBackAHeadWhoseRecoveredBranchWasDiscardedToo`, `ReflogListsEachMoveOnceAfterAnAcceptedLoss`, `AcceptedLossOfAPartialPushKeepsNoIncompleteRefusedCommit`, `ReflogDoesNotMatchAnAcceptedLossWithAPartialPush`, `RepairRestoresALostFastForwardToACommitOfAnotherBranch` |
+| `repair` | `RollbacksKeepThePushesWhoseEntriesAreLost`, `RepeatedRepairInALazyCloneRestoresItsCommitAfterTheParent`, `KnownIssueCorruptListOfAcceptedLossesFailsAMerge`, `AcceptedLossKeepsTheIntactParentOfAMergeThatIsLostWithItsHeader`, `AcceptedLossKeepsAnIntactParentInAnotherPack`, `AcceptedLossKeepsAnIntactParentWhoseOwnParentIsCorrupt`, `FetchPushesBackAHeadWhoseRecoveredBranchWasDiscardedToo`, `ReflogListsEachMoveOnceAfterAnAcceptedLoss`, `AcceptedLossOfAPartialPushKeepsNoIncompleteRefusedCommit`, `ReflogDoesNotMatchAnAcceptedLossWithAPartialPush`, `RepairRestoresALostFastForwardToACommitOfAnotherBranch` |
 | `repair` | `AcceptedLossRebuildsCommitsThatInheritALostRootNode`, `AcceptedLossSelectsNoHeadThatInheritsALostRootNode`, `FetchKeepsSeveralDiscardedHeadsThatChangeALostTreeNode`, `OneRepairRestoresAChainOfIncompleteCommits`, `AcceptedLossOfManyPushesKeepsTheIntactOnes`, `QuickRepairReportsAMissingCommitThatTheScrubCouldNotList`, `LostCommitOfTheOtherParentHidesNoDiscardedHead`, `MaintenanceRestoresAMissingFormatFile`, `SyncAfterALostEntryIsSalvaged`, `CloneReportsTheLossThatItsScrubHasFound`, `FindingEndsAfterARestoreToAnEarlierEpochAndARepair`, `FindingOutlastsAQuickRepairWithoutAScrubCursor` |
 | `repair` | `FetchWarnsOfATagThatTheNewURLLacks`, `UnreadableSectorOfTheLengthRecordIsHealed`, `AcceptedLossOfAnUnsavedAncestorKeepsClosuresComplete`, `AcceptedLossOfAnUnsavedAncestorWithACorruptTable` |
 | `verify` | `VerifyReportsACorruptObjectOfARefusedPushUntilARepair`, `RemoteIsVerifiedInACloneWhoseCommitsAreCorrupt` |
@@ -67,6 +67,7 @@ All now run on local directories instead of HTTP. `corruptObject` fails if it fi
 | `repair` `RefusedPushThatWasMergedGetsNoRecoveredBranch` | the same name | The refused entry has the winner's base. |
 | `repair` `RefusedPushDoesNotGetTheBranchIfTheWinnerIsIncomplete` | the same name | The refused entry has the winner's base. |
 | `repair` `RefusedPushDoesNotGetTheBranchAfterAnEarlierRepair` | the same name | The refused entry has the winner's base. |
+| `repair` `EpochOfARehearsedRestoreDoesNotOutrankTheIntactServer` | the same name | The rehearsal is an admission, and the restore renames the directory, as format 3 requires. Without the new name, the status calls that server healthy. |
 
 ## Dropped
 

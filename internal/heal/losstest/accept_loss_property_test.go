@@ -107,15 +107,15 @@ func TestAcceptedLossLeavesEveryIntactCommitReachable(t *testing.T) {
 				return hasAll
 			}
 
-			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
-			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil) // It may still restore discarded commits.
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil) // It may still restore discarded commits.
 			expectIdleRepair(servers)
 			if seed%2 == 1 { // The damaged packs are then gone.
 				MustReturn(createEmptyClone(servers).CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{}))
 			}
 			if len(servers.URLs) == 2 && random.IntN(2) == 0 {
 				servers.ReplaceDisk(random.IntN(2), "")
-				ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+				expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
 			}
 			for index, clone := range cloneEachServer(servers) {
 				heads, commits := readHistory(servers, index, clone)

@@ -33,7 +33,7 @@ func TestAcceptedLossKeepsLaterCommitsOnAReplacedServer(t *testing.T) {
 	servers.ReplaceDisk(1, "")
 
 	acceptLoss(servers)
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
 	expectValuesOnEachServer(servers, head.String(), ReadAllValues(t, lab, "main"))
 	ExpectRevision(t, servers.CloneLazily(), "origin/main", head)
 }
@@ -72,7 +72,7 @@ func TestAcceptedLossNeedsBothServers(t *testing.T) {
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	corruptVersion(servers, "corrupt", 0)
 
-	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, bkv.ErrCorrupt)
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, bkv.ErrCorrupt)
 	if actual := servers.ReadHeads(0)["heads/main"]; actual != head {
 		t.Errorf("main has moved to %s, expected %s", actual, head)
 	}
@@ -88,7 +88,7 @@ func TestStatusFailsIfTheOtherServerCannotReadAMissingCommit(t *testing.T) {
 	MustSucceed(os.Remove(firstPath))
 	EditFile(secondPath, func(data []byte) []byte { return make([]byte, len(data)) })
 
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
 	MustSucceed(RunMaintenanceStep(t.Context(), createEmptyClone(servers)))
 	// No server has a better copy, so `remote status` fails by the count.
 	if status := MustReturn(bkv.GetRemoteStatus(t.Context(), servers.URLs, servers.Options.Remote))[0]; status.Health != bkv.ServerLost && status.MissingCommitCount == 0 {
@@ -111,7 +111,7 @@ func TestAcceptedLossOfAnAncestorsCommitObjectPermitsNewClones(t *testing.T) {
 
 			acceptLoss(servers)
 			servers.ReplaceDisk(0, "")
-			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
 			if heads := listRecoveredHeads(servers); !slices.Equal(heads, commits[1:2]) {
 				t.Errorf("the recovered branches are at %v, expected %s", heads, commits[1])
 			}
@@ -131,7 +131,7 @@ func TestAcceptedLossOfAnAncestorsCommitObjectPermitsNewClones(t *testing.T) {
 			expected["note"] = "text"
 			expectValues(servers, "main", expected)
 
-			ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+			expectRepair(t, lab, bkv.RepairOptions{}, nil)
 			servers.ExpectIntact(lab)
 		})
 	}
@@ -249,7 +249,7 @@ func TestBranchLeavesAnIncompleteHeadFromWhichAnotherBranchDescends(t *testing.T
 	acceptLoss(servers)
 	ExpectRevision(t, servers.CloneLazily(), "origin/main", parent)
 	operator = reopenClone(servers, operator)
-	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 	MustReturn(operator.Fetch(t.Context(), bkv.FetchOptions{}))
 	ExpectRevision(t, servers.CloneLazily(), "origin/main", parent)
 	ExpectRevision(t, servers.CloneLazily(), "v1", head)
@@ -298,7 +298,7 @@ func TestAcceptedLossNamesTheLostKeysOfAHeadAndEachLostObject(t *testing.T) {
 	corruptVersion(servers, "run/ancestor", 0)
 	corruptVersion(servers, "run/head", 0)
 	servers.Options.Remote.OnWarning = func(message string) { warnings.Store(strings.TrimPrefix(message, servers.URLs[0]+": "), true) }
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
 	for _, expected := range []string{
 		fmt.Sprintf("loss accepted: the value %s of the key %q", newBlob(getVersion("run/head")).Hash, "run/head"),
 		fmt.Sprint("loss accepted: object ", newBlob(getVersion("run/ancestor")).Hash),

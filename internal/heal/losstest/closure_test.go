@@ -19,8 +19,8 @@ import (
 // healers are the ways to heal a pair from a clone without values.
 var healers = map[string]func(*Remote){
 	"maintenance":    func(r *Remote) { r.RunMaintenanceStep() },
-	"repair --quick": func(r *Remote) { ExpectRepair(r.T, r.CloneLazily(), bkv.RepairOptions{Quick: true}, nil) },
-	"repair":         func(r *Remote) { ExpectRepair(r.T, r.CloneLazily(), bkv.RepairOptions{}, nil) },
+	"repair --quick": func(r *Remote) { expectRepair(r.T, r.CloneLazily(), bkv.RepairOptions{Quick: true}, nil) },
+	"repair":         func(r *Remote) { expectRepair(r.T, r.CloneLazily(), bkv.RepairOptions{}, nil) },
 }
 
 func TestHealingRestoresASliceWhoseRangesHoldAnotherPush(t *testing.T) {
@@ -47,7 +47,7 @@ func TestHealingRestoresASliceWhoseRangesHoldAnotherPush(t *testing.T) {
 				t.Fatalf("health = %q, expected %q", health, bkv.ServerHealthy)
 			}
 			servers.ReplaceDisk(1, "")
-			ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{Quick: true}, nil)
+			expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{Quick: true}, nil)
 			servers.ExpectIntact(lab)
 		})
 	}
@@ -61,7 +61,7 @@ func TestRepairMovesARefFromAnUncommittedSlice(t *testing.T) {
 	appendMove(servers, 1, "heads/main", func(move *commitlog.Move) { move.Slice.Pack[0]++ })
 	uncommitted := readLastMove(servers, 1, "heads/main").Slice
 
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{}, nil)
 	if readLastMove(servers, 1, "heads/main").Slice == uncommitted {
 		t.Errorf("main still has %s, which does not exist", uncommitted)
 	}
@@ -80,8 +80,8 @@ func TestRepairReportsAHeadThatNamesNoCommit(t *testing.T) {
 			if _, err := lab.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 				t.Errorf("verify = %v, expected ErrCorrupt", err)
 			}
-			ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
-			ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
+			expectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			expectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
 			servers.ExpectIntact(lab)
 			expectNoRecoveredBranch(servers)
 		})
@@ -118,10 +118,10 @@ func TestRepairRestoresAnObjectAfterItsLossWasAccepted(t *testing.T) {
 	CommitRandomValues(t, author, "third", 1, 10)
 	ExpectPush(t, author, bkv.PushSaved, nil)
 	MustSucceed(os.Remove(filepath.Join(servers.Roots[0], "format")))
-	ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
-	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 
-	ExpectRepair(t, author, bkv.RepairOptions{}, nil)
+	expectRepair(t, author, bkv.RepairOptions{}, nil)
 	servers.ExpectIntact(author)
 }
 
@@ -130,7 +130,7 @@ func TestServerStaysOutOfServiceWithoutTheIntactServersHeads(t *testing.T) {
 	pushCorruptHead(servers)
 	operator := servers.CloneLazily()
 	servers.ReplaceDisk(1, "")
-	ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
 	if health := servers.GetHealth(1); health != bkv.ServerLost {
 		t.Errorf("health = %q, expected %q", health, bkv.ServerLost)
 	}
@@ -179,8 +179,8 @@ func TestUnreadableAncestorCreatesNoRecoveredBranch(t *testing.T) {
 	ExpectPush(t, author, bkv.PushSaved, nil)
 	restoreFiles(servers, backup, "packs/*/*")
 
-	ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
-	ExpectRepair(t, author, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, author, bkv.RepairOptions{}, nil)
 	servers.ExpectIntact(author)
 	expectNoRecoveredBranch(servers)
 }
@@ -201,7 +201,7 @@ func TestRepairInAnOutdatedCloneSendsNoRequestForEachCommit(t *testing.T) {
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	removeFiles(t, servers.GlobFiles(0, replica.StorePrefix+"*/packs"))
 
-	if result := ExpectRepair(t, operator, bkv.RepairOptions{}, nil); result.RequestCount >= commitCount {
+	if result := expectRepair(t, operator, bkv.RepairOptions{}, nil); result.RequestCount >= commitCount {
 		t.Errorf("the repair sent %d requests for %d commits, expected fewer", result.RequestCount, commitCount)
 	}
 	servers.ExpectIntact(lab)
@@ -222,7 +222,7 @@ func TestScrubListsACommitWhoseSubstituteIsCorruptToo(t *testing.T) {
 	if _, err := operator.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 		t.Errorf("verify = %v, expected corrupt data", err)
 	}
-	ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
 	if statuses, err := operator.GetRemoteStatus(t.Context(), ""); statuses[0].MissingCommitCount == 0 {
 		t.Errorf("status = %+v with error %v, expected a missing commit", statuses[0], err)
 	}

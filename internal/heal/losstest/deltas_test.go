@@ -28,7 +28,7 @@ func expectUnusableDeltaIsRepaired(t *testing.T, getDelta func(target pack.Blob)
 	servers.ExpectDeltaCount(1)
 
 	expectCorruptRemote(t, author)
-	ExpectRepair(t, author, bkv.RepairOptions{}, nil)
+	expectRepair(t, author, bkv.RepairOptions{}, nil)
 	MustReturn(author.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}))
 	ExpectValue(t, servers.CloneLazily(), "main", "table", content)
 	ExpectValue(t, servers.CloneFrom(), "main", "table", content)

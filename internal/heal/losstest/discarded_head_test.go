@@ -65,7 +65,7 @@ func TestRepairDoesNotRestoreAnEarlierDiscardedHead(t *testing.T) {
 				servers.ReplaceDisk(0, "")
 			}
 
-			ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: test.isOperator || test.acceptsLoss}, nil)
+			expectRepair(t, lab, bkv.RepairOptions{AcceptLoss: test.isOperator || test.acceptsLoss}, nil)
 			for index := range servers.URLs {
 				if actual := servers.ReadHeads(index)["heads/main"]; actual != commits["intact"] {
 					t.Errorf("main on server %d is at %s, expected %s", index, actual, commits["intact"])

@@ -29,10 +29,10 @@ func TestDiscardedHeadIsRestoredOnlyWithItsClosure(t *testing.T) {
 			packs := slices.DeleteFunc(servers.GlobFiles(0, "packs/*.data"), isOld)
 			CorruptValue(t, packs, values["lost/1"])
 			servers.ReplaceDisk(1, backup)
-			ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
-			ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+			expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 
-			ExpectRepair(t, repairer, bkv.RepairOptions{}, nil)
+			expectRepair(t, repairer, bkv.RepairOptions{}, nil)
 			for _, url := range servers.URLs {
 				if actual := ReadAllValues(t, servers.CloneFrom(url), "main"); !maps.Equal(actual, expected) {
 					t.Errorf("main on %s has other values: %d keys, expected %d", url, len(actual), len(expected))

@@ -209,8 +209,8 @@ func corruptVersion(r *Remote, name string, indexes ...int) {
 func acceptLoss(r *Remote) {
 	r.T.Helper()
 	operator := createEmptyClone(r)
-	ExpectRepair(r.T, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
-	ExpectRepair(r.T, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(r.T, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(r.T, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 	expectIdleRepair(r)
 	for _, status := range MustReturn(operator.GetRemoteStatus(r.T.Context(), "")) {
 		if status.Health != bkv.ServerHealthy || status.MissingCommitCount > 0 {
@@ -229,7 +229,7 @@ func expectIdleRepair(r *Remote) {
 		return sliceCount
 	}
 	countBefore := countSlices()
-	ExpectRepair(r.T, createEmptyClone(r), bkv.RepairOptions{}, nil)
+	expectRepair(r.T, createEmptyClone(r), bkv.RepairOptions{}, nil)
 	if count := countSlices() - countBefore; count > 0 {
 		r.T.Errorf("a further repair wrote %d slices, expected none", count)
 	}
@@ -297,4 +297,24 @@ func pushVersions(t *testing.T, writer *bkv.Repository, names ...string) map[str
 		ExpectPush(t, writer, bkv.PushSaved, nil)
 	}
 	return commits
+}
+
+// expectRepair is ExpectRepair with an admission only if a directory is empty, or has been restored since the last repair.
+func expectRepair(t *testing.T, repository *bkv.Repository, options bkv.RepairOptions, expectedErr error) bkv.RepairResult {
+	t.Helper()
+	urls := MustReturn(repository.GetRemote("")).URLs
+	listStores := func() (paths []string) {
+		for _, url := range urls {
+			paths = append(paths, MustReturn(filepath.Glob(filepath.Join(url, replica.StorePrefix+"*")))...)
+		}
+		return paths
+	}
+	before := listStores()
+	AnnounceReplacements(repository, "")
+	options.Admit = options.Admit || !slices.Equal(before, listStores()) || (filepath.IsAbs(urls[0]) && len(before) < len(urls))
+	result, err := repository.Repair(t.Context(), options)
+	if !errors.Is(err, expectedErr) {
+		t.Fatalf("repair = %v with problems %v, expected %v", err, result.Problems, expectedErr)
+	}
+	return result
 }

@@ -34,7 +34,7 @@ func TestRemovedEntriesStayRemovedIfTheirReadersAreReplaced(t *testing.T) {
 		}
 		servers.ReplaceDisk(index, disk)
 	}
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 	servers.ExpectHeads(0, map[string]bkv.Hash{"main": expected})
 
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))

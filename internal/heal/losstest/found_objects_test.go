@@ -46,7 +46,7 @@ func expectValueAfterReplacements(t *testing.T, servers *Remote, revision, key, 
 	expectIntact()
 	for index := range servers.URLs {
 		servers.ReplaceDisk(index, "")
-		ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+		expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
 	}
 	expectIntact()
 	expectIdleRepair(servers)
@@ -101,7 +101,7 @@ func TestRepairRestoresOneOfTheLostValuesOfACommit(t *testing.T) {
 	loseValue(t, servers, content, true)
 	lab := servers.CloneFrom()
 	MustSucceed(lab.PutBytes(t.Context(), "lost", []byte(content)))
-	ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil)
 	expectValueAfterReplacements(t, servers, "main", "lost", content)
 }
 
@@ -152,7 +152,7 @@ func expectPushOnLostNode(t *testing.T, losesTable bool) {
 	MustReturn(lab.CherryPick(ctx, commit.String(), bkv.PickOptions{}))
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
 	MustReturn(lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{}, nil)
 	expectValueAfterReplacements(t, servers, "origin/again", "later", "value")
 }
 
@@ -213,7 +213,7 @@ func TestAcceptLossInACloneThatAloneHasTheLostNodeOfAParent(t *testing.T) {
 		return bytes.Join(slices.DeleteFunc(bytes.Split(data, []byte("\n")), func(line []byte) bool { return bytes.Contains(line, []byte(child.String())) }), []byte("\n"))
 	})
 
-	ExpectRepair(t, reopenClone(servers, lab), bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, reopenClone(servers, lab), bkv.RepairOptions{AcceptLoss: true}, nil)
 	expectIdleRepair(servers)
 	ExpectValue(t, servers.CloneFrom(), "main", "scratch", getVersion("child"))
 }
@@ -265,9 +265,9 @@ func TestSecondLazyCloneRestoresItsCommitOnALostLeaf(t *testing.T) {
 		MustReturn(labs[len(labs)-1].Sync(ctx, bkv.SyncOptions{}))
 	}
 	restoreBackups()
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	for _, lab := range labs {
-		ExpectRepair(t, reopenClone(servers, lab), bkv.RepairOptions{AcceptLoss: true}, nil)
+		expectRepair(t, reopenClone(servers, lab), bkv.RepairOptions{AcceptLoss: true}, nil)
 	}
 	expectValueAfterReplacements(t, servers, "main", GetTestKey("archive", 1), "new")
 }

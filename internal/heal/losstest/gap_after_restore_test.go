@@ -17,7 +17,7 @@ func TestSyncAfterARestoreAndTheAcceptedLossOfAnotherBranchsAncestor(t *testing.
 	MustSucceed(SwitchTo(t.Context(), lab, "lab"))
 	pushVersions(t, writer, "second")
 	restoreBackups(0, 1)
-	ExpectRepair(t, writer, bkv.RepairOptions{}, nil) // its entry moves main past the lab's origin/main
+	expectRepair(t, writer, bkv.RepairOptions{}, nil) // its entry moves main past the lab's origin/main
 	CommitKey(t, lab, "lab/key", "first")
 	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 
@@ -46,11 +46,11 @@ func TestAcceptLossKeepsSavedCommitsAfterTheRepairOfARestoredPair(t *testing.T) 
 	MustReturn(lab.CreateTag(ctx, "release", commits["second"].String()))
 	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
 	restoreBackups()
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 
 	lab = reopenClone(servers, lab)
-	ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
-	ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
 	reader := servers.CloneFrom()
 	ExpectRevision(t, reader, "main", commits["third"])
 	ExpectRevision(t, reader, "release", commits["second"])
@@ -68,8 +68,8 @@ func TestRefsThatNoServerHasGetACommitWithoutKeys(t *testing.T) {
 			servers.ReplaceDisk(index, "")
 		}
 		operator = reopenClone(servers, operator)
-		ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
-		ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+		expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+		expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 
 		for _, reader := range cloneEachServer(servers) {
 			for _, revision := range []string{"origin/main", "release"} {

@@ -19,13 +19,13 @@ func TestBackupHasTheAcceptedLosses(t *testing.T) {
 		CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), lostValue)
 	}
 	operator := servers.CloneLazily()
-	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 	for index := range servers.Roots {
 		backup := servers.BackUp(index)
 		removeFiles(t, MustReturn(filepath.Glob(filepath.Join(backup, "*", "buckets")))) // docs/repair.md omits it
 		servers.ReplaceDisk(index, backup)
 	}
 
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 	ExpectValue(t, servers.CloneFrom(), "main", "key", "current")
 }

@@ -104,7 +104,7 @@ func TestFetchClosesAGapThatARepairHasRestored(t *testing.T) {
 		ctx, servers := t.Context(), startRemote(t, 1)
 		follower, writer := loseMergeOfLab(t, servers, isLazy)
 		MustReturn(follower.Sync(ctx, bkv.SyncOptions{}))
-		ExpectRepair(t, writer, bkv.RepairOptions{}, nil)
+		expectRepair(t, writer, bkv.RepairOptions{}, nil)
 
 		MustReturn(follower.Fetch(ctx, bkv.FetchOptions{}))
 		if merged, err := follower.Merge(ctx, []string{"origin/lab"}, bkv.MergeOptions{}); err != nil || merged.Status != bkv.MergeUpToDate {

@@ -65,7 +65,7 @@ func expectWorkingLab(t *testing.T, lab *bkv.Repository, branch string) {
 	}
 	problems := listNewProblems()
 	if slices.ContainsFunc(problems, isOnlyInLab) {
-		ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+		expectRepair(t, lab, bkv.RepairOptions{}, nil)
 		MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
 		problems = listNewProblems()
 	}
@@ -112,19 +112,19 @@ func TestClonesWorkAfterAnAcceptedLoss(t *testing.T) {
 				corruptObject(servers, commits[random.IntN(len(commits))], []int{0, 1}[:len(servers.URLs)]...)
 			}
 			loseRandomObjects(servers, random)
-			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
 
 			switch index := random.IntN(len(servers.URLs)); random.IntN(3) {
 			case 0:
 				if len(servers.URLs) == 2 {
 					servers.ReplaceDisk(index, "")
-					ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+					expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
 				}
 			case 1: // a backup omits the derived files
 				for index := range servers.URLs {
 					removeFiles(t, servers.GlobFiles(index, "*/buckets"))
 				}
-				ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+				expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 			}
 			heads, _ := readHistory(servers, 0, original)
 			if otherHeads, _ := readHistory(servers, len(servers.URLs)-1, original); !maps.Equal(heads, otherHeads) {

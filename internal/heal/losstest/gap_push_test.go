@@ -65,9 +65,9 @@ func TestPushSendsTheLostCommitThatItsCloneHasSeenAsTheHead(t *testing.T) {
 					t.Errorf("pushes without new commits wrote %d slices, expected none", count)
 				}
 
-				ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+				expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 				servers.ReplaceDisk(0, "")
-				ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+				expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
 				for _, reader := range cloneEachServer(servers) {
 					ExpectValue(t, reader, "origin/"+branch, "run/lost", getVersion("run/lost"))
 				}
@@ -111,8 +111,8 @@ func TestPushOnTopOfALostTreeNodeSendsItsCommit(t *testing.T) {
 				}
 
 				servers.ReplaceDisk(0, "")
-				ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
-				ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+				expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+				expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 				for _, reader := range cloneEachServer(servers) {
 					ExpectValue(t, reader, "origin/"+branch, "later", "value")
 				}

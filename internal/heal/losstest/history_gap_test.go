@@ -49,7 +49,7 @@ func TestSyncOfAnIntactBranchAfterTheAcceptedLossOfAnotherBranchsAncestor(t *tes
 				acceptLoss(servers)
 				for _, index := range test.replacedIndexes {
 					servers.ReplaceDisk(index, "")
-					ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+					expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
 				}
 				recovered := listRecoveredHeads(servers)
 
@@ -131,7 +131,7 @@ func TestSyncAfterAnAcceptedLossAndTheReplacementOfBothServers(t *testing.T) {
 	acceptLoss(servers)
 	for index := range 2 {
 		servers.ReplaceDisk(index, "")
-		ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+		expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
 	}
 
 	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})

@@ -44,9 +44,9 @@ func TestRollbacksKeepThePushesWhoseEntriesAreLost(t *testing.T) {
 				if maintainsFirst {
 					_, _ = operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // It fails if it notices the loss.
 				}
-				ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+				expectRepair(t, operator, bkv.RepairOptions{}, nil)
 				MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
-				ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+				expectRepair(t, analyst, bkv.RepairOptions{}, nil)
 				expectValues(servers, "main", ReadAllValues(t, lab, "main"))
 			})
 		}
@@ -58,16 +58,17 @@ func TestEpochOfARehearsedRestoreDoesNotOutrankTheIntactServer(t *testing.T) {
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "first")
 	restoreBackups := servers.TakeBackups()
-	ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
+	expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{Admit: true}, nil) // It starts new epochs.
 	rehearsed := servers.BackUp(0)
 	restoreBackups()
 	SaveNewCommit(t, lab, "second")
 	servers.ReplaceDisk(0, rehearsed)
+	AnnounceReplacements(lab, "") // The documented restore renames the store directory.
 
 	if health := servers.GetHealth(0); health != bkv.ServerLost {
 		t.Errorf("the health of the restored server is %q, expected %q", health, bkv.ServerLost)
 	}
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
 	servers.ExpectIntact(lab)
 }
 
@@ -80,12 +81,12 @@ func TestShortMarkerDoesNotHideTheLossOfACompletedPack(t *testing.T) {
 			path := servers.GlobFiles(0, "packs/*.data")[0]
 			content := MustReturn(os.ReadFile(path))
 			MustSucceed(os.Remove(path))
-			ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
 			if acceptsLoss {
-				ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+				expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 			}
 			MustSucceed(os.WriteFile(path, content, 0o644))
-			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+			expectRepair(t, operator, bkv.RepairOptions{}, nil)
 
 			MustSucceed(os.Remove(path))
 			// After the acceptance, no head depends on that file.

@@ -17,10 +17,10 @@ func TestRepeatedRepairInALazyCloneRestoresItsCommitAfterTheParent(t *testing.T)
 	child := SaveNewCommit(t, childAuthor, "child")
 
 	restoreBackups(0, 1)
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-	ExpectRepair(t, childAuthor, bkv.RepairOptions{}, bkv.ErrCorrupt)
-	ExpectRepair(t, parentAuthor, bkv.RepairOptions{}, nil)
-	ExpectRepair(t, childAuthor, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, childAuthor, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, parentAuthor, bkv.RepairOptions{}, nil)
+	expectRepair(t, childAuthor, bkv.RepairOptions{}, nil)
 	for index := range servers.URLs {
 		servers.ExpectHeads(index, map[string]bkv.Hash{"main": child})
 	}

@@ -54,7 +54,7 @@ func TestDiscardedCommitOfAnInterruptedPushFailsNoLaterPush(t *testing.T) {
 	for range 2 { // each discards at most bkv.MaxProblems objects
 		_, _ = lab.Repair(ctx, bkv.RepairOptions{})
 	}
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{}, nil)
 	for range 2 {
 		MustReturn(lab.Push(ctx, bkv.PushOptions{}))
 	}

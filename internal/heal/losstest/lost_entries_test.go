@@ -26,7 +26,7 @@ func TestSyncAfterALostEntryIsSalvaged(t *testing.T) {
 		clear(data[ends[0]:ends[1]])
 		return data
 	})
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	reader := servers.CloneFrom()
 	for _, key := range keys {
 		ExpectValue(t, reader, "main", key, "value")
@@ -83,7 +83,7 @@ func readAfterLostRace(t *testing.T, serverCount, refusingCount int) error {
 	ctx, servers := t.Context(), startRemote(t, serverCount)
 	_, zeroWinner := createLostRace(t, servers, refusingCount)
 	zeroWinner()
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	for index := range serverCount {
 		if health := servers.GetHealth(index); health != bkv.ServerHealthy {
 			t.Errorf("server %d is %s", index, health)
@@ -111,11 +111,11 @@ func TestRefusedPushDoesNotGetTheBranchIfTheLastSavedHeadIsIncomplete(t *testing
 			pushVersions(t, lab, "lost")
 			corruptVersion(servers, "lost", 0, 1)
 			zeroWinner()
-			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
 			if acceptsLoss {
 				lab = createEmptyClone(servers)
 			}
-			ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: acceptsLoss}, nil)
+			expectRepair(t, lab, bkv.RepairOptions{AcceptLoss: acceptsLoss}, nil)
 			for _, url := range servers.URLs {
 				ExpectValue(t, servers.CloneFrom(url), "main", "second", "value")
 			}
@@ -130,7 +130,7 @@ func TestRefusedPushThatWasMergedGetsNoRecoveredBranch(t *testing.T) {
 	MustReturn(lab.Merge(t.Context(), []string{"origin/rival"}, bkv.MergeOptions{}))
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	zeroWinner()
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	if heads := listRecoveredHeads(servers); len(heads) > 0 {
 		t.Errorf("the recovered branches have the heads %v, expected none", heads)
 	}
@@ -142,8 +142,8 @@ func TestRefusedPushDoesNotGetTheBranchIfTheWinnerIsIncomplete(t *testing.T) {
 	winner := MustReturn(object.ReadCommit(t.Context(), GetStore(lab), MustReturn(lab.Resolve(t.Context(), "main~1"))))
 	corruptObject(servers, winner.Tree, 0, 1)
 	zeroWinner()
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, lab, bkv.RepairOptions{}, nil)
 	_, err := servers.CloneFrom().Get(t.Context(), "main", "second")
 	MustSucceed(err)
 }
@@ -152,9 +152,9 @@ func TestRefusedPushDoesNotGetTheBranchAfterAnEarlierRepair(t *testing.T) {
 	servers := startRemote(t, 1)
 	lab, zeroWinner := createLostRace(t, servers, 1)
 	servers.EditFiles(0, "format", func([]byte) []byte { return nil })
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{}, nil)
 	zeroWinner()
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	_, err := servers.CloneFrom().Get(t.Context(), "main", "second")
 	MustSucceed(err)
 }
@@ -172,7 +172,7 @@ func TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush(t *testing.T) 
 	PushPartially(t, partial, "third")
 	zeroEntries()
 	PushPartially(t, lab, "saved")
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 	lab = reopenClone(servers, lab)
 	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{})) // The servers have diverged.
 	saved := MustReturn(lab.Resolve(t.Context(), "main"))
@@ -183,7 +183,7 @@ func TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush(t *testing.T) 
 	SaveNewCommit(t, other, "later")
 	zeroEntries()
 
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 	for index := range servers.URLs {
 		servers.ExpectHeads(index, map[string]bkv.Hash{"main": saved})
 	}

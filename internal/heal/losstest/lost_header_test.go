@@ -114,7 +114,7 @@ func TestReflogListsEachMoveOnceAfterAnAcceptedLoss(t *testing.T) {
 			}
 
 			servers.ReplaceDisk(1, "")
-			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 			entries = MustReturn(servers.CloneLazily().ReadReflog(t.Context(), ""))
 			if entries = slices.DeleteFunc(entries, func(entry bkv.ReflogEntry) bool { return entry.Name == "main" }); len(entries) != 1 {
 				t.Errorf("reflog = %+v, expected one move of the recovered branch", entries)
@@ -140,7 +140,7 @@ func TestAcceptedLossOfAPartialPushKeepsNoIncompleteRefusedCommit(t *testing.T) 
 	corruptVersion(servers, "refused", 0, 1)
 	corruptHeadAndHeader(servers, "heads/side")
 
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
 	if heads := listRecoveredHeads(servers); len(heads) > 0 {
 		t.Errorf("the recovered branches have the heads %v, expected none", heads)
 	}
@@ -177,7 +177,7 @@ func TestAcceptLossSucceedsForItsOwnHeadBehindAGap(t *testing.T) {
 	corruptVersion(servers, "seen", 0)
 	corruptHeader(servers, 0, readLastMove(servers, 0, "heads/main").Slice)
 
-	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 	ExpectRevision(t, servers.CloneFrom(), "main", head)
-	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 }

@@ -53,8 +53,8 @@ func TestRepairRequiresALostHeadThatIsStoredWhileItRuns(t *testing.T) {
 	operator := servers.WithTransport(0, wrap).WithTransport(1, wrap).CloneLazily()
 	lab = loseHeadOfLazyClone(servers, author)
 	isArmed.Store(true)
-	ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
-	ExpectRepair(t, author, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, author, bkv.RepairOptions{}, nil)
 	servers.ExpectIntact(author)
 }
 
@@ -69,7 +69,7 @@ func TestLostHeadsThatArriveAfterTheReturnToServiceDoNotBlockHealing(t *testing.
 	for index := range servers.Roots {
 		removeFiles(t, servers.GlobFiles(index, "buckets/lost-heads"))
 	}
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 	MustSucceed(os.WriteFile(path, delayed, 0o644))
 
 	servers.HalveDataFiles(1)

@@ -30,7 +30,7 @@ func TestRepairsRestoreTheCommitsThatLazyClonesMadeAlternately(t *testing.T) {
 				labs[index] = MustReturn(bkv.Open(filepath.Dir(GetStoreDirectory(lab)), servers.Options))
 				t.Cleanup(func() { MustSucceed(labs[index].Close()) })
 			}
-			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+			expectRepair(t, operator, bkv.RepairOptions{}, nil)
 			for index := 0; syncsFirst && index < len(labs); index++ {
 				if _, err := labs[index].Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 					t.Fatalf("sync in lab %d = %v, expected ErrCorrupt", index, err)
@@ -39,7 +39,7 @@ func TestRepairsRestoreTheCommitsThatLazyClonesMadeAlternately(t *testing.T) {
 
 			// Each repair stores all that its clone has, so one in each clone suffices.
 			for index, expectedErr := range []error{bkv.ErrCorrupt, nil, nil, nil} {
-				ExpectRepair(t, labs[index%2], bkv.RepairOptions{}, expectedErr)
+				expectRepair(t, labs[index%2], bkv.RepairOptions{}, expectedErr)
 			}
 			expectValues(servers, "main", expected)
 			for _, lab := range labs {
@@ -61,10 +61,10 @@ func TestRepairRestoresALostFastForwardToACommitOfAnotherBranch(t *testing.T) {
 	MustReturn(analyst.Merge(ctx, []string{"origin/lab"}, bkv.MergeOptions{}))
 	MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
 	restoreBackups()
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	SaveNewCommit(t, other, "other")
 
-	if result := ExpectRepair(t, analyst, bkv.RepairOptions{}, nil); result.Servers[0].MovedRefCount != 1 {
+	if result := expectRepair(t, analyst, bkv.RepairOptions{}, nil); result.Servers[0].MovedRefCount != 1 {
 		t.Errorf("the repair has moved %d refs, expected 1", result.Servers[0].MovedRefCount)
 	}
 	servers.ExpectHeads(0, map[string]bkv.Hash{fmt.Sprintf("recovered/main-%.8s", head): head})
@@ -80,10 +80,10 @@ func TestEveryCloneKeepsAServerOutOfServiceForAHeadThatOneCloneKnows(t *testing.
 			SaveNewCommit(t, author, "lost")
 			operator := servers.CloneLazily()
 			restoreBackups()
-			ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
 
 			MustSucceed(RunMaintenanceStep(t.Context(), other))
-			ExpectRepair(t, other, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			expectRepair(t, other, bkv.RepairOptions{}, bkv.ErrCorrupt)
 			if servers.GetHealth(0) != bkv.ServerLost || servers.GetHealth(1) != bkv.ServerLost {
 				t.Error("a server is in service without the saved head")
 			}
@@ -91,7 +91,7 @@ func TestEveryCloneKeepsAServerOutOfServiceForAHeadThatOneCloneKnows(t *testing.
 			if acceptsLoss {
 				repairer = other
 			}
-			ExpectRepair(t, repairer, bkv.RepairOptions{AcceptLoss: acceptsLoss}, nil)
+			expectRepair(t, repairer, bkv.RepairOptions{AcceptLoss: acceptsLoss}, nil)
 			servers.ExpectIntact(repairer)
 		})
 	}

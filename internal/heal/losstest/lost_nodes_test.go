@@ -38,7 +38,7 @@ func TestAcceptedLossRebuildsCommitsThatInheritALostRootNode(t *testing.T) {
 	MustSucceed(GetStore(operator).Flush())
 	restoreBackups(0)
 
-	ExpectRepair(t, reopenClone(servers, operator), bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, reopenClone(servers, operator), bkv.RepairOptions{AcceptLoss: true}, nil)
 	ExpectRevision(t, servers.CloneFrom(), "main", head)
 }
 
@@ -59,7 +59,7 @@ func TestAcceptedLossSelectsNoHeadThatInheritsALostRootNode(t *testing.T) {
 				corruptRootNode(servers, writer, lost)
 				corruptVersion(servers, "last", 0)
 			}
-			ExpectRepair(t, reopenClone(servers, operator), bkv.RepairOptions{AcceptLoss: true}, nil)
+			expectRepair(t, reopenClone(servers, operator), bkv.RepairOptions{AcceptLoss: true}, nil)
 			ExpectRevision(t, servers.CloneLazily(), "main", intact)
 		})
 	}
@@ -130,10 +130,10 @@ func TestOneRepairRestoresAChainOfIncompleteCommits(t *testing.T) {
 	operator := servers.CloneLazily()
 	restoreBackups(0, 1)
 	for _, clone := range []*bkv.Repository{operator, lazyLab} {
-		ExpectRepair(t, reopenClone(servers, clone), bkv.RepairOptions{AcceptLoss: true}, nil)
+		expectRepair(t, reopenClone(servers, clone), bkv.RepairOptions{AcceptLoss: true}, nil)
 	}
 
-	ExpectRepair(t, reopenClone(servers, lab), bkv.RepairOptions{}, nil)
+	expectRepair(t, reopenClone(servers, lab), bkv.RepairOptions{}, nil)
 	if result, err := createEmptyClone(servers).VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); err != nil {
 		t.Errorf("verify = %v with the problems %+v", err, result.Problems)
 	}

@@ -32,9 +32,9 @@ func TestAcceptedLossOfManyPushesKeepsTheIntactOnes(t *testing.T) {
 		}
 	}
 
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
 	ExpectRevision(t, servers.CloneFrom(), "main", intact)
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 }
 
 func TestQuickRepairReportsAMissingCommitThatTheScrubCouldNotList(t *testing.T) {
@@ -49,12 +49,12 @@ func TestQuickRepairReportsAMissingCommitThatTheScrubCouldNotList(t *testing.T) 
 	for _, path := range lostPaths {
 		EditFile(path, func(data []byte) []byte { return make([]byte, len(data)) })
 	}
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
 
-	ExpectRepair(t, first, bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
+	expectRepair(t, first, bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
 	if statuses, _ := first.GetRemoteStatus(t.Context(), ""); statuses[0].MissingCommitCount == 0 {
 		t.Error("the status has no missing commit")
 	}
-	ExpectRepair(t, second, bkv.RepairOptions{Quick: true}, nil)
+	expectRepair(t, second, bkv.RepairOptions{Quick: true}, nil)
 	MustReturn(servers.CloneFrom().Verify(t.Context()))
 }

@@ -24,7 +24,7 @@ func TestArchiveCloneRebuildsEmptiedServersRepeatedly(t *testing.T) {
 	for round := range 2 {
 		servers.ReplaceDisk(0, "")
 		servers.ReplaceDisk(1, "")
-		ExpectRepair(t, archive, bkv.RepairOptions{}, nil)
+		expectRepair(t, archive, bkv.RepairOptions{}, nil)
 		for index := range servers.Roots {
 			if head := servers.ReadHeads(index)["tags/v1"]; head != tagged {
 				t.Errorf("rebuild %d: server %d has v1 at %s, expected %s", round, index, head, tagged)
@@ -59,7 +59,7 @@ func TestRepairKeepsAnUploadThatBeginsDuringALongScrub(t *testing.T) {
 	}
 	operator := servers.WithReadHook(0, beginUpload).CloneFrom()
 	isRepairing.Store(true)
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 	if data, err := os.ReadFile(packPath); len(data) == 0 {
 		t.Errorf("the repair has rolled back an upload that had just made progress: %v", err)
 	}

@@ -30,7 +30,7 @@ func TestAcceptLossReadsALostObjectOnceForAllCommits(t *testing.T) {
 			}
 			return nil
 		}))
-		ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+		expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 		return count.Load()
 	}
 	const copyCount = 5

@@ -62,9 +62,9 @@ func loseMergeOfLeader(t *testing.T, servers *Remote, isLeaderLazy bool) (operat
 func TestCommitBeforeTheMergeOfALostLeaderIsRestored(t *testing.T) {
 	ctx, servers := t.Context(), startRemote(t, 2)
 	operator, lab, _, _ := loseMergeOfLeader(t, servers, false)
-	ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
-	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{}, nil)
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
 	reader := servers.CloneFrom()
 	if !slices.ContainsFunc(CollectItems(reader.Log(ctx, "main")), func(commit bkv.Commit) bool {
@@ -74,7 +74,7 @@ func TestCommitBeforeTheMergeOfALostLeaderIsRestored(t *testing.T) {
 		t.Error("main does not include the lab's first commit")
 	}
 
-	ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
 	ExpectValue(t, servers.CloneFrom(), "main", "a/0000-later", "later")
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
 }
@@ -90,15 +90,15 @@ func TestRepairsRestoreAMergeThatItsLeaderHasNotFetched(t *testing.T) {
 				otherErr := bkv.ErrCorrupt
 				if isOperatorFirst {
 					otherErr = nil
-					ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+					expectRepair(t, operator, bkv.RepairOptions{}, nil)
 					if _, err := lab.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 						t.Fatalf("sync = %v, expected ErrCorrupt", err)
 					}
 				}
-				ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
-				ExpectRepair(t, operator, bkv.RepairOptions{}, otherErr) // it must keep the request
-				ExpectRepair(t, leader, bkv.RepairOptions{}, nil)
-				ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+				expectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+				expectRepair(t, operator, bkv.RepairOptions{}, otherErr) // it must keep the request
+				expectRepair(t, leader, bkv.RepairOptions{}, nil)
+				expectRepair(t, lab, bkv.RepairOptions{}, nil)
 				expectValues(servers, "main", expected)
 				for _, clone := range []*bkv.Repository{lab, leader} {
 					MustReturn(clone.Sync(ctx, bkv.SyncOptions{}))

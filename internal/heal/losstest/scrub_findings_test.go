@@ -27,7 +27,7 @@ func TestCloneReportsTheLossThatItsScrubHasFound(t *testing.T) {
 
 		MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 		expectLostCount(len(servers.URLs))
-		ExpectRepair(t, writer, bkv.RepairOptions{}, nil)
+		expectRepair(t, writer, bkv.RepairOptions{}, nil)
 		expectLostCount(0)
 	})
 }
@@ -54,7 +54,7 @@ func TestFindingOutlastsCommandsThatRepairNothing(t *testing.T) {
 	expectLostCount("a sync of another clone", 1)
 	MustSucceed(lab.SetRemoteURLs(ctx, bkv.DefaultRemote, servers.Roots[0]))
 	expectLostCount("set-url", 1)
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 	expectLostCount("the repair", 0)
 }
 
@@ -66,7 +66,7 @@ func findCorruptHeader(t *testing.T) (servers *Remote, restoreBackups func(...in
 	address := readLastMove(servers, 0, "heads/main").Slice
 	SaveNewCommit(t, lab, "second")
 	restoreBackups = servers.TakeBackups()
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	expectRepair(t, lab, bkv.RepairOptions{}, nil)
 	corruptHeader(servers, 0, address)
 	if _, err := lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{}); err == nil {
 		t.Fatal("verify has missed the corrupt header")
@@ -80,7 +80,7 @@ func findCorruptHeader(t *testing.T) (servers *Remote, restoreBackups func(...in
 func TestFindingEndsAfterARestoreToAnEarlierEpochAndARepair(t *testing.T) {
 	servers, restoreBackups, hasFinding := findCorruptHeader(t)
 	restoreBackups()
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	if hasFinding() {
 		t.Error("the finding outlasts the repair")
 	}
@@ -89,7 +89,7 @@ func TestFindingEndsAfterARestoreToAnEarlierEpochAndARepair(t *testing.T) {
 func TestFindingOutlastsAQuickRepairWithoutAScrubCursor(t *testing.T) {
 	servers, _, hasFinding := findCorruptHeader(t)
 	MustSucceed(os.Remove(servers.GlobFiles(0, "buckets/scrub")[0]))
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
 	if !hasFinding() {
 		t.Error("the finding has ended without a scrub")
 	}
@@ -97,7 +97,7 @@ func TestFindingOutlastsAQuickRepairWithoutAScrubCursor(t *testing.T) {
 
 func TestFindingEndsAfterARepairWhoseScrubCursorIsDeleted(t *testing.T) {
 	servers, _, hasFinding := findCorruptHeader(t)
-	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	MustSucceed(os.Remove(servers.GlobFiles(0, "buckets/scrub")[0]))
 	if hasFinding() {
 		t.Error("the finding outlasts the repair")

@@ -24,9 +24,9 @@ func TestAcceptedLossOfAnUnsavedAncestorKeepsClosuresComplete(t *testing.T) {
 			}
 			CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), values["lost"]["lost/1"])
 
-			ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
-			ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
-			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+			expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+			expectRepair(t, operator, bkv.RepairOptions{}, nil)
 			expectValues := func(expected map[string]string) {
 				t.Helper()
 				for _, url := range servers.URLs {
@@ -59,9 +59,9 @@ func TestAcceptedLossOfAnUnsavedAncestorWithACorruptTable(t *testing.T) {
 	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), ReadAllValues(t, author, "main")["lost/1"])
 	corruptSlice(servers, 0, address, address.Length-slice.TrailerSize-1)
 
-	ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
-	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 	reader := servers.CloneFrom()
 	if actual := ReadAllValues(t, reader, "main"); !maps.Equal(actual, expected) {
 		t.Errorf("main has other values: %d keys, expected %d", len(actual), len(expected))

@@ -25,7 +25,7 @@ func TestVerifyNamesADamagedObjectAndRepairReplacesOnlyItsSlice(t *testing.T) {
 	if problem := result.Problems[0]; problem.URL != servers.URLs[1] || !strings.HasSuffix(filepath.ToSlash(path), problem.Path) || problem.Object.IsZero() {
 		t.Errorf("problem = %+v, expected an object in %s", problem, path)
 	}
-	repaired := ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
+	repaired := expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
 	if repaired.DataBytes > 20<<10 || repaired.Servers[1].Loss != "" {
 		t.Errorf("the repair sent %d bytes or took the server out of service, expected one part", repaired.DataBytes)
 	}
@@ -86,7 +86,7 @@ func TestRemoteIsVerifiedInACloneWhoseCommitsAreCorrupt(t *testing.T) {
 	MustSucceed(err)
 	MustSucceed(clone.Close())
 	SaveNewCommit(t, author, "second")
-	ExpectRepair(t, author, bkv.RepairOptions{}, nil)
+	expectRepair(t, author, bkv.RepairOptions{}, nil)
 	for _, pattern := range []string{"packs/*", "commit-graph"} {
 		for _, path := range MustReturn(filepath.Glob(filepath.Join(directory, ".bkv", pattern))) {
 			EditFile(path, func(data []byte) []byte { return data[:0] })
@@ -122,7 +122,7 @@ func expectCorruptRefusedPushUntilHealed(t *testing.T, heal func(*bkv.Repository
 }
 
 func TestVerifyReportsACorruptObjectOfARefusedPushUntilARepair(t *testing.T) {
-	expectCorruptRefusedPushUntilHealed(t, func(clone *bkv.Repository) { ExpectRepair(t, clone, bkv.RepairOptions{}, nil) })
+	expectCorruptRefusedPushUntilHealed(t, func(clone *bkv.Repository) { expectRepair(t, clone, bkv.RepairOptions{}, nil) })
 }
 
 func TestVerifyReportsACorruptObjectOfARefusedPushUntilACompleteScrub(t *testing.T) {
@@ -140,10 +140,10 @@ func TestRepairRestoresEveryHeadThatVerifyExpects(t *testing.T) {
 		SaveNewCommit(t, lab, "second")
 		MustSucceed(GetStore(lab).UpdateRefs([]store.RefUpdate{{Name: "remotes/origin/main"}}))
 		restoreBackups()
-		ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+		expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 		expectCorruptRemote(t, lab)
 
-		ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+		expectRepair(t, lab, bkv.RepairOptions{}, nil)
 		servers.ExpectIntact(lab)
 	})
 }
