@@ -146,4 +146,6 @@ Two runs of release 0.4 did not show it. The seed and the run's data were not ke
 and a candidate inherited that wait. If its login was lost too, it used up the other half. `TestLostLoginAfterRepeatedBlackHolesIsRepeatedInTime` gave the same message.
 The first candidate of a race now waits at most a sixth of the retry timeout. Later ones keep the long wait, which a slow link needs.
 
-The wait of 15 s remains. A candidate that wins within milliseconds shows that the link is not slow, so that race need not raise the wait. That is not built.
+A candidate that wins within a second shows that the link is not slow, so the loss of a silent connection in such a race no longer raises the wait. On the simulated clock, each of six
+consecutive black holes now costs at most 1.7 s. A slow server that answers no keepalives gives the same signals, and would never finish without the raise. So only six races a minute are exempt,
+and a request of 7 s on such a server still succeeds.

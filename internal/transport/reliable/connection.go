@@ -24,6 +24,11 @@ const (
 	replyTimeout = 2 * time.Second
 	// lostWaitFactor times the wait of a lost connection is the least wait of the next one.
 	lostWaitFactor = 4
+	// A candidate that wins within maxQuickRaceTime shows that the link is not slow, so the silent connection was dead, and the wait
+	// stays. A slow server that answers no keepalives looks the same, so that holds for only maxQuickRaceCount races in quickRacePeriod.
+	maxQuickRaceTime  = time.Second
+	maxQuickRaceCount = 6
+	quickRacePeriod   = time.Minute
 
 	// A proxy on a slow link may acknowledge a whole SSH packet of maxPingSize bytes long before the server can
 	// answer it. So without evidence from TCP, the candidate must move twice that, in pings that double in size.
@@ -223,6 +228,18 @@ func (c *Client) recordLoss(suspect *connection) {
 	c.health.lostWait.addSample(time.Since(start))
 }
 
+// countQuickRace reports whether suspect, which has just lost its race, was dead and not slow. The caller holds c.mutex.
+func (c *Client) countQuickRace(suspect *connection) bool {
+	isSilent := suspect.lastSignal == transport.SignalUnacknowledged || time.Since(suspect.silenceStart) >= signalTimeout
+	if sendsKeepalives := suspect.loginStage == transport.SignalReady; !sendsKeepalives || !isSilent || time.Since(c.raceStart) > maxQuickRaceTime {
+		return false
+	} else if time.Since(c.health.quickRaceStart) > quickRacePeriod {
+		c.health.quickRaceStart, c.health.quickRaceCount = time.Now(), 0
+	}
+	c.health.quickRaceCount++
+	return c.health.quickRaceCount <= maxQuickRaceCount
+}
+
 // closeCandidate ends the race, if there is one. The caller holds c.mutex.
 func (c *Client) closeCandidate() {
 	if c.candidate != nil {
@@ -268,7 +285,9 @@ func (c *Client) finishRace(candidate *connection, isLastPing bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if suspect := c.current; c.candidate == candidate && (isLastPing || suspect.lastSignal == transport.SignalUnacknowledged) {
-		c.recordLoss(suspect)
+		if !c.countQuickRace(suspect) {
+			c.recordLoss(suspect)
+		}
 		c.current, c.candidate, candidate.lostWait = candidate, nil, c.health.lostWait
 		waitTime := time.Since(suspect.waitStart).Round(time.Millisecond)
 		_ = suspect.closeWithError(fmt.Errorf("no reply for %s, so %w", waitTime, errReplaced))

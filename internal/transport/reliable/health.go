@@ -35,6 +35,9 @@ type health struct {
 	// replyWait estimates the longest wait that ends in progress, and lostWait the longest after which a
 	// connection was replaced.
 	replyWait, lostWait decayingPeak
+	// quickRaceCount counts the races since quickRaceStart that have shown a dead connection.
+	quickRaceStart time.Time
+	quickRaceCount int
 }
 
 func (h *health) recordProgress() {

@@ -229,3 +229,27 @@ func TestLostLoginAfterRepeatedBlackHolesIsRepeatedInTime(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedBlackHolesDoNotRaiseTheWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &observableServer{}
+		for range maxQuickRaceCount {
+			server.mkdirStalls = append(server.mkdirStalls, proxyBlackHole, stall{})
+		}
+		monitor := server.newMonitor(t)
+		for index := range maxQuickRaceCount {
+			if elapsed, err := runMkdir(t, monitor); err != nil || elapsed > 1700*time.Millisecond {
+				t.Errorf("Mkdir %d returned %v after %s, expected the time of the first", index, err, elapsed)
+			}
+		}
+	})
+}
+
+func TestSlowServerWithoutKeepalivesStillAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := (&observableServer{mkdirStalls: []stall{{7 * time.Second, 0}}}).newMonitor(t).Server
+		if err := client.Mkdir(t.Context(), "lock"); err != nil {
+			t.Error(err)
+		}
+	})
+}
