@@ -286,8 +286,12 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 		update.Moves[len(update.Moves)-1].EarliestTime, _ = m.session.GetTimeBounds() // the base has observed the server's clock
 	}
 	read := logRead{path: m.GetRecordPath(base.Ref), known: base.view.tail, nonce: m.GenerateID()}
-	var err error
-	if read.appended, err = commitlog.EncodeEntry(read.nonce, base.Base, update.Encode()); err != nil {
+	// An accepted entry that no reader can decode would make the ref unusable.
+	payload := update.Encode()
+	_, err := commitlog.DecodeUpdate(payload)
+	if err != nil {
+		return base, Void, failure.Errorf(failure.ErrInvalid, "the update of %q is invalid: %v", update.Name, err)
+	} else if read.appended, err = commitlog.EncodeEntry(read.nonce, base.Base, payload); err != nil {
 		return base, Void, err
 	}
 	isSingle := len(m.session.GetSnapshot().Members) == 1

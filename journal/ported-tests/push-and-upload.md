@@ -29,7 +29,7 @@ The old packages are `push`, `remote`, `remote/upload` and `lengthlog`. A new te
 | `push` `TestRefusedPushIsNotUploadedAgain` | ported | `transfer/push` |
 | `push` `TestPushDuringAlternatingOutagesContinuesIfItSplitsNoPush` | ported | `transfer/push` `TestPushDuringAlternatingOutagesContinues`. For any set of branches |
 | `push` `TestPushOfAHeadThatARepairDroppedIsRefused` | ported | `transfer/push`. The commit is corrupt instead of its value |
-| `push` `TestPushAfterACorruptReadIsPartialWithoutSpaceForThatObject` | ported | `transfer/push`. Replaces fail too. It failed before the fix |
+| `push` `TestPushAfterACorruptReadIsPartialWithoutSpaceForThatObject` | ported | `transfer/push`. Replaces fail too |
 | `push` `TestRefusedPushSurvivesAFailedReadBack` | ported | `transfer/push`. Every read of the record fails, since a refused push sends no entry |
 | `push` `TestPushWritesNothingToAnotherRepositoryAtItsURL` | ported | `transfer/push` |
 | `push` `TestSavedGroupBlocksNoPushAfterAlternatingOutages` | ported | `transfer/push` `TestPushOfAnotherCloneContinuesAfterAlternatingOutages` |
@@ -58,9 +58,11 @@ The old packages are `push`, `remote`, `remote/upload` and `lengthlog`. A new te
 | `remote` `TestHeaderWithTooLongReusePathsIsCorrupt` | ported | `slice` |
 | `remote` `FuzzDecodeHeader` | replaced | `slice` `FuzzDecode` |
 | `remote` `TestLongTailIsReadOnce` | replaced | `replica` `TestMovesAreFoundInALongRecord` |
+| `remote` `TestPairActivityCheckReadsOnlyTheLatestEntries` | ported | `replica` `TestOnlyNewPushesToBothServersCountAsPairActivity` |
 | `remote` `TestNewClientNoticesTheLossOfTheLastEntry` | ported | `replica/faulttest` |
 | `remote` `TestPushIsNotSavedOnTopOfItsOwnTruncatedPack` | ported | `replica/faulttest` |
 | `remote` `TestRepairWithoutObjectsRestoresThePushesBehindAFailedSync` | replaced | `replica/faulttest` `TestFailedSyncOfAKilledWriterBreaksNoLaterPush`. Nothing is lost before the repair either |
+| `remote` `TestOnlyNewPushesToBothServersCountAsPairActivity` | ported | `replica` |
 | `remote` `TestUndecodableDataIsCorruptOnlyWithoutAnUnknownFeature` | replaced | `replica/faulttest` `TestRecordOfAFeatureThatIsAddedDuringAReadIsNoCorruption`. And `TestUnknownFeatureAndOtherRemotesAreRejected` |
 | `remote` `TestShortPackGivesItsServerTheStaleFlag` | ported | `replica/faulttest`. A missing data file instead of the derived index file; the status runs in a clone; the case of `maintain` is `TestMaintenanceWithoutTheOtherServerRestoresAShortPackFromItsClone` |
 | `remote` `TestRepairedShortPackIsALossOnlyIfItShrinksAgain` | ported | `replica/faulttest`. **`verify --quick` finds the second loss, instead of the status (FP1)** |
@@ -124,11 +126,12 @@ The old packages are `push`, `remote`, `remote/upload` and `lengthlog`. A new te
 | `remote/upload` `TestPushOnASlowLinkContinuesAnAppendBeforeItTimesOut` | ported | `transfer/upload` |
 | `remote/upload` `TestPushEndsIfTheLastBytesOfEachConnectionArriveLate` | ported | `transfer/upload`. Long replaces fail too |
 | `remote/upload` `TestOnlyAnOrdinaryPushHasAWindow` | ported | `transfer/push` |
-| `lengthlog` `TestEntryThatNoClientCouldDecodeIsNotEncoded` | replaced | `commitlog` `FuzzDecodeUpdate`. Only in part: the encoder of format 3 does not check the name of a ref |
+| `lengthlog` `TestEntryThatNoClientCouldDecodeIsNotEncoded` | replaced | `replica/faulttest`. With two moves of one sequence |
 | `lengthlog` `FuzzDecodeEntries` | ported | `commitlog` |
 | `lengthlog` `TestLateEntriesChangeNothingThatIsSaved` | replaced | `commitlog` `TestEachAcceptedEntryHasSeenThePreviousOneAndCorruptionAcceptsNoOther` |
 | `lengthlog` `TestEpochSealsPacksAndVoidsOlderEntries` | replaced | `commitlog` `TestWindowRule`. A fence voids entries; seals are files |
 | `lengthlog` `TestDamageToOneCopyLosesNothingAndToBothIsNoticed` | replaced | `commitlog` `TestOneCorruptByteHidesNoEntry`. And `TestSingleServerNoticesThatItsLastEntryIsUnreadable` |
+| `lengthlog` `TestUnknownEntryIsDamage` | replaced | `replica/faulttest`. With an undecodable payload |
 | `lengthlog` `TestTextCannotForgeAnEntry` | ported | `commitlog` |
 | `lengthlog` `FuzzDecodeEntry` | replaced | `commitlog` `FuzzDecodeUpdate` |
 
@@ -136,7 +139,7 @@ The old packages are `push`, `remote`, `remote/upload` and `lengthlog`. A new te
 |---|---|
 | atomic groups of refs | `push` `TestLaterPushBringsAMissedPushOfSeveralBranchesWhole`, `push` `TestPushWithoutTheServerThatHasAPushOfSeveralBranchesKeepsThemTogether`, `push` `TestPushReplicatesAMissedPushAlthoughAnIdleClientHoldsTheLease`, `push` `TestKnownIssuePushSplitsAPushThatOnlyAStaleServerHas`, `push` `TestEntryOfAnEarlierReleaseDoesNotHideAMissedPushOfSeveralBranches`, `push` `TestEntryOfAnEarlierReleaseDoesNotStopAPushThatSplitsNone`, `push` `TestKnownIssueEarlierEntryBeforeTheCheckpointHidesAMissedPush`, `push` `TestPushOfANewBranchDoesNotSplitItsFirstPushWhileTheLeaseIsHeld`, `push` `TestKnownIssueCloneSplitsItsOwnInterruptedPush`, `push` `TestLeaderSplitsNoPushByMergingAnOffer`, `push` `TestCloneThatHasFetchedOneBranchOfAPartialPushDoesNotSplitIt`, `push` `TestPushDoesNotSplitAPushOnAStalledServer` |
 | copies of entries, or markers of short packs and epochs | `push` `TestPushDoesNotInheritTheMarkerOfAnEarlierPush`, `remote` `FuzzShortPackMarker`, `remote` `TestAdjacentRepetitionStoresNoEntryCopy`, `remote` `TestRecordThatWasHealedWithoutEntryCopiesStaysInService`, `remote` `TestEntryCopyDoesNotApplyToARestoredRecord`, `remote` `TestShortPackMarkerAppliesToAPrefixOfThePack`, `remote` `TestHeaderOfFormat1IsFoundAfterAnyMarker`, `remote` `TestHeaderOfARootCommitIsFoundAfterAnyMarker`, `remote` `TestKnownIssueEarlierRepairOfAPairDoesNotSupersedeASyncFailure` |
-| a unit test of deleted code; `internal/upgrade` tests its own decoders of formats 1 and 2 | `remote` `TestAnnotationKeepsThePushNumber`, `remote` `TestFormatFilesKeepTheirBytesAndTheServerID`, `remote` `TestHistoryLinksReachEveryCommit`, `remote` `TestHeaderOfFormat2DecodesToItsFields`, `remote` `TestSkipLinksKeepWalksShort`, `remote` `FuzzDecodeFormat`, `remote` `TestPairActivityCheckReadsOnlyTheLatestEntries`, `remote` `TestOnlyNewPushesToBothServersCountAsPairActivity`, `remote` `TestCheckRequiredFeaturesFailsIfTheFormatFileCannotBeRead` |
+| a unit test of deleted code; `internal/upgrade` tests its own decoders of formats 1 and 2 | `remote` `TestAnnotationKeepsThePushNumber`, `remote` `TestFormatFilesKeepTheirBytesAndTheServerID`, `remote` `TestHistoryLinksReachEveryCommit`, `remote` `TestHeaderOfFormat2DecodesToItsFields`, `remote` `TestSkipLinksKeepWalksShort`, `remote` `FuzzDecodeFormat`, `remote` `TestCheckRequiredFeaturesFailsIfTheFormatFileCannotBeRead` |
 | locks that are directories, or that hold a rollback copy | `remote` `FuzzParseLockName`, `remote` `TestRollbackDoesNotWarnIfTheSealPrecedesTheLock`, `remote/upload` `TestLockIsAFileOnlyInFormat2AndExpiresInBoth` |
-| checkpoints, or the replay of the shared length record | `remote` `TestOldPendingLoadMovesToTheLatestCheckpoint`, `remote` `TestSupersededCheckpointsAreKeptWhileRecent`, `remote` `TestLongTailMovesToACheckpointBeyondIt`, `remote` `TestRenewedLoadDetectsALossAfterItsAnchorCheck`, `remote` `TestReplayFromStartKeepsOnlyTheEndOfTheRecord`, `lengthlog` `TestRefusedEntryCommitsItsSlicesAndMovesNoRef`, `lengthlog` `TestUnknownEntryIsDamage`, `lengthlog` `TestPartialReplayFromCheckpointEqualsFullReplay`, `lengthlog` `TestCommitIsDecidableFromAnyLaterState`, `lengthlog` `FuzzDecodeCheckpoint` |
+| checkpoints, or the replay of the shared length record | `remote` `TestOldPendingLoadMovesToTheLatestCheckpoint`, `remote` `TestSupersededCheckpointsAreKeptWhileRecent`, `remote` `TestLongTailMovesToACheckpointBeyondIt`, `remote` `TestRenewedLoadDetectsALossAfterItsAnchorCheck`, `remote` `TestReplayFromStartKeepsOnlyTheEndOfTheRecord`, `lengthlog` `TestRefusedEntryCommitsItsSlicesAndMovesNoRef`, `lengthlog` `TestPartialReplayFromCheckpointEqualsFullReplay`, `lengthlog` `TestCommitIsDecidableFromAnyLaterState`, `lengthlog` `FuzzDecodeCheckpoint` |
 | samples of an upload, or the list of unreferenced heads | `remote` `TestUploadSamplesItsNewestSlicesAndTheLastOfEachPack`, `remote` `TestEvictedUploadIsNotReused`, `remote/upload` `TestReadableObjectsOrARepairOverruleTheSamplesOfAnInterruptedPush` |

@@ -59,7 +59,7 @@ func (a *attempt) completeOwnUploads(ctx context.Context, s *server, roots []upl
 	isProven, isVisited := a.listEvidence(s), map[slice.Address]bool{}
 	for queue := roots; len(queue) > 0; queue = queue[1:] {
 		link := queue[0].Link
-		if isVisited[link.Address] || link.Address.IsZero() { // the ref has no move
+		if isVisited[link.Address] {
 			continue
 		}
 		isVisited[link.Address], s.unchecked = true, append(s.unchecked, link.Address)
