@@ -147,7 +147,13 @@ func (c *serverCheck) checkUnreached(ctx context.Context) error {
 	for index := 0; err == nil && index < len(addresses); index++ {
 		var lost []pack.Entry
 		_, lost, err = c.reassemble(ctx, []*replica.Member{c.member}, addresses[index], false)
-		c.damage = append(c.damage, sliceDamage{address: addresses[index], lost: lost})
+		// A push that has found the upload corrupt has sent its objects again.
+		if slices.ContainsFunc(lost, func(entry pack.Entry) bool {
+			isStored, _ := c.objects.Has(entry.Hash) // a failure reports the slice
+			return !isStored
+		}) {
+			c.damage = append(c.damage, sliceDamage{address: addresses[index], lost: lost})
+		}
 	}
 	return err
 }
