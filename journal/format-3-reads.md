@@ -100,6 +100,7 @@ Most of [these tests](ported-tests/reads-and-syncs.md) were expected to need onl
 | Every clone warned of a replaced slice, and asked for a repair | Links still lead there. | A reader with a finding reads `absent`. |
 | 32 concurrent lookups took 16 minutes to fail, with a timeout of 30 s | Each waited for the index's slot, and then for its own timeout. | A timeout during the wait counts for the waiter. |
 | Four clones that pushed in lockstep left 240 pushes unindexed | They all read one witness count, which was never the sixteenth. | A clone whose count has passed that value checks, with a probability of one over its step. |
+| Without `buckets/scrub`, the status forgot that a repair had found a slice without a copy | That was the only record. | A copy outside `buckets/`, written when the count changes. `absent` would make every walk ignore the slice. |
 | An idle index update read 27 bytes for each slice of the last batch | The progress is in that batch. | An empty batch follows a long one. |
 
 ## Open

@@ -199,7 +199,7 @@ func forgetLostSlices(ctx context.Context, m *replica.Member) error {
 		return err
 	}
 	progress.Lost, progress.LostCount, progress.LastLostCount = nil, 0, 0
-	return writeDerivedFile(ctx, m, scrubFileName, &progress)
+	return progress.write(ctx, m)
 }
 
 // returnProgress is the file from which a step continues a return to service. It is on the stale member, so a restore removes it too.
@@ -336,7 +336,7 @@ func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, 
 	}
 	if pass.retryLost(); err == nil {
 		err = t.hashMoves(ctx, m, &pass, func() int64 { return math.MaxInt64 }, func(int64) (bool, error) {
-			return !isExpired(), writeDerivedFile(ctx, m, scrubFileName, &pass)
+			return !isExpired(), pass.write(ctx, m)
 		})
 	}
 	if err != nil {

@@ -50,10 +50,30 @@ type scrubProgress struct {
 	LastHashEnd time.Time
 	// LastLostCount is the LostCount at LastHashEnd, which is reported until the next pass has ended.
 	LastLostCount int
+
+	// storedCounts are LostCount and LastLostCount as they were last read or written.
+	storedCounts [2]int
+}
+
+// lostFileName is a copy of scrubProgress outside the derived files, so that their deletion hides no lost slice from the status.
+const lostFileName = "../lost-slices"
+
+// write stores p, and its copy if the number of lost slices has changed.
+func (p *scrubProgress) write(ctx context.Context, m *replica.Member) error {
+	if counts := [2]int{p.LostCount, p.LastLostCount}; counts != p.storedCounts {
+		if err := writeDerivedFile(ctx, m, lostFileName, p); err != nil {
+			return err
+		}
+		p.storedCounts = counts
+	}
+	return writeDerivedFile(ctx, m, scrubFileName, p)
 }
 
 func readScrubProgress(ctx context.Context, m *replica.Member) (scrubProgress, error) {
 	progress, err := readDerivedFile[scrubProgress](ctx, m, scrubFileName)
+	if err == nil && progress.Epoch.IsZero() {
+		progress, err = readDerivedFile[scrubProgress](ctx, m, lostFileName)
+	}
 	isMalformed := slices.ContainsFunc(slices.Concat(progress.Pending, progress.Lost), func(address slice.Address) bool {
 		decoded, isValid := slice.DecodeMarker(slice.EncodeMarker(address))
 		return !isValid || decoded != address
@@ -61,7 +81,17 @@ func readScrubProgress(ctx context.Context, m *replica.Member) (scrubProgress, e
 	if epoch := m.GetMembership().Epoch; progress.Epoch != epoch || isMalformed {
 		progress = scrubProgress{Epoch: epoch}
 	}
+	progress.storedCounts = [2]int{progress.LostCount, progress.LastLostCount}
 	return progress, err
+}
+
+// RecordLostSlices adds the slices for which the scrub of m has found no intact copy to the clone's evidence of corruption.
+func RecordLostSlices(ctx context.Context, session *replica.Session, m *replica.Member) error {
+	progress, err := readScrubProgress(ctx, m)
+	session.UpdateCorruptions(sliceutil.Map(progress.Lost, func(address slice.Address) replica.Corruption {
+		return replica.Corruption{URL: m.URL, Address: address}
+	}), nil)
+	return err
 }
 
 // scrubBudget is a clone's file with the bytes that it has read on Day.
@@ -118,7 +148,7 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 	// Each batch is stored, as the step may yield to a transfer at any time.
 	finishBatch := func(byteCount int64) (continues bool, _ error) {
 		budget.spent.Add(byteCount)
-		return !isExpired() && budget.getRemaining() > 0, writeDerivedFile(ctx, m, scrubFileName, &progress)
+		return !isExpired() && budget.getRemaining() > 0, progress.write(ctx, m)
 	}
 	continues, lastHashEnd := true, progress.LastHashEnd
 	if progress.NextDirectory != "" {

@@ -176,7 +176,7 @@ func (t *task) listUnsavedLosses(ctx context.Context, m *replica.Member) error {
 	}
 	t.hasVoidedEvidence, progress.hashPass = true, newHashPass(t.Config.Environment.Now())
 	t.hasMore.Store(true)
-	return cmp.Or(c.Absent.Append(ctx, m, nil, catchup.Broken, addresses), writeDerivedFile(ctx, m, scrubFileName, &progress))
+	return cmp.Or(c.Absent.Append(ctx, m, nil, catchup.Broken, addresses), progress.write(ctx, m))
 }
 
 // checkedLossesFileName has the lost slices for which listUnsavedLosses has found nothing to list.

@@ -44,7 +44,6 @@ func TestNewClientNoticesThatEitherServerHasLostTheLastPush(t *testing.T) {
 }
 
 func TestStatusShowsAMissingCommitWithoutTheCursor(t *testing.T) {
-	t.Skip("not ported yet")
 	pair := startPairWithoutMaintenance(t)
 	operator, lab, value := pair.CloneFrom(), pair.CloneFrom(), GetRevision(20_000, 0)
 	CommitKey(t, lab, "key", value)

@@ -56,6 +56,9 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 			if err == nil && m.GetIndex() >= 0 {
 				status.RepairProgress, err = heal.ReadProgress(ctx, m, m.GetError() != nil || len(status.BehindRefs) > 0 || len(s.Members) < len(s.GetSnapshot().Members))
 			}
+			if err == nil && status.MissingCommitCount > 0 {
+				err = heal.RecordLostSlices(ctx, s, m)
+			}
 			return err
 		}), err)
 	})
