@@ -102,7 +102,40 @@ dominates both formats. The machine lacks `nft`, so **target S0, with 300 pusher
 The small values first took 15.5 s against 9.1, at a lower load. The count for `max-push-size` was a second walk, of 30%. A clone whose whole store is below the limit now omits it. One walk serves both servers, so the push takes
 two thirds of the CPU time, but on one core: an idle machine may still favour format 2. Its heap stays below 170 MB, and the resident size exceeds 256 MiB, probably by the mapped index.
 
+## What the ported tests found
+
+[ported-tests/push-and-upload.md](ported-tests/push-and-upload.md) lists them. Many had passed or failed on format 3 only because their hooks saw appends and reads, and no replace.
+
+| fault | fix |
+|---|---|
+| A push exited 0 although it could not rewrite the corruption that its clone knew | The rewrite is a round of the push, after the entries, and fails that server |
+| A push exited 0 over a lost tree node that only its clone had | `checkLostNodes` sends the node with what else its commit lacks, or refuses. It reads back all that this commit adds |
+| Commits that were sent again linked to the discarded upload | They link to its bases. Until a verdict, each attempt discards the new upload too, since only a new move makes that reachable |
+| After a new snapshot, the early upload replaced the clone's record of one that an accepted move named, which was then never read back | An upload that an entry may reach stays until it is saved |
+| The read-back of an interrupted push counted for a week, even if it was complete | It ends before the first entry |
+| A new tag failed if the second server was stale or could not write | It is partial, as in 0.4. With a second server that is down it fails, also as in 0.4: the first may have lost that name |
+| A lost partial push returned without its tags | A seen tag returns if its name is free and a missing head contains its commit. The order of the moves would have been exact, but a fetch of the branch alone overwrites it |
+| Maintenance never ended if no connection outlasted a run of the index | It is written in pieces, as in format 2 |
+| A change of URL forgot a failed fsync | That finding belongs to the directory |
+
+### Failures that do not depend on size
+
+30 MB over HTTP with 10% aborted requests, 5% lost replies and 1% stalls, on a loaded machine. The estimate settles where one write in ten fails, so at 15% it fell to 4 KiB.
+
+| design | seconds | bytes moved, reset every 400 KB (at most 1.5) |
+|---|---|---|
+| format 2 | 1.1 | |
+| format 3 before | 30 | 1.40 |
+| ignore an interruption that follows a success | 23, 30, 22 | 1.39, but 1.32 for large records (at most 1.25) |
+| likelihood ratio of a constant failure rate to a proportional one, threshold 3 | 2.0, 3.0, 1.6 | 1.54 |
+| **threshold 6** | **4.1, 2.4, 2.5** | **1.39** |
+| threshold 10 | 4.4, 7.6, 3.4 | 1.39 |
+
+**Wrong guess:** that the appends of parts drove the limit down. The fragments did, once a record exceeded twice the limit. With a memory of 100 writes, 2 of 20 seeds of the unit test then stayed
+at the minimum, where sizes do not vary and the evidence decays. The memory is now 500 writes, and three consecutive failures always lower the limit. The table predates that change.
+
 ## Open
 
-- After an accepted loss, format 2 restores the commit of a lost tree node that a push replaces, or refuses that push. This push does neither. It does send a lost value again that the clone has found.
 - A fragmented slice is not resumed within itself after a kill. Parts are.
+- On a link of 20 KB/s without pipelining, concurrent appends can pass for stalled, and are then sent again as side files.
+- A move can encode a zero address, which nothing writes. Several walks still skip one.
