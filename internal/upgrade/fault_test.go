@@ -179,7 +179,6 @@ func TestUpgradeSurvivesLostRequestsAndReplies(t *testing.T) {
 		for seed := range uint64(20) {
 			synctest.Test(t, func(t *testing.T) {
 				f, random, lostCount := openFixture(t, name), rand.New(rand.NewPCG(seed, 0)), 0
-				f.Options.Remote.RetryTimeout = time.Minute
 				var mutex sync.Mutex
 				if err := f.withHook(func(next request) error {
 					mutex.Lock()
@@ -298,14 +297,19 @@ func TestPausedUpgradeDoesNotHarmARemoteInUse(t *testing.T) {
 	forEachStep(t, 40, func(t *testing.T, step *trigger) {
 		f := openFixture(t, "small-0.4")
 		lab := f.openClone("lab")
-		_ = f.withHook(newPauseHook(step, isUpgradeStep, func() {
+		err := f.withHook(newPauseHook(step, isUpgradeStep, func() {
 			if err := f.upgrade(); err != nil {
 				MustSucceed(f.upgrade()) // a request in progress can make one run fail
 			}
 			SaveNewCommit(t, lab, "late/")
 		})).upgrade()
+		if strings.Contains(fmt.Sprint(err), repairAdvice) {
+			t.Errorf("the paused upgrade ends with %v, although no server needs a repair", err)
+		}
 		f.removeOldFiles()
-		MustReturn(lab.Push(t.Context(), bkv.PushOptions{}))
+		if _, hasFired := step.count(false); !hasFired {
+			ExpectPush(t, lab, bkv.PushSaved, nil) // the fixture has an unsaved commit
+		}
 		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
 		f.expectContent(lab)
 	})
@@ -317,7 +321,6 @@ func TestConcurrentUpgradesGiveOneRemote(t *testing.T) {
 		for seed := range uint64(40) {
 			synctest.Test(t, func(t *testing.T) {
 				f, random := openFixture(t, name), rand.New(rand.NewPCG(seed, 0))
-				f.Options.Remote.RetryTimeout = time.Minute
 				var mutex sync.Mutex
 				sleepRandomly := func(maxMilliseconds int) {
 					mutex.Lock()

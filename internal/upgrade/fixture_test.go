@@ -119,7 +119,7 @@ func forEachFixture(t *testing.T, names []string, run func(t *testing.T, name st
 // configure makes new clones live in memory, and reach the servers' directories. The packs of an upgrade are small.
 func (f fixture) configure() {
 	f.Options = WithFileSystem(bkv.Options{Author: "lab@machine"}, vfs.NewMemory())
-	f.Options.Remote.RetryTimeout = time.Second
+	f.Options.Remote.RetryTimeout = time.Minute
 	AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) {
 		environment.GetProbe, environment.Sizes.Pack, environment.Sizes.Reserve = nil, 2<<10, 1<<10
 		environment.Dial = func(url string, onReceive func(int)) (transport.Transport, error) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -76,12 +77,14 @@ func (f fixture) withHook(hook func(request) error) fixture {
 
 // withOutage returns a copy of f whose clones cannot reach the server at index.
 func (f fixture) withOutage(index int) fixture {
-	return f.withHook(func(next request) error {
+	f = f.withHook(func(next request) error {
 		if next.server == index {
 			return transport.ErrNoConnection
 		}
 		return next.send()
 	})
+	f.Options.Remote.RetryTimeout = 3 * time.Second
+	return f
 }
 
 // trigger fires at one request among those that it counts.

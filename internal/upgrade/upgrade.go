@@ -9,6 +9,7 @@ package upgrade
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -131,6 +132,10 @@ func (u *upgrade) convertRemote(ctx context.Context) error {
 		err := u.convertBeforeFence(ctx, c)
 		if err != nil {
 			_ = u.runOnServers(ctx, (*server).deleteReserve) // the first error is the cause
+			if errors.Is(err, errUnusableHistory) && u.runOnServers(ctx, (*server).inspect) == nil &&
+				slices.ContainsFunc(u.servers, func(s *server) bool { return s.format.IsUpgrading || s.format.isFinal() }) {
+				return failure.Errorf(failure.ErrUnreachable, "another upgrade has overtaken this one; run the command again")
+			}
 			return fmt.Errorf("%w (the remote keeps its old format, and another `bkv remote upgrade` continues the work)", err)
 		} else if u.StopsBeforeFence {
 			return nil
