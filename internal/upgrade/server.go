@@ -69,6 +69,7 @@ func (s *server) wrapError(err error) error {
 
 // inspect reads the format file, which stays zero if it is absent or invalid, and finds the store directory.
 func (s *server) inspect(ctx context.Context) error {
+	s.format = formatFile{}
 	data, err := s.Client.ReadReplaceable(ctx, replica.FormatPath, 0, 4<<10)
 	if err != nil {
 		return oldformat.IgnoreAbsence(err)
