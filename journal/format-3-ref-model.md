@@ -38,7 +38,8 @@ The searches are exhaustive, over 64-bit fingerprints. Any client may pause fore
 | offers | 1 follower, 2 leaders; late offer, power loss, deleted file, outage | 0.9 |
 | L | 2 followers, 1 leader; the same faults | 7.7 |
 | L | 2 followers, 2 leaders; power loss | 19 |
-| upgrade L | 2 old writers, old maintainer, 2 upgraders; power loss, 2 outages | 1.5 |
+| upgrade | 1 old writer, 2 upgraders; power loss, outage | 0.3 |
+| L | 2 old writers, 2 upgraders; power loss, 2 outages | 40 |
 
 Two scopes ran out of memory, and are not in the tests: a restore among 4 pushes (10 GB), and 2 feed writers with 2 retries and a failed fsync (7 GB).
 
@@ -114,12 +115,14 @@ The file can then be deleted at any time. A receipt names offers by ID, since a 
 
 ## Upgrade
 
-The heads are read, and the old index is completed, only after a synced fence. The index is copied, because a paused maintainer of release 0.4 can still replace the manifest.
-A commit that only one legacy set has needs a slice. A second upgrader keeps the first identity, and continues a record until that has the last old move:
+The first model had a legacy set of old packs with a copied index, which was never built. The model now has the steps of the [conversion](format-3-upgrade.md), and an
+old entry is provisional until its fsync. It checks that an upgraded server has every saved push and every partial one that it had acknowledged, and that both servers have the slices of both heads.
+
+Each of ten mutations violates that. The history must be read again, and the rest copied, after a synced fence. Each server needs the slices of both histories, since
+the moves are marked as mirrored, and its own history's head. A second upgrader keeps the first store directory, and continues a record until that has the last old move:
 skipping every record with an entry loses saved commits after a crash.
 
-The model assumes a fence that no old writer passes. By its source, release 0.4 retries after a fence of format 2, and its scrub starts an epoch without reading `format`.
-So the fence must include an entry of an unknown kind. That is reasoned, and needs a test with the real program.
+The model assumes a fence that no old writer passes. The tests with the real programs check that.
 
 ## Not modelled
 
@@ -128,4 +131,4 @@ So the fence must include an entry of an unknown kind. That is reasoned, and nee
 - Restores: backups that are no snapshot, torn witnesses, and a single server, including its search of the feed and its tags.
 - Membership: pushes that overlap a repair, reads of the two servers that are not atomic, settings, a copied identity, and the restore of both members.
 - Offers: rejections, takeover times, starvation, offers on the second server, and a restore.
-- The upgrade: one surviving server, tags, and a late replace of `format`.
+- The upgrade: one surviving server, tags, a late replace of `format`, the journal, and the deletion of the old files.

@@ -82,8 +82,61 @@ Remotes and clones that each of 0.1 to 0.4 had written gave the same refs and re
 - That a replay of the log gives the heads. With a corrupt entry before the checkpoint it gives old ones, while clients see the new ones. The upgrade compares both.
 - That free space for the packs suffices. With small objects, the two further copies of the tables add half.
 
+## Without the old protocol
+
+The first version read the old files through 5,000 lines of the old client. `oldformat` replaces them with 1,200. It replays from offset 0 only, so it needs no
+checkpoint buckets, selections or views. All earlier tests, which the old writer still fed, passed on it before they were rewritten.
+
+| check of the old client | now |
+|---|---|
+| stale flag, damaged entry, failed fsync, witness, the peer's position and stale epoch | kept |
+| the heads of the checkpoint equal those of the replay | the running hash at the checkpoint's position, which covers every entry |
+| entry copies | kept. Without them the upgrade would refuse a record that release 0.4 finds intact, and so never repairs |
+| retired directories, a position of a superseded epoch, a fence over a loss | dropped. Each server gets its own moves and both get all slices, so format 3 catches up a server that is merely behind. Such a loss is missing from the dates |
+
+A clone's old state is named by URL. Rewriting it at a `set-url` took 150 lines, so the clone now only remembers the URLs under which it is stored.
+
+The new program cannot repair an old remote. The alternative was to keep 7,400 lines for that. The messages name release 0.4, and `--survivor` needs no repair.
+
+### Tests without the old writer
+
+| option | result |
+|---|---|
+| a test-only writer | It would encode what the decoders expect, and have no repair. It serves only the dates, whose clocks a real program cannot fake |
+| build the releases in CI | The paused runs take 15 minutes, and need the history |
+| **an archive that the releases have written** | 81 scenarios in 1.2 MB, with what release 0.4 reads from each, and the recorded writes of a push and a repair |
+
+The first archive had 37 MB: each server's `reserve` is 256 KiB of random bytes. An upload in parts needs 4 MiB of incompressible records, so its values share one random block,
+which the archive stores once. A delta needs 128 KiB.
+
+A recording cannot react to a reply, so `generate.sh` also pauses each real release before each request of a push, and each write of a repair. In 395 runs no push exited 0 and was missing.
+
+The new fault tests found no loss. They found that an unknown required feature was ignored, that a restored old server got the advice to upgrade again and again, and that an
+overtaken upgrade advised a repair. Of five mutations, three failed a test. One is also stopped by the membership check of every entry. The other, a fence that counts
+without an acknowledgement, fails only in the model.
+
+### The rollout
+
+With one protocol in each program, some machines always wait. The copy takes hours and the fence seconds, so `--prepare` separates them.
+
+Deleting the old files by hand, as the first manual said, also deleted the fence, and relied on the operator for the verification. `--delete-old-files` does that first, and keeps
+`lengths` and the marker: 23 MB of 2,175. An automatic deletion would remove the only way back before anybody has taken a backup.
+
+A pair with 2.2 GB, 50,400 pushes and 2 million objects; 4 cores, load average 26 to 54; three runs each, the builds alternating:
+
+| | copy, before | copy, after | fenced | indexes | peak memory after |
+|---|---|---|---|---|---|
+| local | 27.7, 17.3, 14.7 s | 8.7, 8.5, 12.1 s | 1.6 to 3.3 s | 5 to 12 s | 750 to 800 MiB |
+| OpenSSH on loopback | 39.9, 24.4, 29.6 s | 18.4, 16.2, 21.0 s | 2.5 to 5.7 s | 14 to 20 s | 610 to 620 MiB |
+
+Two concurrent `cp -r` and a `sync` took 10.7 s. Three changes were measured only together: the next batch is read while the current one is encoded, the buffers of written packs are reused, and the reserve
+comes from ChaCha8 instead of the kernel, which had 11% of a profile. They cost about 200 MiB. The verification and deletion took 24 s.
+
+250,200 pushes with 10 million objects took 39, 6 and 91 s for the three phases, and 898 MiB. `GOMEMLIMIT=400MiB` gave 595 MiB, and 201 s in all.
+
 ## Left open
 
-- The check before the fence uses the old protocol's comparison of the servers (`mirror`), and a clone's old state is read through `backend/legacy`.
-  Deleting that protocol must keep or replace both.
-- The model still describes option A. The conversion has the enumerated kills and pauses of its tests, and no model, power losses or simulation.
+- Memory does not follow the bytes, but it follows the pushes: 0.76 KB each in a heap profile, and twice that at the collector's peak. A bound needs the moves on disk, since
+  the sequence numbers align both servers' lists.
+- For small pushes, the object index is now the longest phase. The remote is in service meanwhile.
+- With one server down, a command on an old remote waits for the retry timeout, since that server might be the upgraded one.

@@ -83,6 +83,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	for _, s := range u.servers {
+		s.history = nil // its memory follows the number of pushes
+	}
 	u.reportPhase("building the object indexes; the remote is in service in format 3")
 	return u.buildIndexes(ctx, published)
 }
