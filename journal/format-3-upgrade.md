@@ -84,7 +84,7 @@ Remotes and clones that each of 0.1 to 0.4 had written gave the same refs and re
 
 ## Without the old protocol
 
-The first version read the old files through 5,000 lines of the old client. `oldformat` replaces them with 1,200. It replays from offset 0 only, so it needs no
+The first version read the old files through the old client's packages. `oldformat` replaces them with 1,200 lines. It replays from offset 0 only, so it needs no
 checkpoint buckets, selections or views. All earlier tests, which the old writer still fed, passed on it before they were rewritten.
 
 | check of the old client | now |
@@ -104,14 +104,14 @@ The new program cannot repair an old remote. The alternative was to keep 7,400 l
 |---|---|
 | a test-only writer | It would encode what the decoders expect, and have no repair. It serves only the dates, whose clocks a real program cannot fake |
 | build the releases in CI | The paused runs take 15 minutes, and need the history |
-| **an archive that the releases have written** | 81 scenarios in 1.2 MB, with what release 0.4 reads from each, and the recorded writes of a push and a repair |
+| **an archive that the releases have written** | 82 scenarios in 1.2 MB, with what release 0.4 reads from each, and the recorded writes of a push and a repair |
 
 The first archive had 37 MB: each server's `reserve` is 256 KiB of random bytes. An upload in parts needs 4 MiB of incompressible records, so its values share one random block,
 which the archive stores once. A delta needs 128 KiB.
 
 A recording cannot react to a reply, so `generate.sh` also pauses each real release before each request of a push, and each write of a repair. In 395 runs no push exited 0 and was missing.
 
-The new fault tests found no loss. They found that an unknown required feature was ignored, that a restored old server got the advice to upgrade again and again, and that an
+The new fault tests found no loss. They found that an unknown required feature was ignored, and that an
 overtaken upgrade advised a repair. Of five mutations, three failed a test. One is also stopped by the membership check of every entry. The other, a fence that counts
 without an acknowledgement, fails only in the model.
 
