@@ -9,7 +9,7 @@ a holder of the copy lease. [Porting the old tests](ported-tests/membership-and-
 
 | question | options | choice and reason |
 |---|---|---|
-| Which old moves does a return check? | back to the last common one; those that a flag marks; both whole records | Both whole records. A common move need not reach an earlier, unsaved one, and no flag can be found without reading the entry. The price is about 1 KB for each push in the history, and it is not resumable. An empty server pays nothing. Not measured at age. |
+| Which old moves does a return check? | back to the last common one; those that a flag marks; both whole records | Both whole records. A common move need not reach an earlier, unsaved one, and no flag can be found without reading the entry. The price is about 1 KB for each push in the history, and it is not resumable. So a bounded step compares only the last 64 moves of a ref, and leaves older ones to the scrub. An empty server pays nothing. Not measured at age. |
 | How are two slices at one offset found? | the names of side files; every move's trailer; the last 20 bytes of each overlap | The overlaps: two reads for each pack. Names missed a rival of a data file or a range file. It still misses a rival of equal length that a common slice follows, which the scrub then finds. |
 | What is written again after a rollback in place? | each last slice; each last upload; the uploads of unconfirmed entries | Every last slice, and the parts of unconfirmed entries. Every upload could double a store of imports, and fill its disk. A push checks the witness after its entry, so an entry behind a rollback that lost a saved push gets no confirmation. The model has no other rollback. |
 | Who tells a replaced server? | any client that sees it retired; the admission, by a URL in the snapshot; the admission, by the clone's former URL | The clone's former URL. A tester with a copy of one server sees the real other one as retired, and a URL from a remote is untrusted. An admission in a new clone therefore tells nobody. |
@@ -30,6 +30,7 @@ Six syncs behind one link sent 7.5 to 8.1 MB for a backlog of 7 MB, at 60 to 400
 
 ## Open
 
+- `verify` reports neither a damaged `format` nor zeroed entries that a later entry follows. No value depends on them, but the lost moves leave a gap in that server's reflog.
 - A rollback in place that loses no saved push goes unnoticed, so a late truncate can still cut a push there (KB15).
 - A copy that keeps its name, and is admitted from a clone that never had the old URL, takes turns with the original (MV1). Every saved push still has two copies.
 - Healing does not merge a mergeable unsaved head ([LIM12](bugs/bug-LIM12-replaced-head.md)).

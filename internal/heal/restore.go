@@ -30,6 +30,10 @@ type brokenRef struct {
 	fallback commitlog.Move
 }
 
+// maxComparedMoveCount bounds the common moves of one ref that a bounded step compares in a return to service. The scrub that follows
+// finds an older broken move, and a push that links to one checks its trailer.
+const maxComparedMoveCount = 64
+
 // findBroken walks the moves of records, which are on m, except those that an accepted move on trusted names. trusted may be nil.
 func (t *task) findBroken(ctx context.Context, m *replica.Member, records []replica.Record, trusted *replica.Member, visit visitor) (broken []brokenRef, _ error) {
 	c, err := t.getCopier(ctx, m)
@@ -52,11 +56,16 @@ func (t *task) findBroken(ctx context.Context, m *replica.Member, records []repl
 	moves := map[commitlog.RefID][]commitlog.Move{}
 	if err := replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
 		// An unsaved move can precede a common one, which need not reach its slice. So the comparison covers both whole records.
-		isTrusted, hasTrusted := map[codec.ID]bool{}, false
+		isTrusted, hasTrusted, minSequence := map[codec.ID]bool{}, false, int64(0)
 		if trusted != nil {
+			if t.duration > 0 && isStale(m) {
+				minSequence = record.GetMove().Sequence - maxComparedMoveCount
+			}
 			for move, err := range trusted.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
 				if err != nil {
 					return catchup.WrapSourceError(err)
+				} else if move.Sequence < minSequence {
+					break
 				}
 				isTrusted[getKey(move.Slice)] = !absent.HasSlice(move.Slice)
 			}
@@ -67,6 +76,12 @@ func (t *task) findBroken(ctx context.Context, m *replica.Member, records []repl
 			}
 			isListed := c.Absent.HasSlice(move.Slice)
 			isProven := !isListed && isTrusted[getKey(move.Slice)]
+			if move.Sequence < minSequence {
+				unproven, err := selectLinks(ctx, []slice.Link{catchup.NewLink(record.Ref, move)})
+				if isProven = !isListed && len(unproven) == 0; err != nil || hasTrusted {
+					return err
+				}
+			}
 			mutex.Lock()
 			if !isProven || !hasTrusted { // The newest common move is a fallback.
 				moves[record.Ref] = append(moves[record.Ref], move)

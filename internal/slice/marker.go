@@ -55,3 +55,9 @@ func DecodeMarker(data []byte) (a Address, isValid bool) {
 	}
 	return a, true
 }
+
+// MatchesTrailer accepts half a trailer, since one corrupt byte is no reason to take a server out of service.
+func MatchesTrailer(address Address, data []byte) bool {
+	trailer := EncodeTrailer(address)
+	return len(data) == len(trailer) && (bytes.HasPrefix(data, trailer[:len(trailer)-codec.IDSize]) || bytes.HasSuffix(data, trailer[len(trailer)-codec.IDSize:]))
+}

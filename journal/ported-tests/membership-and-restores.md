@@ -22,7 +22,7 @@ These are all tests of `internal/mirror`, and those of `internal/repair` about r
 | `repair` `RepairIgnoresCursorsWithImpossibleValues` | has the files of format 3, and only short packs |
 | `repair` `MaintenanceUnitesTwoStaleServers` | `repair --start` makes them stale, since a missing pack does not |
 | `repair` `AuthorRestoresAPartialPushThatNoServerHas` | the server returns without the unsaved head, and the author's fetch pushes it back |
-| `repair` `AppendOfAKilledPushDoesNotHideAShortPack` | **weaker:** `verify --quick` reports it, and `remote status` only after the scrub |
+| `repair` `AppendOfAKilledPushDoesNotHideAShortPack` | checks `verify --quick` too, and the health only after the append |
 | `repair` `QuickVerifyFindsAShortPackBehindUncommittedBytes` | an index file is derived, so its damage is no problem |
 | `repair` `RollbackKeepsTheUncommittedBytesBehindAShortPack` | checks the bytes, since the server stays in service |
 | `repair` `QuickRepairRestoresAShortPackBehindUncommittedBytes` | the same. It counts the rewritten slices |

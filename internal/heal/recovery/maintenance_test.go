@@ -463,10 +463,19 @@ func startWithBrokenOlderMove(t *testing.T) (*Remote, *bkv.Repository) {
 }
 
 func TestReturnToServiceListsAnOlderMoveWithoutItsSlice(t *testing.T) {
-	servers, lab := startWithBrokenOlderMove(t)
-	renameStore(servers.Roots[1])
-	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
-	servers.ExpectIntact(lab)
+	t.Parallel()
+	for _, options := range []bkv.RepairOptions{{Quick: true}, {Start: true}} {
+		t.Run(fmt.Sprint("by a step ", options.Start), func(t *testing.T) {
+			servers, lab := startWithBrokenOlderMove(t)
+			renameStore(servers.Roots[1])
+			if expectRepair(t, createEmptyClone(servers), options, nil); options.Start {
+				session := MustReturn(OpenBackend(lab, "origin"))
+				defer session.Close()
+				MustReturn(session.RunStep(t.Context(), backend.Step{Kind: backend.StepHealing, Duration: time.Minute})) // without a scrub
+			}
+			servers.ExpectIntact(lab)
+		})
+	}
 }
 
 func TestMaintenanceListsAnOlderMoveWithoutItsSlice(t *testing.T) {
@@ -486,5 +495,27 @@ func TestMaintenanceHealsAServerWithoutItsPackDirectory(t *testing.T) {
 	servers.Servers[1].IsDown.Store(false)
 	MustSucceed(os.RemoveAll(servers.GlobFiles(1, "store-*/packs")[0]))
 	MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+	servers.ExpectIntact(lab)
+}
+
+func TestStepReturnsAMemberWhoseUnsavedMovesExceedTheComparedOnes(t *testing.T) {
+	servers := startRemote(t, 2)
+	lab := servers.CloneFrom()
+	PushCommits(t, lab, "saved", 3, 1)
+	saved, author := servers.GlobFiles(1, "packs/*"), servers.CloneFrom(servers.URLs[1])
+	for index := range 70 {
+		CommitKeys(t, author, "unsaved", index, index+1)
+		ExpectPush(t, author, bkv.PushPartial, bkv.ErrPartial)
+	}
+	for _, path := range servers.GlobFiles(1, "packs/*") {
+		if !slices.Contains(saved, path) {
+			MustSucceed(os.Remove(path))
+		}
+	}
+	renameStore(servers.Roots[1])
+	expectRepair(t, lab, bkv.RepairOptions{Start: true}, nil)
+	session := MustReturn(OpenBackend(lab, "origin"))
+	defer session.Close()
+	MustReturn(session.RunStep(t.Context(), backend.Step{Kind: backend.StepHealing, Duration: time.Minute}))
 	servers.ExpectIntact(lab)
 }

@@ -38,6 +38,9 @@ func TestAppendOfAKilledPushDoesNotHideAShortPack(t *testing.T) {
 	if _, err := operator.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{Quick: true}); !errors.Is(err, bkv.ErrCorrupt) {
 		t.Errorf("a quick verify = %v, although a saved push is unreadable", err)
 	}
+	if health := servers.GetHealth(0); health != bkv.ServerLost {
+		t.Errorf("the health is %s, although a saved push is unreadable", health)
+	}
 	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 	servers.ExpectIntact(operator)
 }

@@ -1,13 +1,11 @@
 package push
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/catchup"
-	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
@@ -21,12 +19,6 @@ import (
 
 // maxProbeCount bounds the trailers that are read in the batch of an entry.
 const maxProbeCount = 64
-
-// hasTrailer accepts half a trailer, since one corrupt byte is no reason to take a server out of service.
-func hasTrailer(address slice.Address, data []byte) bool {
-	trailer := slice.EncodeTrailer(address)
-	return len(data) == len(trailer) && (bytes.HasPrefix(data, trailer[:len(trailer)-codec.IDSize]) || bytes.HasSuffix(data, trailer[len(trailer)-codec.IDSize:]))
-}
 
 // reduceUnchecked omits each slice that precedes, in its pack, one that this attempt has appended and checks too.
 func (a *attempt) reduceUnchecked(s *server) {
@@ -54,7 +46,7 @@ func (a *attempt) newProbes(s *server) (probes []*replica.Probe, finish func()) 
 	return probes, func() {
 		isFound := map[slice.Address]bool{}
 		for probe, address := range addresses {
-			isFound[address] = isFound[address] || hasTrailer(address, probe.Reply.Data)
+			isFound[address] = isFound[address] || slice.MatchesTrailer(address, probe.Reply.Data)
 		}
 		s.unchecked = slices.DeleteFunc(s.unchecked, func(address slice.Address) bool { return isFound[address] })
 	}
@@ -64,7 +56,7 @@ func (a *attempt) newProbes(s *server) (probes []*replica.Probe, finish func()) 
 func checkSlices(ctx context.Context, s *server) error {
 	return replica.RunParallel(ctx, s.unchecked, func(ctx context.Context, address slice.Address) error {
 		_, err := s.GetPacks().ReadRange(ctx, address, address.Length-slice.TrailerSize, slice.TrailerSize, func(data []byte) error {
-			if !hasTrailer(address, data) {
+			if !slice.MatchesTrailer(address, data) {
 				return packstore.ErrAbsent
 			}
 			return nil

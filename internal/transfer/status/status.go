@@ -173,14 +173,18 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 		mutex.Lock()
 		defer mutex.Unlock()
 		for packID, pack := range directory {
-			if _, isLocked := locked[packID]; isLocked {
+			_, isLocked := locked[packID]
+			if isLocked {
 				locked[packID] = pack
 			}
 			ranges := pack.ListRangesBeyond(packstore.Pack{})
 			usage.PackCount += min(len(ranges), 1)
 			for _, covered := range ranges {
 				usage.CommittedBytes += covered.To - covered.From
-				uncovered[packID] = slices.DeleteFunc(uncovered[packID], func(a slice.Address) bool { return covered.From <= a.Offset && a.GetEnd() <= covered.To })
+				uncovered[packID] = slices.DeleteFunc(uncovered[packID], func(a slice.Address) bool {
+					// The append of a push that has not finished can have filled the range of a lost slice.
+					return covered.From <= a.Offset && (a.GetEnd() == covered.To || (a.GetEnd() < covered.To && !isLocked && !pack.IsSealed))
+				})
 			}
 		}
 		return err
@@ -221,7 +225,7 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 	return usage, err
 }
 
-// checkSlices reports a loss if m lacks the end of one of addresses, which are those of heads that no listed file covers.
+// checkSlices reports a loss if m lacks the end of one of addresses, which are those of heads that no listed file is known to have.
 func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Address) (missingBytes int64, _ error) {
 	if len(addresses) == 0 {
 		return 0, nil
@@ -233,7 +237,12 @@ func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Addre
 	var byteCount atomic.Int64
 	var example atomic.Value
 	err = replica.RunParallel(ctx, slices.DeleteFunc(addresses, absent.HasSlice), func(ctx context.Context, address slice.Address) error {
-		_, err := m.GetPacks().ReadRange(ctx, address, address.Length-1, 1, func([]byte) error { return nil })
+		_, err := m.GetPacks().ReadRange(ctx, address, address.Length-slice.TrailerSize, slice.TrailerSize, func(data []byte) error {
+			if !slice.MatchesTrailer(address, data) {
+				return packstore.ErrAbsent
+			}
+			return nil
+		})
 		if errors.Is(err, packstore.ErrAbsent) {
 			byteCount.Add(address.Length)
 			example.Store(m.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
