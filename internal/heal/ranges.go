@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"path"
 	"slices"
 	"sync"
@@ -70,6 +72,9 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 			}
 			for _, lacking := range ranges {
 				addresses, err := source.ListSlices(ctx, packID, other, lacking)
+				if errors.Is(err, fs.ErrNotExist) { // A power loss or `remote gc` has removed an unsaved file since the listing.
+					err = target.GetPeer().CheckDirectory(ctx)
+				}
 				if err != nil {
 					return catchup.WrapSourceError(err)
 				}

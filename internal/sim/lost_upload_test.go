@@ -103,7 +103,7 @@ func TestNewCommitIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
 		part := w.listParts(w.landKilledPush(w.startPushOfParts(lab, 5)))[0]
 		w.runCommand(lab, "fetch", fetchEverything)
 		p := w.startContendedPush(lab, func() { w.servers[0].truncateSlice(part) }, w.commitKeys(1), pushBranch)
-		w.requireCorruption(p, part.Pack.String())
+		w.requireCorruption(p, getDataFileName(part))
 	})
 }
 
@@ -237,7 +237,7 @@ func TestPushChecksThePacksThatItLinksTo(t *testing.T) {
 			if keyCount > 0 {
 				steps = slices.Insert(steps, 1, w.commitKeys(keyCount))
 			}
-			w.requireCorruption(w.startContendedPush(lab, func() { s.deletePackFiles(linked) }, steps...), linked.Pack.String())
+			w.requireCorruption(w.startContendedPush(lab, func() { s.deletePackFiles(linked) }, steps...), getDataFileName(linked))
 			w.requireCorruption(w.startCommand(lab, "list", listRemote))
 		})
 	}

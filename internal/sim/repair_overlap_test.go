@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,5 +121,27 @@ func TestRepairByANewCloneRestoresAPushAfterALateLock(t *testing.T) {
 		w.runCommand(w.addClient(), "repair", repairRemote(false))
 		w.require(s.getStoreView().getSnapshot().Members[1].Epoch != epoch, "the repair started no epoch")
 		w.requireServed(s, saved)
+	})
+}
+
+// Only the first server has the unsynced upload, which the repair would copy.
+func TestRepairAcceptsAPackThatVanishesAfterItsListing(t *testing.T) {
+	isPackRead := func(r *request) bool {
+		return r.server.index == 0 && !r.isWrite() && strings.Contains(r.path, "/packs/")
+	}
+	forEachRequestOfFormat3(t, 2, isPackRead, func(w *world, lab *client, hold func(*process) *request) {
+		author := w.addClone(false)
+		reconnect := w.refuseConnections(author, w.servers[1])
+		push := w.startPush(author, 1)
+		upload := w.holdRequest(push, matchServer(0, isDataAppend))
+		w.killProcess(push)
+		w.landUnsynced(upload)
+		reconnect()
+		p := w.startCommand(lab, "repair --quick", repairRemote(true))
+		if held := hold(p); held != nil {
+			upload.server.losePower(nil, 0)
+			w.deliverRequest(held, delivery{})
+		}
+		w.requireSuccess(p)
 	})
 }

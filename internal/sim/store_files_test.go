@@ -158,12 +158,12 @@ func (w *world) requireServed(s *server, head savedHead) {
 }
 
 // requireLossOrResend waits for the push p of head, of which the only server has lost the slice at address. The push must report
-// the loss with the pack, or else make the server whole.
+// the loss with the data file, or else make the server whole.
 func (w *world) requireLossOrResend(p *process, head savedHead, address slice.Address) {
 	if w.waitForExit(p).err == nil {
 		w.requireServed(w.servers[0], head)
 	} else {
-		w.requireCorruption(p, address.Pack.String())
+		w.requireCorruption(p, getDataFileName(address))
 	}
 }
 
