@@ -50,7 +50,7 @@ A failed fsync now combines with every fault but a loss. Its bytes stay readable
 
 ## Mutations
 
-`TestChecksCatchEachMutationOfFormat3` has 28, and requires for each a seed that fails with it and not without it.
+`TestChecksCatchEachMutationOfFormat3` requires for each mutation a seed that fails with it and not without it.
 
 | mutation of format 2 | on format 3 |
 |---|---|
@@ -60,57 +60,20 @@ A failed fsync now combines with every fault but a loss. Its bytes stay readable
 | I4: leave a failed fsync to the caller; do not repeat an append | not applicable: no entry depends on another's bytes |
 | I4: heal before the remount | ported |
 | I5: omit objects without a confirmation, or without a reuse path | ported: link without evidence; no reuse path. New: a catch-up without slices, and gc without a new collection count |
-| I5: a delta without its base; I6: a local ref without its trees | **to do** |
+| I5: a delta without its base; I6: a local ref without its trees | ported |
 | I6: do not push a lost head back | ported |
 | I7: trust a damaged checkpoint | not applicable. New: a fetch ignores the notes |
 | I8: one copy as saved; each head of a split on one server | ported |
-| I9: return to service without a closure check; keep a diverged head | ported as three: without the missed moves, the missing files, or the check of own heads. New: use a stale member. The diverged head is **to do** |
+| I9: return to service without a closure check; keep a diverged head | ported as three: without the missed moves, the missing files, or the check of own heads. New: use a stale member. The diverged head is ported |
 | Promise 3: push a diverged head | ported. New: a catch-up does so, an entry behind its window, a tag on the second server alone, an unknown outcome as refused |
 | The two of the last copy, the one of the corrupt record, and the five of reports | **to do** |
 | none | New: a date ignores the latest time |
 
-A sync that reports a conflict without cancelling its offer passed 1,000 seeds: the leader's merge nearly always conflicts too. So that check has no mutation, and is unproven.
+A sync that reports a conflict without cancelling its offer passed 1,000 seeds: the leader's merge nearly always conflicts too. A directed test catches that mutation instead.
 
 ## Directed tests
 
-`make test PASSES=format-3` runs them. A test counts as ported only if it passes, and neither it nor its helpers name a file or type of the old layout, so that it cannot pass vacuously
-on such a file. Eight tests that do were adapted or read one by one. The split between "not applicable" and "to do" was made by each test's subject, and not by running a rewritten script.
-
-| status on format 3 | count | tests, without the prefix `Test` |
-|---|---|---|
-| **ported:** the same script and assertions | 78 | `SavedCommitStaysOnItsBranchAfterADivergingPushToARestoredServer`, `LateWritesFromBeforeARestoreDamageNothingAfterTheRepair`, `LateEndOfARepairDoesNotClearANewerMark`, `RepairReplacesADamagedSavedObject`, `DiskThatIsEmptiedDuringACommandIsReportedAsALoss`, `LeadersMergeSurvivesTheLossOfOneDisk`, `HeadOnTheSecondServerAloneHasACopyInTheLeadersClone`, `SavedPushSurvivesAnEarlyCommitOnARestoredServer`, `LazyCloneDownloadsAPushThatStartedDuringAnOutage`, `RaceOfTwoEarlyCommitsHasOneWinner`, `StoredTokenOfAnUnfetchedHeadIsNotExpected`, `RestoreOfTheFirstServerOverAnEarlyCommitIsNoticed`, `FaultBeforeEachRequestOfAnEarlyCommit`, `CommitOverBytesThatARestoreRemovedIsNotSaved`, `RestoreIsNoticedAfterTheRecordHasGrownAgain`, `UncommittedSliceBelowACommittedLengthIsNeverUsed`, `FetchedEntryThatVanishesIsNoLoss`, `LazyCloneKeepsNoHeadWhoseValuesCanBeRolledBack`, `PushAgainstAnEntryThatVanishesIsNoLoss`, `VerificationOfAnEntryThatVanishesFindsNoProblem`, `ListingOfAnEntryThatVanishesIsNoLoss`, `UpToDateIsNotReportedFromAnUnsyncedEntry`, `PushThatAnotherHasCarriedToTheSecondServerIsSaved`, `SplitPairIsHealedWithOneCommitEverywhere`, `LazyCloneRelaysWhatOneServerLacks`, `PushSlowerThanTheLockTimeoutEnds`, `AcknowledgedEntriesThatTearEachOtherAreSentAgain`, `ConcurrentRecoverersAreSafe`, `LateCommitEntryHasNoEffectAfterAnUnnoticedRestoreAndARepair`, `QuickVerificationOfADiskThatIsEmptiedHasADocumentedError`, `LazyClonesPushAfterLosingEachOthersPartialPushes`, `LazyCloneSurvivesTheLossOfAPushThatWasKilledAtAnyRequest`, `PushReportsASecondServerThatFailsAfterTheFirstCommit`, `InterruptedUploadLeavesNoCommitWithoutItsValues`, `ConflictInSecondRoundLeavesLocalBranch`, `NextTransferWarnsOfAFailedStep`, `SyncsAreCombinedWhileOneServerIsDown`, `ConflictingSyncsDoNotEndOneAtATime`, `PushDoesNotRelyOnItsSliceFromAnEarlierEpoch`, `CloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt`, `PushWhoseLostEntryWasVisibleIsNotRefused`, `UncertainRefusalBesideAnEmptyServerIsUnreachable`, `PushedCommitSurvivesAPowerLossOfItsClone`, `PushCompletesOnTheIntactServerIfTheRefusingOneIsEmptied`, `PartialPushThatARepairLeftOutIsNoError`, `ReadKeepsItsHeadsIfItCannotFlagTheOtherServer`, `PushIsNotSavedIfACopiedCloneReplacesItsLostSlice`, `RepairAcceptsAFormatFileThatWasRestoredAfterItsRead`, `WriteThatLandsAfterItsLockWasRemovedDamagesNothing`, `TwoAppendersOfOnePackRecordTheirOwnOffsets`, `WriteThatIsAppliedTwiceDamagesNothing`, `LostReplyIsNotTakenForAConflict`, `PushAfterAnAbortedOneSendsWhatTheRemoteLacks`, `RewoundRemoteIsNotTrusted`, `ZeroedReplyIsReadAgain`, `ZeroedRecordIsReadAgainAfterAnOutdatedCatalog`, `PushWithoutMemoryOfTheServerConfirmsItsBase`, `PowerLossDuringUpkeepLosesNothing`, `CloneThatWasKilledAtAnyWriteSurvivesALaterPowerLoss`, `CommitGraphNeverOutlivesAnUnsyncedCommit`, `HealingFollowsADiskThatIsEmptiedDuringItsAdmission`, `SerialResetFailsADelayedRequestThatStillLands`, `StatusOfAnEntryThatVanishesIsNoLoss`, `HealthyServerGetsTheCommitWhileTheOtherHangs`, `KilledHolderOfTheCatchUpLeaseCostsOnlyTime`, `SyncWithResolutionsDoesNotStarve`, `PausedSyncDoesNotGiveUpOnAFinishedCatchUp`, `PausedHolderOfTheCatchUpLeaseCostsOnlyTime`, `SyncUsesAServerThatHasReturnedSinceItsFetch`, `SyncsWithEqualRulesAreCombinedUnderThem`, `ConflictOfOneSyncBlocksNoOther`, `DeadOrPausedLeaderCostsOnlyTime`, `OnlyPermittedCommitsAreMerged`, `SustainedContentionStarvesNoSync`, `AlternatingOutagesDoNotSplitATag`, `FailureOfTheFirstServerAtAnyRequestDoesNotSplitATag`, `ListingRestartsIfAHeadVanishesDuringTheAncestryCheck`, `RolledBackPushReportsNoLossIfAnotherClientHasMadeOneOfItsUpdates` |
-| **open:** ported, and failing | 11 | [see below](#open) |
-| not applicable: refs of one push move separately (a decided change) | 2 | `ReplicationMovesBothRefsOfAPushThatLandsDuringItsComparison`, `ReplicationMovesBothRefsOfAPushBeforeItsCursor` |
-| not applicable: no checkpoints | 9 | `SlowPushThatMovesToANewerCheckpointReportsItsOutcome`, `SlowPushDoesNotMoveToTheCheckpointOfARestoredDisk`, `SlowPushDoesNotMoveToTheCheckpointOfARestoredRecord`, `RepairedServerStaysInServiceWithoutItsCheckpoints`, `HealingOfAStaleServerWithACorruptRecordAndNoCheckpointBuckets`, `CheckpointThatOverlapsAFenceReportsNoCorruption`, `HealingIgnoresACheckpointThatContradictsTheNewEpoch`, `VerifyReportsAnEntryThatOnlyTheCheckpointHas`, `VerifyReportsAValidCheckpointWithAWrongHead` |
-| not applicable: no commit with a stored token, before the comparison of the pair | 7 | `EarlyCommitBeforeARepairDoesNotCountAsSaved`, `SyncPullsAfterAnEarlyCommitOnAFailingServer`, `StallDoesNotBypassTheFirstCheckOfThePair`, `StallAfterARefusalDoesNotSplitTheBranch`, `FailureAfterAnEarlyCommitSaysThatThePushMayBeSaved`, `EarlyCommitAfterAPartialPushOfAnotherWriter`, `PushWhoseAttemptsWereNeverAcceptedIsRefused` |
-| not applicable: no epoch entries, fence marks or epoch markers; the snapshot's compare-and-swap has `LateEndOfARepairDoesNotClearANewerMark` | 6 | `PausedRepairMovesNoRefInAnotherEpoch`, `LateFenceDoesNotReturnARestoredServerToService`, `PushMakesAFenceDurableBeforeItAppendsInItsEpoch`, `PushIsNotUpToDateIfItCannotReadTheEpochOfAMarker`, `RepeatedPushIsUpToDateIfAFenceOverlapsItsSizeCheck`, `PushCompletesTheEpochOfAKilledRepair` |
-| not applicable: an address contains the digest of its slice, so no slice passes for another | 10 | `RepairRestoresObjectsThatNoTableLists`, `ReplicationCopiesNoIncompleteUpload`, `RepairRestoresPartsWhoseEntriesAreLostBeforeTheBatch`, `RepairDoesNotCopyAnotherPartFromTheRangesOfALostOne`, `PushDetectsAnotherAppendWithTheSuffixOfItsLastAppend`, `HealingRestoresAPartWithoutAnEntryOrATable`, `HealingDoesNotTrustTheTableOfAnotherSlice`, `HealingOfACorruptRecordEndsDespiteAPartWithoutATable`, `HealingDoesNotIdentifyAPartByTheTableOfAnother`, `PartsAndTheirCopiesHaveDistinctHeaders` |
-| not applicable: entries commit no lengths and hold no seals, and locks hold no positions | 11 | `RepairActsOnALossThatOnlyALockShows`, `HealingDetectsARestoreByAnUnexpiredLock`, `LateCommitOfLengthsDoesNotShortenAPack`, `WriterAwaitsOneAppendForEachFile`, `LateRollbackCopyDoesNotDecideALength`, `VoidEntryReportsNoLossIfACopiedCloneHasCommittedItsRange`, `CheckOfASavedPushRequiresTheUploadThatItCommitted`, `RestoreThatRemovesTheSealOfASentTruncateIsNoticed`, `SealIsReadAgainAfterItsNote`, `TruncateWaitsForTheOtherServerUnlessTheDiskIsFull`, `SliceOfAVoidEntryIsNoSecondCopy` |
-| not applicable: a slice is appended at most once, and sizes prove nothing | 3 | `AppendIsNotProvedByBytesThatAPowerLossZeroes`, `AppendIsNotProvedByAnEarlierAttemptThatLandsAfterIt`, `AppendIsNotProvedByASizeThatALatePieceRestores` |
-| not applicable: the outcome of an entry depends on no other entry | 2 | `RefusedHeadWithoutItsClosureLosesTheBranch`, `HeadThatAPowerLossTurnsIntoARefusalIsNoLoss` |
-| not applicable: offers have no lease files | 2 | `TakeoverLeaseExpiresAfterTheServerClockHasStopped`, `TakeoverDoesNotWaitForAHungLeaseServer` |
-| not applicable: the upgrade from format 1 to format 2 | 9 | `UpgradeThatIsKilledAtAnyRequestCanBeRepeated`, `RepeatedUpgradeStartsNoEpoch`, `PushThatAnUpgradeOvertakesIsSaved`, `HalfUpgradedPairWorksAndMaintenanceFinishesIt`, `UpgradeChangesNothingWhileAServerIsUnreachable`, `RepairGivesAnOldOrEmptyDiskTheFormatOfItsPeer`, `RepairOfACorruptFormatFileKeepsAnUpgradeThatTheCloneHasNotSeen`, `EarlyUploadInFormat2IsNotCommittedOnFormat1`, `MaintenanceReplacesAFormat1FileThatFollowsAFormat2Fence` |
-| **to do:** the property applies, but the script reads or steers the old files | 72 | `RepairEndsIfATableIsCorruptedBehindTheScrub`, `LeadersMergeIsRestoredAfterALossOnEveryServer`, `LateDeleteRemovesNoSliceThatWasCommittedAfterARestore`, `RepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged`, `NoClientLinksToASliceThatRepairCouldNotReplace`, `AuditReadsProvisionalRecordsAgainBeforeItReportsALoss`, `PushToAHealedPackIsSaved`, `BitRotInOneCopyOfAnEntryLosesNothing`, `BitRotInBothCopiesStopsEveryWriter`, `RollbackWorksOnAFullDisk`, `WritersOfOneBranchNeedALinearNumberOfEntries`, `ConflictingSyncChangesNothing`, `LateReplacementOfADerivedFileChangesNoValue`, `LazyReadSurvivesTheDeletionOfItsIndexRun`, `HalfFinishedRollbackCausesNoWarningOfCorruption`, `LeaseOfAStalledStepExpires`, `StepThatYieldsDuringAnOutageDeletesItsLease`, `RepairAdmitsADirectoryThatAnotherRepairIsCreating`, `SyncUploadsAgainARefusedPushWhoseEntryIsLost`, `RepairAdmitsADiskThatWasEmptiedAfterItsListing`, `MaintenanceRestoresAMergeWhoseParentIsInAnotherClone`, `OneOfSeveralConcurrentStepsWritesTheIndex`, `LeaseOfAKilledClientExpires`, `MaintainIgnoresTheLease`, `PushesAloneRollBackIfFileTimesNeverAdvance`, `SyncMakesAStepDueOnlyIfAServerLacksData`, `KilledLeaderDoesNotReuseItsPack`, `LeaderRestoresAMergeThatOnlyOneServerHad`, `LeaderMergesLateOffersAndStartsMaintenance`, `ConflictWithAnOfferThatIsAlsoAHeadEndsTheSync`, `SlowMergeHasFewLeaders`, `LeaderStopsOnceAnotherHasMergedItsCommit`, `LazyFetchOfCombinedSyncsReadsFewHeaders`, `LazyCloneDetectsACorruptReplyForAProvisionalSlice`, `RepairDoesNotReuseAPartWithACorruptCommit`, `ResumedPushDoesNotFlagAServerForACorruptUnreferencedPart`, `RepeatedPushIsNotUpToDateIfARepairAndARollbackOverlapItsCheck`, `NewCommitIsNotSavedIfAPartOfTheInterruptedPushIsLost`, `RepeatedPushDetectsZerosInTheLastSliceOfTheInterruptedPush`, `SyncChecksItsMergedOfferAfterAFence`, `PowerLossOfTheOnlyReachableServerIsNoLossOfData`, `SyncSucceedsAfterManyRefusedPushesAndAFence`, `RepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost`, `OnlyTheFirstSyncAfterAnInterruptedPushReadsItsUpload`, `PushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhile`, `PushIsNotSavedAfterARestoreRemovesAProvedSlice`, `PushIsNotSavedIfItsFailedAttemptHidesAShortPack`, `PushIsNotSavedAfterARestoreRemovesACommittedPart`, `PushThatIsAbandonedAfterARepairIsRolledBack`, `LateTruncateAfterARestoreRemovesNoLaterPush`, `PackIsReusedOnlyAfterAPushThatEndedInTime`, `KilledPushResumesFromItsPartsInNewPacks`, `AbandonedPushIsRolledBackIfFileTimesNeverAdvance`, `SlowPushIsNotRolledBackIfFileTimesNeverAdvance`, `RoundTripCounts`, `RoundTripCountAfterAResetDuringAnAppend`, `ReadBackOfAPushDoesNotGrowWithItsParts`, `DeadClientsLockBlocksNobody`, `LostReplyOnALinkThatStaysDownIsUnknown`, `HealingRestoresTheCommitOfALostEntry`, `HealingRestoresMissingDirectories`, `MissingCommitStaysListedDuringTheNextScrub`, `PushOfSeveralBranchesIsNotRolledBackWhileItMakesProgress`, `PushChecksThePacksThatItLinksTo`, `ListingThatOmitsAPackFileIsNoLoss`, `SyncsUseTheOtherServerDuringALongCatchUp`, `CatchUpDoesNotWaitForAHungLeaseServer`, `OfferIsNotMergedUnderOtherRules`, `UnknownFeatureAsksForAnUpgradeAndChangesNothing`, `VerifyAcceptsAPowerLossThatShortensTheLastEntry`, `VerifyAcceptsAnEntryThatIsAppendedAgainAfterAPowerLoss`, `SearchForLostHeadsAcceptsAnEntryThatVanishes` |
-| new | 13 | `CollectionDuringAPushFlagsNoServer`, `PushAfterAFetchOfItsProvisionalHeadIsDurable`, `FailedSyncOfAnyAppendLosesNoSavedPush`, `MaintenanceEndsAfterALostReplyToAnyWrite`, `SyncsEndAfterALostReplyToAnyItemOfTheOffers`, `BitRotInOneByteOfAnEntryLosesNothing`, `BitRotInBothFramesOfAnEntryStopsEveryWriter`, `LateTruncateAfterAnAnnouncedRestoreLosesNoSavedPush`, `RepeatedPushIsNotSavedWithoutAnyPartOfTheInterruptedOne`, `VerifyAcceptsAPowerLossThatRemovesAProvisionalEntry`, `LateWriteOfMaintenanceChangesNoValue`, `RepeatedPushConfirmsNoDescendantThatOneServerLacks`, `ListingAcceptsADirectoryThatAPowerLossRemoves` |
-
-### Open
-
-`BKV_TEST_FORMAT=3 go test ./internal/sim -open -run NAME` runs one.
-
-| test | on format 3 |
-|---|---|
-| `FetchPushesBackAHeadThatAPowerLossHasRemoved` | On a single server, a fetch does not push back a provisional head that has vanished |
-| `SyncOutsideTheQueueDoesNotStarve` | The sync takes 21 s, until its rivals stop; the limit is 8 s |
-| `ReadsUseTheOtherServerIfAnUnsavedAncestorIsMissing` | A lazy clone takes the unreadable head, and fails |
-| `StatusReportsAPairWhoseHeadsCannotBeCompared` | The health is `ok` |
-| `SyncEndsIfTheRefusingHeadCannotBeFetched` | The sync ends, but as partial instead of refused |
-| `FetchedTagSurvivesAPowerLoss` | A fetch omits a provisional tag, where format 2 makes it durable. That is safe, and the test needs a decision |
-| `ZeroedPackIsReportedWithFileAndObject`, `ImmediateRestoreOfAPushsOwnPackIsNoticed` | The error names the pack, and not its file |
-| `OneSyncCopiesTheCommitsOfAnOutage` | 11 syncs copy a backlog below the lease's 4 MiB; at most 2 are expected |
-| `LazySyncDownloadsNothingForAServerThatFailedItsPull` | The sync reads from a data file, probably the trailer of a link |
-| `SyncCompletesOnTheIntactServerIfTheOtherIsEmptied` | It does not end within 70 s. The cause is unknown |
-
-Three tests that are counted as "to do" also show higher costs than their limits: `RoundTripCounts`, `LeaderMergesLateOffersAndStartsMaintenance` and `LazyFetchOfCombinedSyncsReadsFewHeaders`.
+[The table of ported tests](ported-tests/simulation.md) has each test, and the bugs that they have found.
 
 ## Bugs found
 
