@@ -87,7 +87,8 @@ func (s Store) replaceFile(ctx context.Context, filePath string, data []byte) er
 
 func (s Store) replaceFileWhile(ctx context.Context, filePath string, data []byte, onInterruption func() error) error {
 	err := s.Client.ReplaceWhile(ctx, filePath, data, onInterruption)
-	if errors.Is(err, fs.ErrNotExist) {
+	// A rollback of the disk can remove the new directory again.
+	for attemptCount := 0; attemptCount < 3 && errors.Is(err, fs.ErrNotExist); attemptCount++ {
 		if err = s.createDirectory(ctx, path.Dir(filePath)); err == nil {
 			err = s.Client.ReplaceWhile(ctx, filePath, data, onInterruption)
 		}

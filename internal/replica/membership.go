@@ -377,7 +377,7 @@ func (s *Session) reconcile(ctx context.Context) error {
 	for _, m := range lagging {
 		// Without write access the copy fails. The member is still in service, by either snapshot.
 		if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error {
-			return m.writeSnapshot(ctx, logView{}, newest, newest.MayOverwrite)
+			return m.ExplainAbsence(ctx, m.writeSnapshot(ctx, logView{}, newest, newest.MayOverwrite))
 		}); errors.Is(err, ErrChanged) {
 			return err
 		} else if !errors.Is(err, transport.ErrRejected) {

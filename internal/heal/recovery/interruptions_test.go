@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,9 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 	"github.com/cuvela/bkv/internal/transport/remotepath"
@@ -302,4 +305,42 @@ func TestFullDiskDoesNotBlockTheProbeOfMaintenanceAndRepair(t *testing.T) {
 	MustReturn(createEmptyClone(servers).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 	needsReserve.Store(true)
 	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+}
+
+func TestCopySurvivesARollbackOfItsNewDirectory(t *testing.T) {
+	servers := startRemote(t, 2)
+	lab := servers.CloneFrom(servers.URLs[0])
+	CommitKey(t, lab, "key", "value")
+	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
+	var hasRolledBack atomic.Bool
+	operator := withWriteHook(servers, 1, func(operation, path string, write func() error) error {
+		if isCopy(operation, path) && !hasRolledBack.Load() {
+			hasRolledBack.Store(os.Remove(filepath.Join(servers.Roots[1], filepath.Dir(path))) == nil)
+		}
+		return write()
+	})
+	if expectRepair(t, createEmptyClone(operator), bkv.RepairOptions{Quick: true}, nil); !hasRolledBack.Load() {
+		t.Error("no directory was removed")
+	}
+	servers.ExpectIntact(servers.CloneFrom())
+}
+
+func TestRestoreDuringTheCopyOfASnapshotNamesItsCause(t *testing.T) {
+	servers := startRemote(t, 2)
+	var restore sync.Once
+	lab := servers.WithAppendHook(1, func(path string, _ []byte) error {
+		if strings.HasSuffix(path, "/state") {
+			restore.Do(func() { renameStore(servers.Roots[1]) })
+		}
+		return nil
+	}).CloneFrom()
+	session := MustReturn(replica.Open(GetBackendConfig(servers.CloneFrom(servers.URLs[0]), bkv.DefaultRemote)))
+	defer session.Close()
+	MustSucceed(session.RunOperation(t.Context(), func(ctx context.Context) error {
+		return cmp.Or(session.Refresh(ctx, nil), session.UpdateSnapshot(ctx, func(*commitlog.Snapshot) error { return nil }))
+	}))
+	CommitKey(t, lab, "key", "value")
+	if _, err := lab.Push(t.Context(), bkv.PushOptions{}); !errors.Is(err, bkv.ErrPartial) || !strings.Contains(err.Error(), "--admit") {
+		t.Errorf("push = %v, expected ErrPartial that advises an admission", err)
+	}
 }
