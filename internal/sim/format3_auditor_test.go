@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -188,8 +189,24 @@ func (a *storeAuditor) checkClosure(name string, move commitlog.Move) {
 	if slices.ContainsFunc(loss.DecodeEntries(durable.readFile("absent")), isNeeded) {
 		available = needed
 	}
+	// A salvage checks the closure against the whole server, so its slice may not link to a value that another ref's slice has.
+	if err == nil && !isSubset(needed, available) && w.reachesSalvage(move.Slice) {
+		if available = new(objectSet).Or(available, a.getVisible().getStoredObjects()); a.isStale() {
+			available = needed // the return to service checks the move again
+		}
+	}
 	a.require(err == nil && isSubset(needed, available), "I5: the slices of %s at %.8s lack part of its closure", name, move.Head)
 	w.checkCommits(move.Head)
+}
+
+// reachesSalvage reports whether address reaches a slice without records that a repair has written.
+func (w *world) reachesSalvage(address slice.Address) (found bool) {
+	w.walkSlices(address, map[slice.Address]bool{}, func(address slice.Address) bool {
+		sent := w.getSlice(address)
+		found = found || (len(sent.entries) == 0 && strings.HasPrefix(sent.sender.command, "repair"))
+		return !found
+	})
+	return found
 }
 
 // checkDescent checks that a branch of a member in service moves only to a descendant, and a tag never (promise 3).
@@ -333,6 +350,10 @@ func (a *storeAuditor) checkTruncate(r *request, size int64) {
 	a.require(seal != nil && (!seal.hasUnsyncedEntry || seal.replaced != nil), "I2: %s, whose pack is not durably sealed,", r)
 	for _, address := range a.getVisible().listReachedSlices() {
 		isCut := getPackStem(address.Pack) == stem && address.GetEnd() > size && address.Offset < int64(len(a.disk.getData(r.path)))
+		if isCut { // after a restore, a copy of the clone may have appended another slice there
+			other, isValid := slice.DecodeMarker(a.disk.getData(r.path)[address.Offset:])
+			isCut = !isValid || other == address
+		}
 		a.require(!isCut || slices.Contains(a.endangered, address) || a.getPeer().getDurable().hasSlice(address),
 			"last copy: %s removes the remains of %s", r, address)
 	}
@@ -359,6 +380,9 @@ func (a *storeAuditor) checkOverwrite(r *request) {
 // prepareRestore announces half of the restores, by a new name for the store directory.
 func (a *storeAuditor) prepareRestore(contents disk) disk {
 	w, store := a.world, contents.findStore()
+	if store == "" && !json.Valid(contents.getData(formatPath)) {
+		delete(contents, formatPath) // nothing would identify the directory for an admission
+	}
 	if store == "" || !w.drawBool(w.announcementRate) {
 		return contents
 	}
