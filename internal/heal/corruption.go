@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/packstore"
@@ -42,6 +43,7 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 		return nil
 	}
 	c, err := t.getCopier(ctx, m)
+	getReached := sync.OnceValues(func() (*marks, error) { return t.markReached(ctx, m, true) })
 	for _, corruption := range list {
 		addresses := []slice.Address{corruption.Address}
 		if err == nil && corruption.Address.Length == 0 {
@@ -55,7 +57,13 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 		if headers, err = t.hashSlices(ctx, m, addresses, nil); err == nil && rewrites {
 			err = t.rewriteSlices(ctx, m, c, addresses, headers)
 		}
-		if err == nil && !slices.Contains(headers, nil) {
+		isCorrupt := slices.Contains(headers, nil)
+		if err == nil && isCorrupt && rewrites {
+			// No repair restores a slice that no move reaches any more, as after a restore or a salvage.
+			reached, walkErr := getReached()
+			err, isCorrupt = walkErr, reached == nil || slices.ContainsFunc(addresses, func(address slice.Address) bool { return reached.isQueued[getKey(address)] })
+		}
+		if err == nil && !isCorrupt {
 			t.UpdateCorruptions(nil, []replica.Corruption{corruption})
 		}
 	}

@@ -129,11 +129,14 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 // isSettled reports whether the entry of record may stay cached until a note follows. No note follows the power loss that removes a
 // provisional entry. Its age is no proof, as a clock may be wrong or its fsync may have failed, so the head must also have another copy.
 func (m *Member) isSettled(record Record) bool {
-	if record.Name == "" || record.IsOwn || record.ArrivalTime != 0 {
+	if record.Name == "" || record.IsOwn {
 		return true
 	}
 	peer, move := m.GetPeer(), record.GetMove()
 	hasCopy := record.IsOnPeer || move.Kind == commitlog.MoveUpgrade || (peer != nil && peer.GetCachedRecord(record.Ref).GetMove().Head == move.Head)
+	if record.ArrivalTime != 0 { // No witness shows a restore that removes a partial push, whose note may follow the cursor.
+		return hasCopy || record.IsConfirmed || peer == nil || peer.GetError() != nil
+	}
 	return hasCopy && m.session.now().Sub(record.ModTime) > writebackDelay
 }
 

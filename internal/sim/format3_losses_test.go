@@ -226,3 +226,39 @@ func TestRepairFindsAZeroedEntryThatALaterOneFollows(t *testing.T) {
 		})
 	}
 }
+
+func TestSyncForgetsACorruptSliceThatNoMoveReachesAnyMore(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, backup, operator := w.servers[0], w.servers[0].disk.copyFiles(), w.addClone(false)
+		w.corruptPartialPush(w.addClone(false))
+		w.requireCorruption(w.startCommand(operator, "verify", verifyRemote))
+		s.replaceDisk(backup, 0)
+		w.runCommand(lab, "repair", repairRemote(false))
+		w.runCommand(operator, "commit, sync, status", w.commitKeys(1), syncBranch, requireSavedStatus)
+	})
+}
+
+// The reader's cursor precedes the note of the partial push, so the restored feed shows no change.
+func TestFetchPushesBackAPartialPushThatItHasReadBeforeItsNote(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, reader := w.servers[0], w.addClone(false)
+		reader.forbidsPartial = true
+		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+		w.runUntilIdle()
+		backup, p := s.disk.copyFiles(), w.startCommand(reader, "fetch", fetchEverything)
+		held := w.holdRequest(p, func(r *request) bool {
+			return r.operation == operationRead && r.length > anchorSize && r.path == s.layout.getHeadPath(sharedRef)
+		})
+		w.pauseProcess(p, 2*time.Second)
+		reconnect := w.refuseConnections(lab, w.servers[1])
+		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+		reconnect()
+		w.deliverRequest(held, delivery{})
+		w.requireSuccess(p)
+		s.replaceDisk(backup, 0)
+		w.runCommand(reader, "fetch", fetchEverything)
+		w.require(s.holdsHead(w.getLastCommit()), "the fetch has not pushed the head back")
+	})
+}
