@@ -23,12 +23,12 @@ func TestChecksCatchEachMutationOfLossesAndReports(t *testing.T) {
 				}`},
 		},
 		firstFormat3RestoreReportSeed: {
+			{"report: let a new epoch excuse a saved head", "^report: .* no server has that",
+				"internal/heal/verify.go", "func verifyExpectedHeads", "return nil"},
 			{"report: trust the refs of an earlier epoch", "^report: the status .* is saved",
 				findings, "if slices.Equal(next.Findings, stored.Findings)", "if next.SupersededEpochs = nil; isUnconfirmed { next.LostURLs = nil }"},
 		},
 		firstFormat3ReportSeed: {
-			{"report: let a new epoch excuse a saved head", "^report: .* no server has that",
-				"internal/heal/verify.go", "func verifyExpectedHeads", "return nil"},
 			{"report: store no loss in a reading command", "^report: the status .* is saved",
 				findings, "func saveFindings", "if !s.Config.IsExclusive { return }"},
 			{"report: take a provisional head as saved", "^report: the status .* is saved",

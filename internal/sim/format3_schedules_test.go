@@ -47,32 +47,33 @@ func listFormat3Schedules() []scheduleKind {
 	}
 }
 
-// quickSeedCount is the number of seeds of each kind that CI runs.
+// quickSeedCount is the number of seeds from which a run must reach the required coverage of its kind.
 const quickSeedCount = 100
 
-func TestFormat3Schedules(t *testing.T) {
-	runSchedules(t, firstFormat3Seed, firstFormat3Seed+quickSeedCount)
-}
+func TestFormat3Schedules(t *testing.T) { runSchedules(t, firstFormat3Seed, firstFormat3Seed+200) }
 
 func TestFormat3FailedSyncSchedules(t *testing.T) {
-	runSchedules(t, firstFormat3FailedSyncSeed, firstFormat3FailedSyncSeed+quickSeedCount)
-}
-
-// skipOpenSchedules gates a kind of schedule of which some seeds still fail.
-func skipOpenSchedules(t *testing.T) {
-	if !*runsOpenTestsFlag {
-		t.Skip("some of these schedules are known to fail (journal/format-3-simulation.md); -open runs them")
-	}
+	runSchedules(t, firstFormat3FailedSyncSeed, firstFormat3FailedSyncSeed+200)
 }
 
 func TestFormat3LossSchedules(t *testing.T) {
-	skipOpenSchedules(t)
-	runSchedules(t, firstFormat3LossSeed, firstFormat3LossSeed+quickSeedCount)
+	runSchedules(t, firstFormat3LossSeed, firstFormat3LossSeed+400)
 }
 
 func TestFormat3ReportSchedules(t *testing.T) {
-	skipOpenSchedules(t)
-	runSchedules(t, firstFormat3ReportSeed, firstFormat3ReportSeed+quickSeedCount)
+	runSchedules(t, firstFormat3ReportSeed, firstFormat3ReportSeed+200)
+}
+
+func TestFormat3RestoreReportSchedules(t *testing.T) {
+	runSchedules(t, firstFormat3RestoreReportSeed, firstFormat3RestoreReportSeed+30)
+}
+
+func TestFormat3LastCopySchedules(t *testing.T) {
+	runSchedules(t, firstFormat3LastCopySeed, firstFormat3LastCopySeed+200)
+}
+
+func TestFormat3CorruptRecordSchedules(t *testing.T) {
+	runSchedules(t, firstFormat3CorruptRecordSeed, firstFormat3CorruptRecordSeed+100)
 }
 
 func TestReplayOfFormat3(t *testing.T) {
