@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
@@ -319,8 +320,21 @@ func (h *history) inferParents(address slice.Address, fullHashes map[codec.ID]ob
 	if witness = lost; hasMerge { // A parent of lost may have another child, which a walk from newest then reaches.
 		witness = newest
 	}
+	// An upload that sends old commits again also links to newer ones, which are no parents.
+	childGeneration := int64(math.MaxInt64)
+	for _, commit := range h.commits {
+		if commit != nil && slices.Contains(commit.Parents, lost) {
+			childGeneration = min(childGeneration, commit.Generation)
+		}
+	}
+	isOlder := func(hash object.Hash) bool {
+		return h.commits[hash] == nil || h.commits[hash].Generation < childGeneration-1
+	}
+	if slices.ContainsFunc(members, func(hash object.Hash) bool { return !isOlder(hash) && !isDescendant[hash] && !hasChild[hash] }) {
+		return lost, nil, object.Hash{}
+	}
 	for _, link := range damaged.header.Links {
-		if hash, isKnown := fullHashes[link.Commit]; isKnown {
+		if hash, isKnown := fullHashes[link.Commit]; isKnown && (isOlder(hash) || hasChild[hash]) {
 			members = append(members, hash)
 		} else if !link.IsPart() {
 			witness = object.Hash{}

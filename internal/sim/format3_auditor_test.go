@@ -199,11 +199,12 @@ func (a *storeAuditor) checkClosure(name string, move commitlog.Move) {
 	w.checkCommits(move.Head)
 }
 
-// reachesSalvage reports whether address reaches a slice without records that a repair has written.
+// reachesSalvage reports whether address reaches a slice without records that a repair or maintenance has written.
 func (w *world) reachesSalvage(address slice.Address) (found bool) {
 	w.walkSlices(address, map[slice.Address]bool{}, func(address slice.Address) bool {
 		sent := w.getSlice(address)
-		found = found || (len(sent.entries) == 0 && strings.HasPrefix(sent.sender.command, "repair"))
+		isHealer := slices.ContainsFunc([]string{"repair", "maint", "upkeep"}, func(name string) bool { return strings.HasPrefix(sent.sender.command, name) })
+		found = found || (len(sent.entries) == 0 && isHealer)
 		return !found
 	})
 	return found
