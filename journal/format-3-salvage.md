@@ -15,6 +15,7 @@ side of a lost merge, and the intact objects behind a lost tree node. Release 0.
 | What is restored? | whole commits, parents first, as in 0.4; single objects | Objects. A substitute needs no closure of its own, so one repair in each clone suffices, in any order. Four alternating commits of two lazy clones took three repairs in 0.4, and take two. |
 | Which commits get a `recovered/` branch? | three searches, for merges, gaps and lost headers, as in 0.4; one rule | One rule: every usable commit that no ref reaches through readable commits. It gives the branches of 0.4 in every ported test. |
 | What does a healing move reach? | the new head's closure; all that the last move reached | All. No acceptance then lets `remote gc` free an object that a later restoration needs. |
+| How does a move reach an object that only another ref's slice has? | not at all; a copy in the substitute; links to every slice that nothing links to | Those links, in one shared part. Without them 44 of 400 simulated schedules had a head whose slices lacked its closure. A copy needs the slice of each object in memory. As an ordinary part they made a clone of one branch read all ten (2.1 MB for 0.2), so that link is a *fallback link*. |
 | Does a head with a lost value move back? | no, as `absent` lists the value; yes, as in 0.4 | Yes. Otherwise a read of that key fails on the branch until someone writes it again. |
 | Where are other copies found? | the downloader's search; the tables of the slices that the check has not met | The tables. The search repeats for each lost object: 1,010 lost pushes took 34 s with it and 11 s without, setup included. It remains for the bases of deltas. |
 | How does the second server follow? | its own salvage; a copy of the first one's moves | A copy, so both have one address, and the reflog has one move. It runs its own only for refs that the first lacks. |

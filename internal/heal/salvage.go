@@ -41,6 +41,8 @@ type salvage struct {
 	links   map[slice.Address]slice.Link
 	parts   map[slice.Address][]slice.Address
 	damaged map[slice.Address]*damagedSlice
+	// roots has a link to each intact slice that no other one had named when it was read.
+	roots map[slice.Address]slice.Link
 	// unreached has, for each of their objects, the slices on either member that the check has not met.
 	unreached map[object.Hash][]slice.Address
 	// unreachedCommits are the commits of those that a lost header may have led to.
@@ -175,7 +177,7 @@ func (t *task) runSalvage(ctx context.Context, m *replica.Member, broken []broke
 		task: t, member: m, cache: objectcache.NewOverlay(t.Config.Local.Store), commits: map[object.Hash]*object.Commit{},
 		uploads: map[object.Hash][]slice.Address{}, links: map[slice.Address]slice.Link{}, parts: map[slice.Address][]slice.Address{},
 		damaged: map[slice.Address]*damagedSlice{}, unreached: map[object.Hash][]slice.Address{},
-		isRestored: map[object.Hash]bool{}, isDelta: map[object.Hash]bool{},
+		isRestored: map[object.Hash]bool{}, isDelta: map[object.Hash]bool{}, roots: map[slice.Address]slice.Link{},
 	}
 	defer s.cache.Close()
 	s.downloader = download.NewDownloader(t.Session, s.cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
@@ -236,7 +238,16 @@ func (s *salvage) moveRefs(ctx context.Context, h *history, broken []brokenRef, 
 	if len(s.substitute) > 0 && len(h.refs) > 0 && !slices.Contains(slices.Collect(maps.Values(needsMove)), true) {
 		needsMove[h.refs[0].name] = true
 	}
+	if !slices.Contains(slices.Collect(maps.Values(needsMove)), true) {
+		return nil
+	}
 	shared := s.listReplacementLinks(h)
+	if isSettled {
+		address, err := s.writeSlice(ctx, s.member, s.listRootLinks(h), nil)
+		if shared = append(shared, slice.NewFallbackLink(address)); err != nil {
+			return err
+		}
+	}
 	for _, ref := range slices.Backward(h.refs) {
 		if needsMove[ref.name] {
 			if err := s.moveRef(ctx, ref, shared, isSettled); err != nil {
@@ -263,6 +274,22 @@ func (s *salvage) listReplacementLinks(h *history) (links []slice.Link) {
 		}
 	}
 	return append(links, s.substitute...)
+}
+
+// listRootLinks returns links that reach every intact slice of the check. A head may depend on any of them, since the check has not
+// restored an object that the slice of another ref has.
+func (s *salvage) listRootLinks(h *history) (links []slice.Link) {
+	for _, ref := range h.refs {
+		if last := ref.record.GetMove(); !s.roots[last.Slice].Address.IsZero() {
+			s.roots[last.Slice] = catchup.NewLink(ref.record.Ref, last)
+		}
+	}
+	for _, address := range slices.SortedFunc(maps.Keys(s.roots), catchup.CompareLocations) {
+		if _, isLinked := s.links[address]; !isLinked {
+			links = append(links, s.roots[address])
+		}
+	}
+	return links
 }
 
 // linkCommit returns a link to an intact slice with commit, if there is one.

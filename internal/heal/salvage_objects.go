@@ -36,12 +36,17 @@ type damagedSlice struct {
 func (s *salvage) addIntact(address slice.Address, header *slice.Header, entries []pack.Entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	root := slice.Link{Address: address}
 	for _, entry := range entries {
 		if entry.Offset < header.CommitLength {
+			root.Commit = slice.Abbreviate(entry.Hash)
 			s.uploads[entry.Hash] = append(s.uploads[entry.Hash], address)
 		} else if !entry.Base.IsZero() {
 			s.isDelta[entry.Hash] = true
 		}
+	}
+	if _, isLinked := s.links[address]; !isLinked {
+		s.roots[address] = root
 	}
 	for _, link := range header.Links {
 		if link.IsPart() {
@@ -72,6 +77,7 @@ func (s *salvage) addDamaged(ctx context.Context, address slice.Address, addInta
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.damaged[address] = damaged
+	delete(s.roots, address)
 	return damaged.header, err
 }
 

@@ -26,6 +26,12 @@ type Link struct {
 // IsPart reports whether l names a part of the same upload.
 func (l Link) IsPart() bool { return l.Commit.IsZero() }
 
+// NewFallbackLink returns a link to a part that a closure includes, and that a reader needs only for an object which it finds nowhere else.
+func NewFallbackLink(address Address) Link { return Link{Address: address, IsTag: true} }
+
+// IsFallback reports whether l is a result of NewFallbackLink.
+func (l Link) IsFallback() bool { return l.IsPart() && l.IsTag }
+
 // AppendLink appends the encoding of link.
 func AppendLink(buffer []byte, link Link) []byte {
 	buffer = append(append(AppendAddress(buffer, link.Address), link.Commit[:]...), link.Ref[:]...)

@@ -229,3 +229,20 @@ func TestScrubListsACommitWhoseSubstituteIsCorruptToo(t *testing.T) {
 	acceptLoss(servers)
 	expectNoRecoveredBranch(servers)
 }
+
+func TestCloneOfOneBranchReadsNoOtherBranchAfterASalvage(t *testing.T) {
+	const valueSize = 200_000
+	servers := startRemote(t, 1)
+	lab := servers.CloneFrom()
+	pushVersions(t, lab, "lost", "later")
+	for index := range 10 {
+		MustSucceed(SwitchTo(t.Context(), lab, fmt.Sprint("lab", index), "main"))
+		CommitRandomValues(t, lab, fmt.Sprint("run", index), 1, valueSize)
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+	}
+	corruptVersion(servers, "lost", 0)
+	acceptLoss(servers)
+	if _, byteCount := servers.CountReads(func() { servers.OpenClone(false, "lab3") }); byteCount > 2*valueSize {
+		t.Errorf("the clone has read %d bytes, expected at most %d", byteCount, 2*valueSize)
+	}
+}

@@ -49,7 +49,7 @@ func decodePrefix(address slice.Address, data []byte) (*prefix, error) {
 	return p, cmp.Or(err, header.VerifyCommits(address, data))
 }
 
-// listLinks returns the targets of the links of p, which is the prefix of origin.
+// listLinks returns the targets of the links of p, which is the prefix of origin, except for a fallback link.
 func (p *prefix) listLinks(origin Target) []Target {
 	targets := make([]Target, len(p.Links))
 	for index, link := range p.Links {
@@ -58,7 +58,7 @@ func (p *prefix) listLinks(origin Target) []Target {
 			targets[index].Head, targets[index].Generation = parent.hash, parent.maxGeneration
 		}
 	}
-	return targets
+	return slices.DeleteFunc(targets, Target.IsFallback)
 }
 
 // CommitLimits bound Downloader.FetchCommits. A zero field is no limit.
