@@ -81,7 +81,7 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 			{"repair: return to service without the missing files", "^I5: ",
 				"internal/heal/repair.go", "func completeFiles", "return nil, nil"},
 			{"repair: keep the diverged head of a stale member", "^I9: .* is in service",
-				"internal/heal/replicate.go", "return c.SetHead(ctx, own.Name, ownMove.Head, ref, otherMove)", "if !ref.IsTag { return keep(otherMove) }"},
+				"internal/heal/replicate.go", "if err := keep(ownMove); err != nil {", "if !ref.IsTag { return errors.Join(keep(ownMove), keep(otherMove)) }"},
 			{"repair: ignore the heads that only a stale member has", "^I5: ",
 				"internal/heal/repair.go", "func prepareStale", "return nil, nil"},
 		},
