@@ -48,8 +48,11 @@ A lone sync of a shared branch pushes directly. An offer would cost it three mor
 - **A conflict cancels the offers of the clone's killed syncs,** whose IDs are stored before they are sent. A search by commit would miss those before the 2 KiB that a sync reads.
 - **The header of a merge of four or more offers has copies of their commits.** A lazy fetch read one pack for each offer, and now reads 1 to 3 for 24 offers. As records of the slice, the copies would
   make a full fetch take the offers' slices for stored. My first version copied only the offered commit, which from the second burst on is its author's merge, so it saved nothing there.
+- **A plain push of one branch yields to a leader that has lost its last race,** for up to 30 s. Without that, a sync on a link of 900 ms still ran after 150 pushes of a fast lab. It costs each push a stat
+  on each server, and no round trip while the file is unchanged. Yielding only after two was too late: each attempt then had more moves to read, and took 48 to 57 s.
+  The leader's barriers in the record would be a free signal, but a writer's own confirmations are among them.
 - **A sync skips only a server that has not answered.** It once also skipped one whose head it could not fetch, and so split the branch.
 
 ## Open
 
-- A plain `push` does not yield to a leader.
+- A push of several refs does not yield to a leader.

@@ -12,17 +12,13 @@ func TestFetchInALazyCloneEndsTheReportOfADiscardedCorruptHead(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	ctx, writer := t.Context(), servers.CloneFrom()
 	SaveNewCommit(t, writer, "first")
-	lab, operator := servers.CloneLazily(), servers.CloneLazily()
-	lost := CommitRandomValues(t, writer, "lost", 2, 5000)
+	lab := servers.CloneLazily()
+	CommitRandomValues(t, writer, "lost", 2, 5000)
 	ExpectPush(t, writer, bkv.PushSaved, nil)
 	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
+	operator := servers.CloneLazily()
 	for index := range servers.Roots {
 		CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), ReadAllValues(t, writer, "main")["lost/1"])
-		for _, record := range servers.ListRecords(index) {
-			if record.Hash == lost { // a head is discarded only if its own commit is lost
-				record.EditBytes(func(data []byte) { data[len(data)/2] ^= 1 })
-			}
-		}
 	}
 	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 

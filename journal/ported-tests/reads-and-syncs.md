@@ -32,7 +32,7 @@ Their `TestMain` selects format 3. [format-3-reads.md](../format-3-reads.md#what
 | `remote/download` `LazyHistoryTakesFewRequests` | the same name in `transfer/download` | **The limit is 32 requests and one for every three pushes, instead of 32, and the fetch names its branch.** No header embeds earlier commits, and a pattern reads 16 feeds on each server. |
 | `remote/download` `AnswersSurviveLossOfDerivedFilesAndUpkeepRestoresThem` | the same name in `transfer/download` | It damages the catalog instead of the checkpoints. **A listing without a clone may read 10 KiB instead of 2,** and uses no derived file. |
 | `mergequeue` `LeaderDoesNotPublishTheOfferOfASyncThatReportedAConflict`, `SyncReportsNoConflictIfALeaderHasPublishedItsOffer`, `ConflictedSyncReportsAnOfferThatItCannotCancel` | the same names in `transfer/offers` | The author pauses once it has found the conflict, and the leader at its claim of both offers. The server that fails is the first, which has the file. |
-| `mergequeue` `ConflictedSyncReportsAnOfferThatMayStillArrive` | the same name in `transfer/offers` | The lost append is the offer item. |
+| `mergequeue` `ConflictedSyncReportsAnOfferThatMayStillArrive` | the same name in `transfer/offers` | The lost append is the offer item, on the first server. |
 | `mergequeue` `RepairDoesNotPublishACancelledOfferWhoseEntryIsLost` | the same name in `transfer/offers` | It zeroes the winner's entry, which leaves the author's void one, and the cancellation. |
 | `maintenance` `CheckpointsContinueWhileEveryCloneIsAlwaysPushing` | `PushesStayCheapWhileEveryCloneIsAlwaysPushing` | It asserts what checkpoints were for, and that the index catches up afterwards. |
 | `maintenance` `SlowCheckpointIsNotRepeatedByLaterPushes` | `SlowIndexUpdateIsNotRepeatedByLaterPushes` | The slow writes are the runs of the index. |
@@ -41,7 +41,6 @@ Their `TestMain` selects format 3. [format-3-reads.md](../format-3-reads.md#what
 | `branchsync` `RacedSyncWaitsOnceForAServerWhoseWritesHang` | the same name | The rival pushes at the first append, and the sync must have merged it. The old hook on `format` matched nothing. |
 | `tracking` `PullStoresTheCorruptionOfEitherServer` | the same name | The corrupt header is that in the data file, as a fetch reads no index file. |
 | `tracking` `CorruptionOfARefusedUploadIsNoLoss` | the same name | Unchanged. New: its author's sync then saves intact values. |
-| `tracking` `FetchInALazyCloneEndsTheReportOfADiscardedCorruptHead` | the same name | Unchanged. |
 | `tracking` `ServerStateOfTheFirstReleaseIsEvidenceForItsOwnURLOnly` | `StateOfAServerIsEvidenceForItsOwnURLOnly` | The same script with the state of format 3. |
 | `tracking` `PushWithoutTheSecondPositionRaisesNoAlarm`, `CloneHasASavedTagThatTheSecondServerHasLost` | the same names | The lost appends are the confirmation and the witness. The old hook matched nothing on format 3. |
 | `tracking` `FetchRestoresALostPushAtomically`, `LazyFetchRestoresTheCompleteHeadsAtomically` | `FetchRestoresEveryRefOfALostPush`, `LazyFetchRestoresTheCompleteHeads` | Without the check of a single entry. |

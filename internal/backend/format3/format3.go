@@ -78,7 +78,7 @@ func (s *Session) Push(ctx context.Context, request backend.PushRequest) (backen
 			"this remote moves each ref separately, so a push of %d refs cannot be atomic; push without --atomic", len(request.Heads))
 	}
 	s.hasWritten = true
-	return s.Pusher.Push(ctx, request)
+	return offers.Push(ctx, s.Session, s.Pusher, request)
 }
 
 // BeginSync implements backend.Syncer.

@@ -197,10 +197,10 @@ func TestConflictedSyncReportsAnOfferThatMayStillArrive(t *testing.T) {
 				winner := r.CloneThrough(NewFastLink())
 				SaveNewCommit(t, winner, "base")
 				CommitKey(t, winner, "gain", "conflicting")
-				var hasLostReply atomic.Bool
+				var hasRaced, hasLostReply atomic.Bool
 				author := r.WithLinks(NewFastLink()).WithAppendHook(0, func(path string, data []byte) error {
-					if IsEntryAppend(path, data) {
-						_, _ = winner.Push(t.Context(), bkv.PushOptions{})
+					if strings.HasSuffix(path, ".data") && !hasRaced.Swap(true) {
+						ExpectPush(t, winner, bkv.PushSaved, nil)
 					}
 					if getItem(transport.Request{Path: path, Data: data}).Kind != commitlog.ItemOffer || hasLostReply.Swap(true) {
 						return nil

@@ -43,6 +43,8 @@ type queue struct {
 	claims  map[codec.ID]bool
 	// activityCount counts the items of leaders, and receiptCount their receipts.
 	activityCount, receiptCount int
+	// hasLostRace is set if the last receipt has neither merged nor rejected an offer.
+	hasLostRace bool
 }
 
 // offer is an offer with what the later items say about it.
@@ -150,6 +152,7 @@ func (q *queue) addItem(item commitlog.Item, isOld bool) {
 	case commitlog.ItemReceipt:
 		q.activityCount, q.receiptCount, q.leaders[item.ID] = q.activityCount+1, q.receiptCount+1, false
 		q.claims[item.ID] = q.claims[item.ID] && item.Servers != [2]bool{}
+		q.hasLostRace = len(item.Offers)+len(item.Rejected) == 0
 	}
 	for _, id := range item.Offers {
 		switch o := q.byID[id]; {

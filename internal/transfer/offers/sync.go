@@ -88,8 +88,8 @@ var _ backend.BranchSync = (*Sync)(nil)
 
 // storedState is what a clone remembers of the syncs of a branch. It gets no fsync.
 type storedState struct {
-	// Sizes are those of the offers files, in commit order.
-	Sizes [2]int64
+	// Sizes are those of the offers files, in commit order. PushSizes are the same for the last push outside a sync.
+	Sizes, PushSizes [2]int64
 	// WasCrowded is set if the last sync that made an offer has met several others.
 	WasCrowded bool
 	// Offers may be pending although their syncs have ended, as after a kill.
