@@ -89,23 +89,9 @@ func (s Store) replaceFileWhile(ctx context.Context, filePath string, data []byt
 	err := s.Client.ReplaceWhile(ctx, filePath, data, onInterruption)
 	// A rollback of the disk can remove the new directory again.
 	for attemptCount := 0; attemptCount < 3 && errors.Is(err, fs.ErrNotExist); attemptCount++ {
-		if err = s.createDirectory(ctx, path.Dir(filePath)); err == nil {
+		if err = s.Client.Mkdir(ctx, path.Dir(filePath)); err == nil || errors.Is(err, fs.ErrExist) {
 			err = s.Client.ReplaceWhile(ctx, filePath, data, onInterruption)
 		}
-	}
-	return err
-}
-
-// createDirectory creates directory and its missing parents, but never the store directory. A restore may have omitted PackDirectory.
-func (s Store) createDirectory(ctx context.Context, directory string) error {
-	err := s.Client.Mkdir(ctx, directory)
-	if parent := path.Dir(directory); errors.Is(err, fs.ErrNotExist) && path.Base(parent) == PackDirectory {
-		if err = s.createDirectory(ctx, parent); err == nil {
-			err = s.Client.Mkdir(ctx, directory)
-		}
-	}
-	if errors.Is(err, fs.ErrExist) {
-		return nil
 	}
 	return err
 }
