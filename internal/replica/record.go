@@ -225,11 +225,12 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 			replies = append(make([]transport.Reply, len(writes)), replies...)
 		}
 	}
-	if len(replies) == 0 && errors.Is(err, fs.ErrNotExist) && !writes[0].CreatesParent {
+	if len(replies) == 0 && errors.Is(err, fs.ErrNotExist) {
 		// The record's directory has gone. The read reports any loss, and the next attempt creates the directory.
-		if _, err = m.ReadRecord(ctx, ref); err == nil {
-			err = errVanished
+		if _, err = m.ReadRecord(ctx, ref); err == nil && writes[0].CreatesParent {
+			err = m.RestoreLayout(ctx) // a backup has omitted the empty directory above that one
 		}
+		err = cmp.Or(err, errVanished)
 	}
 	if err != nil {
 		return Record{}, err
