@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // movesPerSecond sizes the windows of a bounded step, so that a typical link completes one.
@@ -33,7 +34,15 @@ func (t *task) catchUp(ctx context.Context, m *replica.Member, refs []commitlog.
 	if t.duration > 0 {
 		c.WindowSize = min(c.WindowSize, max(int(movesPerSecond*t.duration/time.Second), 256))
 	}
-	err = c.CatchUp(ctx, refs)
+	if err = c.CatchUp(ctx, refs); errors.Is(err, reliable.ErrAbsentOnServer) && !errors.Is(err, catchup.ErrSourceFailed) {
+		// Some backup programs omit empty directories.
+		if err = m.CheckDirectory(ctx); err == nil {
+			err = m.RestoreLayout(ctx)
+		}
+		if err == nil {
+			err = c.CatchUp(ctx, refs)
+		}
+	}
 	if c.ShouldStop, c.AfterWindow = nil, nil; errors.Is(err, catchup.ErrNoCopy) {
 		err = catchup.WrapSourceError(m.GetPeer().CheckDirectory(ctx))
 	}
