@@ -42,8 +42,8 @@ Wrong guesses:
 | The reports of `status`, `verify` and `remote status` | ported |
 | Dates and the reflog were not read | new. A date is right to 3 s or refused, unless two clocks were wrong |
 | After a further push no lock or uncommitted byte remains | changed with the design: after `maintain` no locked pack is torn, two days later no lock remains, and `remote gc` leaves no unreached pack |
-| The recovery needs no manual command but `repair --start` | **weaker in three ways, for review.** A renamed or retired directory is admitted. If every server has lost data, an operator runs `repair --admit` in the clones. From the third round, eight days pass before each round, since a scrub begins once a week |
-| The kinds of schedule "last copy", "corrupt record" and "restore report" | **to do.** Losses on every server and bit rot in records occur in the loss schedules, without those kinds' own checks of `--accept-loss` |
+| The recovery needs no manual command but `repair --start` | ported, with one admission. It had a rename, repairs in the clones and waits of eight days, which are gone. Two differences remain. A scrub begins once a week, so bit rot is healed only because the recovery's `verify` stores its findings. The loss of a mere barrier shows only in a push, so each clone syncs once more while a loss is unnoticed |
+| The kinds of schedule "last copy", "corrupt record" and "restore report" | ported, with their checks. "The end of `lengths`" is the end of each record that has grown, and "committed bytes" are the intact records of the slices that a move reached |
 | Clients of release 0.1, and upgrades during a schedule | the first is not applicable. **To do:** the upgrade to format 3 is in no schedule |
 
 A failed fsync now combines with every fault but a loss. Its bytes stay readable, and become zeros at the remount.
@@ -66,7 +66,7 @@ A failed fsync now combines with every fault but a loss. Its bytes stay readable
 | I8: one copy as saved; each head of a split on one server | ported |
 | I9: return to service without a closure check; keep a diverged head | ported as three: without the missed moves, the missing files, or the check of own heads. New: use a stale member. The diverged head is ported |
 | Promise 3: push a diverged head | ported. New: a catch-up does so, an entry behind its window, a tag on the second server alone, an unknown outcome as refused |
-| The two of the last copy, the one of the corrupt record, and the five of reports | **to do** |
+| The two of the last copy, the one of the corrupt record, and the five of reports | ported: `TestChecksCatchEachMutationOfLossesAndReports`. A window that counts no zeros stands in for the replay of a corrupt record. "A new epoch excuses a saved head" needed 227 report seeds, and needs 7 of the restore reports |
 | none | New: a date ignores the latest time |
 
 A sync that reports a conflict without cancelling its offer passed 1,000 seeds: the leader's merge nearly always conflicts too. A directed test catches that mutation instead.
@@ -100,15 +100,38 @@ Rates are of the schedules of that kind at the time.
 | **Promise 1.** A repeated push confirmed a descendant that one server lacked, or had without a note | 3 of 2,500 | fixed |
 | A listing of the records failed if a directory vanished meanwhile | 1 seed | fixed |
 | A repair failed if a power loss removed a pack between its stat and its read | 1 of 2,500 | fixed |
-| A member returns to service while an unsaved older move that only it has lacks its slice, unlisted in `absent`; or while its data file holds another slice at the offset of the peer's side file | 0.5% of loss schedules | **open** |
-| A push that sends lost commits again links to the discarded upload, so its move reaches a missing slice, although it has every object | directed | **open** |
-| No maintenance clears a damaged unsaved slice that only one server has, so `verify` keeps failing | 1 seed | **open** |
-| After a restore without `packs/`, the write of a side file ends with a bare "file does not exist" | 1 seed | **open** |
-| A repair succeeds, and `verify` in the same clone then misses a saved commit | 1 seed | **open**, not diagnosed |
-| A fetch or read reports a missing object, a push stays refused, or a workload does not end, after losses | 4 of 900 | **open**, not diagnosed |
-| After the recovery and a sync, `status` still lists a lost server | 1 seed | **open**, not diagnosed |
-| A lazy clone's push searched for the objects of its read-back for an hour, under persistent faults | 1 of 800 | **open**, not diagnosed |
-| `repair --admit` beside a stale survivor needs `--accept-loss`, which also gives up objects that other clones have | 1% of loss schedules | **open**: a question of design |
+| A member returns to service while an unsaved older move that only it has lacks its slice, unlisted in `absent`; or while its data file holds another slice at the offset of the peer's side file | 0.5% of loss schedules | fixed |
+| A push that sends lost commits again links to the discarded upload, so its move reaches a missing slice, although it has every object | directed | fixed |
+| No maintenance clears a damaged unsaved slice that only one server has, so `verify` keeps failing | 1 seed | fixed |
+| After a restore without `packs/`, the write of a side file ends with a bare "file does not exist" | 1 seed | fixed: the error names a missing path, and a catch-up restores the layout. My first fix created `packs/`, which hid the missing `heads/` |
+| A repair succeeds, and `verify` in the same clone then misses a saved commit | 1 seed | fixed |
+| After the recovery and a sync, `status` still lists a lost server: the clone kept the finding of a slice that no move reaches any more | 4 seeds | fixed, while the records have at most 1 MiB |
+| A lazy clone's push searched for the objects of its read-back for an hour, under persistent faults | 1 of 800 | not reproduced after the waiting lookups got one timeout |
+| **Promise 1.** A sync was saved although a restore had removed a part of its offer. The leader reads only the offer's last trailer | 4 seeds | fixed: the author reads the others |
+| **Promise 1.** The first 12 bytes of a truncated trailer passed for a trailer with one corrupt byte | 1 seed | fixed |
+| **Promise 2.** No clone could fetch an object that only an earlier move reached, behind the links of a lost slice, while `verify` passed | 1 seed | fixed: such a lookup reads every move |
+| **Promise 2.** One zeroed reply hid a marker, so a member returned to service without that slice | 1 seed | fixed: an invalid marker is read again |
+| An ancestry check stopped at a slice with only resent commits, so `verify` reported a saved commit as lost on an intact server | 1 seed | fixed |
+| After `--accept-loss` no clone was possible: the salvage took such a slice's link to a newer commit for a parent | 1 of 300 | fixed. My directed test passed without the fix, so there is none |
+| A sync never ended once the server of its offers had left service, which only the leader's fork knew | 1 seed | fixed |
+| A leader panicked if its last server left service during the merge | 1 seed | fixed, without a directed test that fails |
+| Maintenance flagged the intact server if the other had lost a slice behind its own, newer head | 1 seed | fixed |
+| Replication passed an unsynced entry, and never copied it again after a power loss | 1 seed, once the eight days were gone | fixed: a barrier syncs it |
+| A fetch cached a partial push as settled, and missed its loss, as the note followed the cursor | 1 seed | fixed, except during an outage |
+| A repair missed a zeroed entry that a later one followed, so its author then took every server out of service | 17% of corrupt record schedules | fixed: a full repair checks every recent witness |
+| A push whose unacknowledged entry was visibly behind its window was unknown, where format 2 refuses | most corrupt record schedules | fixed |
+| `repair --admit` refused a retired directory beside a stale member, which left no way out | 3 seeds | fixed |
+| `remote gc` failed with a bare error if a pack vanished after its listing | 1 seed | fixed |
+| A salvage's move may not link to a value that only another ref's slice has | 14% of last copy schedules | **open**; the auditor accepts it if the server has the value |
+| A second salvage in one repair moved back a `recovered/` branch on one server only | 1 of 300 | **open** |
+| After `--accept-loss`, a lazy clone's sync of a branch from an intact commit failed for a lost object | 1 of 300 | **open**, not diagnosed |
+| A member returns to service although its head's slice is lost on both servers, if both were restored during that push | 1 seed | **open** |
+| A sync ended with a bare "file does not exist" after a restore during its upload | 1 seed | **open**, not diagnosed |
+| A date gives a head before any server had accepted it, or an older one than was saved | 3 seeds | **open** |
+
+Four failures were the auditor's. It did not know a slice that was sent only in fragments. It took another slice at a lost one's offset for that one's remains.
+It expected a second admission of a directory that only the other server's snapshot named. It expected an idle pack to be closed although the file times never advanced.
+| `repair --admit` beside a stale survivor needs `--accept-loss`, which also gives up objects that other clones have | 1% of loss schedules | fixed |
 
 ## Runs
 
@@ -121,6 +144,18 @@ Seeds change with the protocol, so a count holds for its commit only.
 | failed fsyncs | before those fixes | 800 | 1 |
 | losses | after them | 900 | 5 |
 | reports | after them | 100, not new | 2 |
+
+The later runs used working copies at, or a few commits before, the commit in the first column. Each cell has the seeds and the failures.
+
+| commit | failed fsyncs | losses | reports | restore reports | last copy | corrupt record |
+|---|---|---|---|---|---|---|
+| d64f50f1 | 1,200: 1 | 1,400: 8 | 800: 7 | 40: 0 | 60: 10 | 60: 41 |
+| 96baa71a, the strict recovery | | 2,000: 10 | 300: 1 | 100: 0 | 100: 15 | |
+| c4ba5ef4 | 500: 0 | 600: 2 | 500: 6 | | | |
+| b335f0a0, with the new salvage | | 1,200: 6 | 200: 0 | | 300: 53, and 3 with the auditor's rule for a salvage | 200: 0 |
+| before 42497654 | | 900: 3 | 500: 1 | | 200: 0 | |
+| 42497654, the seeds of CI | | 400: 0 | 200: 0 | 40: 0 | 200: 0 | 100: 0 |
+| 42497654, new seeds | | 600: 2 | | | | |
 
 Two tests of format 2 have failed since a change to the object index omitted one read, which shifts every later draw:
 `TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart` (a rollback leaves uncommitted bytes behind corrupt ones) and seed 2000000000169
