@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
@@ -23,7 +25,8 @@ func listUnreached(ctx context.Context, m *replica.Member, reached *storeWalk) (
 	var mutex sync.Mutex
 	err = replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
 		directory, err := m.GetPacks().ListDirectory(ctx, name)
-		for packID, listed := range directory {
+		for _, packID := range slices.SortedFunc(maps.Keys(directory), func(a, b codec.ID) int { return bytes.Compare(a[:], b[:]) }) {
+			listed := directory[packID]
 			// A pack that is reached up to its end needs no request.
 			ranges := listed.ListRangesBeyond(packstore.Pack{Files: reached.covered[packID]})
 			for index := 0; err == nil && index < len(ranges); index++ {
