@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"maps"
 	"os"
 	"os/exec"
-	"strings"
+	"regexp"
+	"slices"
 	"testing"
 )
 
@@ -80,21 +82,26 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 				"internal/heal/replicate.go", "func replicateAll", "return nil"},
 			{"repair: return to service without the missing files", "^I5: ",
 				"internal/heal/repair.go", "func completeFiles", "return nil, nil"},
-			{"repair: keep the diverged head of a stale member", "^I9: .* is in service",
-				"internal/heal/replicate.go", "if err := keep(ownMove); err != nil {", "if !ref.IsTag { return errors.Join(keep(ownMove), keep(otherMove)) }"},
 			{"repair: ignore the heads that only a stale member has", "^I5: ",
 				"internal/heal/repair.go", "func prepareStale", "return nil, nil"},
 		},
 	})
 }
 
-// No schedule catches this mutation, since the leader's merge of a conflicting offer nearly always conflicts too.
-func TestDirectedTestCatchesASyncThatCancelsNoOffer(t *testing.T) {
-	m := mutation{"sync: report a conflict without cancelling the offer", `get "private"`,
-		"internal/branchsync/sync.go", "cancellation := s.remote.CancelOffers(", "return err"}
-	command := exec.Command(mustBuildMutant(t, []mutation{m}), "-test.run", "^TestSyncThatReportsAConflictHasCancelledItsOffer$")
-	command.Env = append(os.Environ(), mutationVariable+"="+m.name)
-	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), m.expected) {
-		t.Errorf("the test ended with %v, expected a failure with %q:\n%s", err, m.expected, output)
+// Too few schedules catch these mutations for a search of maxMutationSeed seeds to be reliable.
+func TestDirectedTestsCatchTheirMutations(t *testing.T) {
+	mutations := map[string]mutation{
+		"TestSyncThatReportsAConflictHasCancelledItsOffer": {"sync: report a conflict without cancelling the offer", `get "private"`,
+			"internal/branchsync/sync.go", "cancellation := s.remote.CancelOffers(", "return err"},
+		"TestSavedCommitStaysOnItsBranchAfterADivergingPushToARestoredServer": {"repair: keep the diverged head of a stale member", "lacks the saved commit",
+			"internal/heal/replicate.go", "if err := keep(ownMove); err != nil {", "return errors.Join(keep(ownMove), keep(otherMove))"},
+	}
+	executable := mustBuildMutant(t, slices.Collect(maps.Values(mutations)))
+	for testName, m := range mutations {
+		command := exec.Command(executable, "-test.run", "^"+testName+"$")
+		command.Env = append(os.Environ(), "BKV_TEST_FORMAT=3", mutationVariable+"="+m.name)
+		if output, err := command.CombinedOutput(); err == nil || !regexp.MustCompile(m.expected).Match(output) {
+			t.Errorf("%s ended with %v, expected a failure that matches %q:\n%s", testName, err, m.expected, output)
+		}
 	}
 }

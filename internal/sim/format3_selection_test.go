@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"flag"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,8 +9,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/remotetest"
 )
-
-var runsOpenTestsFlag = flag.Bool("open", false, "also run the tests that are known to fail on format 3")
 
 // skipIfUnported makes a run with BKV_TEST_FORMAT=3 omit the tests in the files of formats 1 and 2.
 func skipIfUnported(t *testing.T) {

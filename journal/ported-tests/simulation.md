@@ -143,3 +143,8 @@ Wrong guesses:
 - The first test of the cancellation passed with its mutation, since the leader's receipt also rejects the offer. The test now loses that receipt.
 
 Not measured: by calculation, `remote gc` on a full disk needs 400 bytes of fences for each ref, so the reserve of 256 KiB ends at about 650 refs.
+
+## Mutations
+
+The second seed caught a delta without its base, and a local ref without its trees. A stale member that keeps its diverged head took 343 loss seeds and 117 s, so a search of 1,000 could miss it.
+A directed test therefore catches that mutation, as one does the sync that cancels no offer.
