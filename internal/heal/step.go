@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"reflect"
 	"slices"
 	"strconv"
@@ -301,6 +302,10 @@ func (t *task) replicateChanges(ctx context.Context) error {
 		var blocked [2][]commitlog.RefID
 		if err := t.runOn(ctx, members, func(ctx context.Context, m *replica.Member) (err error) {
 			blocked[m.GetIndex()], err = t.catchUp(ctx, m, refs)
+			// A backup may omit the empty directory of the records.
+			if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, catchup.ErrSourceFailed) && m.RestoreLayout(ctx) == nil {
+				blocked[m.GetIndex()], err = t.catchUp(ctx, m, refs)
+			}
 			return err
 		}); err != nil {
 			return err

@@ -225,7 +225,7 @@ func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
 
 func TestHealingRestoresMissingDirectories(t *testing.T) {
 	t.Setenv("BKV_TEST_FORMAT", "3")
-	result := runWorld(t, 0, nil, func(w *world) {
+	result := runWorld(t, *directedSeedFlag, nil, func(w *world) {
 		w.initialFormat = format3
 		w.createRemote(2)
 		s := w.servers[0]

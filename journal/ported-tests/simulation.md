@@ -127,6 +127,7 @@ Each test failed before its fix.
 | A paused sync accepted a receipt from before a repair. Its early upload then replaced the lost one without a move | `SyncChecksItsMergedOfferAfterAFence` | After a lock timeout it reads the snapshot. An expired upload rules out the early one |
 | `remote gc` during `verify` or `remote status` passed for a loss, and flagged the intact server | `SearchForLostHeadsAcceptsAnEntryThatVanishes` | Both read the snapshot before they report |
 | A repair failed if an unsaved pack vanished after its listing | `RepairAcceptsAPackThatVanishesAfterItsListing`, from a seed | It skips the pack |
+| Maintenance never healed a server whose backup had omitted the empty `heads/` | `HealingRestoresMissingDirectories` | A catch-up that misses a directory restores the layout |
 | The start of a scrub hid the lost slices from `remote status` | `MissingCommitStaysListedDuringTheNextScrub` | The last count stays until the pass ends |
 | Nothing was rolled back if file times did not advance | `AbandonedPushIsRolledBackIfFileTimesNeverAdvance` | A sweep compares sizes across a lock timeout |
 | A full server never got a step, and a step used the reserve for the index | `RollbackWorksOnAFullDisk` | A full disk makes a step due, which omits the index |
