@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
@@ -64,7 +65,9 @@ type remoteView struct {
 // findHolder returns a member of v.known with which the remote has edge.Commit, or zero if that must be sent.
 func (v *remoteView) findHolder(ctx context.Context, edge Boundary) (holder object.Hash, err error) {
 	g := v.local
-	if g.losses.IsDiscarded(v.name, edge.Commit) {
+	// A discarded head must not return under recovered/ without its lost objects either.
+	isRecovered := edge.Commit == v.head && strings.HasPrefix(v.name, "heads/recovered/") && g.losses.IsAccepted(v.head) && g.losses.IsIncomplete(v.head)
+	if g.losses.IsDiscarded(v.name, edge.Commit) || isRecovered {
 		if v.current.IsZero() {
 			return holder, nil
 		}

@@ -173,6 +173,8 @@ func (h *history) isUsable(hash object.Hash) bool {
 	commit := h.commits[hash]
 	if commit == nil || h.firstNeed[commit.Tree] > 0 || h.isOmittedCommit(hash) {
 		return false
+	} else if commit.Author == backend.LossAuthor {
+		return true // It adds only intact values.
 	}
 	// Behind a lost parent or tree node, the check also counts what the commit inherits. An intact upload shows that it adds none of that.
 	return !slices.ContainsFunc(h.missing[hash], func(missing object.Hash) bool { return h.firstNeed[missing] == commit.Generation }) ||

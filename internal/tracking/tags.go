@@ -160,7 +160,7 @@ func (c *tagChanges) applyFetched(tag backend.Ref) {
 			c.setTag(tag.Name, tag.Head, false)
 		}
 		c.options = append(c.options, store.WithMetadata(unpublishedTagMetadata+tag.Name, nil))
-	case wasFetched && previous != tag.Head && tag.SplitHead.IsZero():
+	case wasFetched && previous != tag.Head && tag.SplitHead.IsZero() && !backend.Head{Name: tag.Name, Commit: tag.Head}.IsEmptiedTag():
 		c.reusedErr = errors.Join(c.reusedErr, failure.Errorf(failure.ErrRefused,
 			"the remote has lost the unsaved tag %q at commit %.12s, and now has that name at %s; tags never move, so "+
 				"use that hash and name the branches to fetch, or clone again",

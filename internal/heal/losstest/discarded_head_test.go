@@ -2,6 +2,7 @@ package losstest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -72,5 +73,22 @@ func TestRepairDoesNotRestoreAnEarlierDiscardedHead(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// main has no usable ancestor, so the head is no fast-forward of its commit without keys.
+func TestLazyCloneGivesADiscardedHeadNoRecoveredBranch(t *testing.T) {
+	servers := startRemote(t, 2)
+	writer := servers.CloneFrom()
+	lost := pushVersions(t, writer, "lost")["lost"]
+	MustSucceed(SwitchTo(t.Context(), writer, "lab"))
+	pushVersions(t, writer, "later") // The servers keep the lost head for this branch.
+	lab := servers.CloneLazily()
+	corruptVersion(servers, "lost", 0, 1)
+	acceptLoss(servers)
+
+	MustReturn(reopenClone(servers, lab).Fetch(t.Context(), bkv.FetchOptions{}))
+	if heads := listRecoveredHeads(servers); slices.Contains(heads, lost) {
+		t.Errorf("the recovered branches have the heads %v, expected none at the incomplete commit %s", heads, lost)
 	}
 }
