@@ -132,7 +132,8 @@ two thirds of the CPU time, but on one core: an idle machine may still favour fo
 | threshold 10 | 4.4, 7.6, 3.4 | 1.39 |
 
 **Wrong guess:** that the appends of parts drove the limit down. The fragments did, once a record exceeded twice the limit. With a memory of 100 writes, 2 of 20 seeds of the unit test then stayed
-at the minimum, where sizes do not vary and the evidence decays. The memory is now 500 writes, and three consecutive failures always lower the limit. The table predates that change.
+at the minimum, where sizes do not vary and the evidence decays. The memory is now 500 writes, and three consecutive failures always lower the limit. That made the case with resets move 1.62 to 1.65 times its bytes in 2 of 3 runs.
+A reset fails all writes in flight, so the evidence now counts only while less than 30% of the failures follow another. The table predates these changes.
 
 ## Open
 

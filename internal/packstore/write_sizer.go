@@ -15,8 +15,8 @@ import (
 type WriteSizer struct {
 	mutex sync.Mutex
 	limit int
-	// These sums over the writes, and over the interrupted ones, decay with each write.
-	writeCount, totalSize, failureCount, failedLogSize float64
+	// These sums over the writes, the interrupted ones, and those that follow another interruption, decay with each write.
+	writeCount, totalSize, failureCount, failedLogSize, repeatedCount float64
 	// runLength counts the latest consecutive interruptions, which may mean that the link has changed.
 	runLength float64
 }
@@ -50,12 +50,12 @@ func (w *WriteSizer) RecordInterruption(size int) {
 
 // addWrite reports whether failures evidently do not depend on size. If their probability were proportional to it, the failed writes
 // would be larger than the mean: their sum of log(size/mean) is the log-likelihood ratio of that model to a constant probability.
-// That holds only while most writes succeed.
+// That holds only while failures are isolated: a reset fails all writes in flight, and too large a size fails every one.
 func (w *WriteSizer) addWrite(size int, failureCount float64) (isIndependent bool) {
-	const decay, minEvidence, maxFailureRate, maxRunLength = 0.998, 6, 0.3, 2
-	w.runLength = (w.runLength + 1) * failureCount
+	const decay, minEvidence, maxRepeatedShare, maxRunLength = 0.998, 6, 0.3, 2
+	w.repeatedCount, w.runLength = w.repeatedCount*decay+min(w.runLength, 1)*failureCount, (w.runLength+1)*failureCount
 	w.writeCount, w.totalSize = w.writeCount*decay+1, w.totalSize*decay+float64(size)
 	w.failureCount, w.failedLogSize = w.failureCount*decay+failureCount, w.failedLogSize*decay+failureCount*math.Log(float64(size))
-	return w.runLength <= maxRunLength && w.failureCount < maxFailureRate*w.writeCount &&
+	return w.runLength <= maxRunLength && w.repeatedCount < maxRepeatedShare*w.failureCount &&
 		w.failedLogSize-w.failureCount*math.Log(w.totalSize/w.writeCount) < -minEvidence
 }
