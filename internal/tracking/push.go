@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/store"
 )
 
@@ -26,6 +28,13 @@ func (s *Session) PushThrough(ctx context.Context, pusher backend.Pusher, reques
 	}
 	request.Tracked = ListTrackingHeads(state, s.RemoteName)
 	result, err := pusher.Push(ctx, request)
+	// A lazy clone sends a commit again if only a deferred history has it, which fails if that needs a lost object.
+	if isObjectLost(err) && s.Store.IsLazy() && !s.Store.Graph.GetLosses().IsEmpty() {
+		deferred := sliceutil.Map(request.Tracked, func(head backend.Head) object.Hash { return head.Commit })
+		if deferred = slices.DeleteFunc(deferred, s.Store.Graph.Contains); len(deferred) > 0 && s.Store.EnsureHistory(ctx, deferred...) == nil {
+			result, err = pusher.Push(ctx, request)
+		}
+	}
 	statuses := map[backend.Head]backend.PushStatus{}
 	accepted := slices.Clone(request.Heads)
 	for index, head := range accepted {

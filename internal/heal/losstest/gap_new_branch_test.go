@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -42,4 +43,24 @@ func TestNewBranchIsPushedAfterTheAcceptedLossOfAPack(t *testing.T) {
 	MustSucceed(SwitchTo(t.Context(), lab, "lab"))
 	CommitKey(t, lab, "lab/key", "first")
 	ExpectPush(t, lab, bkv.PushSaved, nil)
+}
+
+// The clone has deferred the history of main, so it cannot tell at first that the servers have the start of its branch.
+func TestLazyCloneBranchesOffAnOldCommitAfterALostRootNode(t *testing.T) {
+	servers := startRemote(t, 1)
+	AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) { environment.Sizes.EagerHistory = 1 })
+	writer := servers.CloneFrom()
+	commits := pushVersions(t, writer, "incomplete", "second", "start")
+	lab := servers.CloneLazily()
+	MustSucceed(GetStore(lab).EnsureHistory(t.Context(), commits["start"]))
+	pushVersions(t, writer, "fourth", "fifth", "sixth")
+	corruptRootNode(servers, writer, commits["incomplete"])
+	acceptLoss(servers)
+	PushLongHistory(t, writer)
+
+	MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+	MustSucceed(SwitchTo(t.Context(), lab, "lab", commits["start"].String()))
+	CommitKey(t, lab, "note", "text")
+	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
+	ExpectValue(t, servers.CloneFrom(), "origin/lab", "note", "text")
 }
