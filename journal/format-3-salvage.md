@@ -47,6 +47,9 @@ A local pair with 1,002 pushes on 201 branches, 10.7 MB on each server, and near
 - A new branch on a replaced slice sent its whole history again, and failed in a lazy clone that lacked a lost value.
 - My own first version scanned the records of a slice without a header, and published a corrupt record that decoded to another commit. Only a table now proves a commit.
 
+The simulated schedules found four more. A second salvage moved back the commit with the intact values, on one server only. A lazy clone pushed a discarded head to `recovered/` without
+its lost objects. An emptied tag counted as the reuse of an unsaved one. A lazy clone sent old commits again that only a deferred head had, and failed on a lost node of their parents.
+
 ## Open
 
 - UG21, UG22 and ZS1 are as in 0.4. All three are refusals.
