@@ -262,3 +262,25 @@ func TestFetchPushesBackAPartialPushThatItHasReadBeforeItsNote(t *testing.T) {
 		w.require(s.holdsHead(w.getLastCommit()), "the fetch has not pushed the head back")
 	})
 }
+
+// Only the clone's state has the address of the slice once a power loss has removed the entry.
+func TestLazyCloneReadsAVanishedProvisionalHeadAfterItsOwnPowerLoss(t *testing.T) {
+	for drawCount := range 8 { // the power loss of a clone keeps a random part of its unsynced writes
+		runOnFormat3(t, 1, func(w *world, lab *client) {
+			w.killsBackgroundSteps = true
+			reader, p := w.addClone(true), w.startPush(lab, 3)
+			held := w.holdRequest(p, isCommitAppend)
+			w.killProcess(p)
+			w.landUnsynced(held)
+			w.runCommand(reader, "pull", func(p *process, r *bkv.Repository) error {
+				_, err := r.Pull(p.ctx, bkv.PullOptions{Branch: sharedBranch}) // no note names the entry
+				return err
+			})
+			head := held.server.getStoreView().getHead(sharedRef)
+			w.random.Perm(drawCount + 1)
+			w.loseClientPower(reader)
+			held.server.losePower(nil, 0)
+			w.runCommand(reader, "fetch, read", fetchEverything, readCommits([]bkv.Hash{head}))
+		})
+	}
+}

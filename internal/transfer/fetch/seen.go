@@ -33,6 +33,7 @@ func (r *reading) recordSeen(compared comparison) error {
 		}
 	}
 	maps.DeleteFunc(r.State.DeferredAncestors, func(head, _ object.Hash) bool { return local.Graph.Contains(head) })
+	hasProvisionalHead := false
 	for _, m := range usable {
 		for name := range m.ListSeenMoves() {
 			if _, found := r.refs[m][name]; !found && isSelected(name) {
@@ -44,10 +45,16 @@ func (r *reading) recordSeen(compared comparison) error {
 			if compared.serverCounts[previous] == len(usable) && previous.Commit != move.Head && !local.Graph.Contains(move.Head) {
 				r.State.DeferredAncestors[move.Head] = previous.Commit
 			}
+			isOnOneServer := compared.serverCounts[backend.Head{Name: name, Commit: move.Head}] < 2 && !record.IsOnPeer
+			isDurable := record.IsOwn || record.IsConfirmed || record.ArrivalTime != 0 || move.Kind == commitlog.MoveUpgrade
+			hasProvisionalHead = hasProvisionalHead || (isOnOneServer && !isDurable && move.Head != previous.Commit)
 			m.SetSeenMove(name, move)
 		}
 	}
 	r.recordSavedHeads(compared, usable)
+	if hasProvisionalHead && local.IsLazy { // If a power loss removes that entry, only the seen move leads to the objects.
+		return r.SaveState(true)
+	}
 	return nil
 }
 
