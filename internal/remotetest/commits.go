@@ -113,6 +113,7 @@ func (r *Remote) PushUnsavedTag(t *testing.T, repository *bkv.Repository, prefix
 		}
 		return nil
 	}).Options.Remote
+	options.StartUpkeep = skipUpkeep // a full disk makes a step due, which would copy the tag once the hook has gone
 	return PushTag(t, repository, prefix, bkv.ErrPartial)
 }
 

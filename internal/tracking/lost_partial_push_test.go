@@ -2,6 +2,7 @@ package tracking_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -30,6 +31,8 @@ func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
 		}
 		return nil
 	}).CloneFrom()
+	// A full disk makes a step due, which would complete the push once the hook has gone.
+	GetOptions(clone).Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 	tagged := CommitKey(t, clone, "gain", "1.02")
 	MustReturn(clone.CreateTag(ctx, "v1", "HEAD"))
 	head := PushPartially(t, clone, "data")

@@ -40,6 +40,7 @@ Their `TestMain` selects format 3. [format-3-reads.md](../format-3-reads.md#what
 | `branchsync` `CommitsOfAnotherProcessCostNoFurtherRequests` | the same name | It counts the reads and appends at the transport. The sync's own count races with its four unawaited appends, and failed 2 of 20 runs. |
 | `branchsync` `RacedSyncWaitsOnceForAServerWhoseWritesHang` | the same name | The rival pushes at the first append, and the sync must have merged it. The old hook on `format` matched nothing. |
 | `tracking` `PullStoresTheCorruptionOfEitherServer` | the same name | The corrupt header is that in the data file, as a fetch reads no index file. |
+| `tracking` `LostPartialPushReturnsWithItsTag`, and the users of `PushUnsavedTag` | the same names | The partial push starts no background step. A full disk now makes one due, which completed the push and so removed the fault. |
 | `tracking` `CorruptionOfARefusedUploadIsNoLoss` | the same name | Unchanged. New: its author's sync then saves intact values. |
 | `tracking` `ServerStateOfTheFirstReleaseIsEvidenceForItsOwnURLOnly` | `StateOfAServerIsEvidenceForItsOwnURLOnly` | The same script with the state of format 3. |
 | `tracking` `PushWithoutTheSecondPositionRaisesNoAlarm`, `CloneHasASavedTagThatTheSecondServerHasLost` | the same names | The lost appends are the confirmation and the witness. The old hook matched nothing on format 3. |
