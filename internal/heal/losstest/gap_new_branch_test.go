@@ -50,17 +50,21 @@ func TestLazyCloneBranchesOffAnOldCommitAfterALostRootNode(t *testing.T) {
 	servers := startRemote(t, 1)
 	AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) { environment.Sizes.EagerHistory = 1 })
 	writer := servers.CloneFrom()
+	pushVersions(t, writer, "first")
+	pushCopyOfMain(t, writer) // That branch bounds the upload.
 	commits := pushVersions(t, writer, "incomplete", "second", "start")
-	lab := servers.CloneLazily()
-	MustSucceed(GetStore(lab).EnsureHistory(t.Context(), commits["start"]))
 	pushVersions(t, writer, "fourth", "fifth", "sixth")
 	corruptRootNode(servers, writer, commits["incomplete"])
 	acceptLoss(servers)
 	PushLongHistory(t, writer)
 
-	MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+	lab := servers.CloneLazily()
+	MustSucceed(GetStore(lab).EnsureHistory(t.Context(), commits["start"]))
 	MustSucceed(SwitchTo(t.Context(), lab, "lab", commits["start"].String()))
 	CommitKey(t, lab, "note", "text")
+	if GetStore(lab).Graph.Contains(MustReturn(writer.Resolve(t.Context(), "main"))) {
+		t.Fatal("the clone has not deferred the history of main")
+	}
 	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 	ExpectValue(t, servers.CloneFrom(), "origin/lab", "note", "text")
 }
