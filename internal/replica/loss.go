@@ -1,17 +1,18 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -227,10 +228,16 @@ func (s *Session) saveFindings() {
 }
 
 // ExplainAbsence returns err, the result of a step on m, unless that is a path which the server lacks. It then returns ErrChanged if the
-// store directory has gone, and otherwise a failure.ErrCorrupt.
+// store directory has gone, reports a loss if all packs have, and otherwise returns a failure.ErrCorrupt.
 func (m *Member) ExplainAbsence(ctx context.Context, err error) error {
 	if !errors.Is(err, reliable.ErrAbsentOnServer) || m.GetDirectory() == "" {
 		return err
 	}
-	return cmp.Or(m.CheckDirectory(ctx), failure.Errorf(failure.ErrCorrupt, "a path of the remote is missing: %s; run `bkv repair`", err.Error()))
+	_, packsErr := m.Client.Stat(ctx, m.GetPath(packstore.PackDirectory))
+	if err := m.CheckDirectory(ctx); err != nil {
+		return err
+	} else if errors.Is(packsErr, fs.ErrNotExist) && m.GetError() == nil {
+		return m.ReportLoss(commitlog.StaleLoss, "the directory %q is missing", packstore.PackDirectory)
+	}
+	return failure.Errorf(failure.ErrCorrupt, "a path of the remote is missing: %s; run `bkv repair`", err.Error())
 }
