@@ -208,7 +208,9 @@ func (s Store) ListSlices(ctx context.Context, packID codec.ID, p Pack, selected
 				}
 			}
 		}
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // `remote gc` or a power loss has removed the file since the listing
+		} else if err != nil {
 			return nil, err
 		}
 		for _, address := range whole {

@@ -9,3 +9,12 @@ func TestMissingDataFileHasNoTornSlice(t *testing.T) {
 		}
 	})
 }
+
+func TestDataFileThatVanishesAfterItsListingHasNoSlices(t *testing.T) {
+	runOnEachTransport(t, func(t *testing.T, store Store, _ string) {
+		listed := Pack{Files: []File{{Path: store.GetPackPath(testPackID, DataSuffix), Range: Range{0, 100}}}}
+		if addresses, err := store.ListSlices(t.Context(), testPackID, listed, Range{0, 100}); len(addresses) > 0 || err != nil {
+			t.Errorf("ListSlices returned %v, %v; expected no slices and no error", addresses, err)
+		}
+	})
+}
