@@ -123,6 +123,7 @@ Each test failed before its fix.
 | **Promises 1 and 2.** After `--accept-loss`, a push linked to the replaced slice, and was saved without its commit | `PushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhile` | A walk ignores such a slice, so a push never links to one |
 | **Promise 1.** A repeated push was up to date without a lost object that its clone had | `RepeatedPushIsNotUpToDateIfARepairAndARollbackOverlapItsCheck` | It omits an incomplete commit only if the clone lacks the object too |
 | **Promise 4.** After a kill and an unannounced restore, the next push appended where a late truncate cut | `LateTruncateAfterARestoreRemovesNoLaterPush` | The clone stores the planned append before it sends it. That is one unsynced local write, which a power loss of the clone can still undo |
+| **Promise 2.** A push that sent a discarded upload again linked to its expired base, which `remote gc` then deleted | One transient seed, and no directed test yet | It keeps only the bases that a move names |
 | A leader's clone had no copy of its merge, so no repair could restore that | `LeadersMergeIsRestoredAfterALossOnEveryServer`, `LeaderRestoresAMergeThatOnlyOneServerHad` | It stores the objects that it creates, and the commit |
 | A paused sync accepted a receipt from before a repair. Its early upload then replaced the lost one without a move | `SyncChecksItsMergedOfferAfterAFence` | After a lock timeout it reads the snapshot. An expired upload rules out the early one |
 | `remote gc` during `verify` or `remote status` passed for a loss, and flagged the intact server | `SearchForLostHeadsAcceptsAnEntryThatVanishes` | Both read the snapshot before they report |

@@ -51,7 +51,8 @@ func (a *attempt) assignResentCommits(ctx context.Context) error {
 	a.uploader.UpdateState(func(state *upload.State) { state.DiscardDependents(a.excluded) })
 	discarded, err := a.listUnsaved(ctx, a.refs, func(u *upload.Upload) bool { return u.IsDiscarded })
 	for _, u := range discarded {
-		a.found = append(a.found, u.Bases...)
+		// `remote gc` may be deleting a base that no move names. The state lists such an upload as a source until it has expired.
+		a.found = append(a.found, slices.DeleteFunc(slices.Clone(u.Bases), func(base upload.Source) bool { return base.Link.Ref.IsZero() })...)
 		commits, err := a.uploader.ListCommits(ctx, u)
 		commits = slices.DeleteFunc(commits, a.lacksLostObject)
 		for index := 0; err == nil && index < len(a.refs) && len(commits) > 0; index++ {
