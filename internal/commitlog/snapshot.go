@@ -126,6 +126,9 @@ func (s Snapshot) Encode() []byte {
 	return buffer
 }
 
+// maxCounter bounds the counters of a snapshot far above any real value, so that an accepted snapshot has successors.
+const maxCounter = 1 << 48
+
 // DecodeSnapshot decodes the result of Snapshot.Encode. It ignores the fields that a required feature has appended.
 func DecodeSnapshot(payload []byte) (Snapshot, error) {
 	decoder := codec.NewDecoder(payload)
@@ -147,7 +150,11 @@ func DecodeSnapshot(payload []byte) (Snapshot, error) {
 	if len(s.RequiredFeatures) > 0 {
 		decoder.ReadRaw(decoder.Len())
 	}
-	if s.Generation == 0 || len(s.Members) == 0 || (len(s.Members) == 2 && s.Members[0].Directory == s.Members[1].Directory) {
+	highest := max(s.Generation, s.Version, s.FeedGeneration, s.CollectionCount)
+	for _, member := range s.Members {
+		highest = max(highest, member.EpochCount)
+	}
+	if highest > maxCounter || s.Generation == 0 || len(s.Members) == 0 || (len(s.Members) == 2 && s.Members[0].Directory == s.Members[1].Directory) {
 		decoder.Fail()
 	}
 	return s, decoder.Finish("snapshot")

@@ -137,3 +137,38 @@ func (t *task) newHeaderVisitor(members ...*replica.Member) visitor {
 		return headers, download.NewReader(t.Session, members...).Read(ctx, extents)
 	}
 }
+
+// ListRecentSlices returns the slices of about moveCount of the newest moves of records on m, and at least those of each last move,
+// with their parts. It omits the parts of a slice whose header is lost.
+func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.Member, records []replica.Record, moveCount int) ([]slice.Address, error) {
+	var mutex sync.Mutex
+	var roots []slice.Link
+	err := replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
+		remainingCount := moveCount / len(records)
+		for entry, err := range m.IterateEntries(ctx, record.Ref, record.Entry) {
+			mutex.Lock()
+			for _, move := range entry.Moves {
+				roots = append(roots, slice.Link{Address: move.Slice})
+			}
+			mutex.Unlock()
+			if remainingCount -= len(entry.Moves); err != nil || remainingCount < 0 {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var addresses []slice.Address
+	isFirstLevel := true
+	_, err = catchup.Walk{Visit: New(session).newTask().newHeaderVisitor(m), SelectLinks: func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
+		links = slices.DeleteFunc(links, func(link slice.Link) bool { return !isFirstLevel && link.Address.CommitLength > 0 })
+		for _, link := range links {
+			addresses = append(addresses, link.Address)
+		}
+		isFirstLevel = false
+		return links, nil
+	}}.Run(ctx, roots)
+	return addresses, err
+}

@@ -185,12 +185,12 @@ func (m *Member) switchDirectory(directory string, view logView) {
 	m.state, m.needsDiscovery, m.isRefreshed = view.tail, false, true
 }
 
+// decodeSnapshot treats a malformed snapshot as a lost one, which an admission replaces.
 func decodeSnapshot(entry commitlog.Entry) (commitlog.Snapshot, error) {
-	if entry.Payload == nil {
-		return commitlog.Snapshot{}, nil
-	}
 	snapshot, err := commitlog.DecodeSnapshot(entry.Payload)
-	if err == nil && len(snapshot.RequiredFeatures) > 0 {
+	if err != nil {
+		return commitlog.Snapshot{}, nil
+	} else if len(snapshot.RequiredFeatures) > 0 {
 		err = failure.Errorf(transport.ErrRejected, "the remote requires the feature %.40q, which this program lacks; upgrade bkv", snapshot.RequiredFeatures[0])
 	}
 	return snapshot, err

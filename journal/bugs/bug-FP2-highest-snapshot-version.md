@@ -6,6 +6,6 @@
 
 **Cause.** The next snapshot has a number that no decoder accepts. Format 2 treated an entry with such an epoch as damage.
 
-**Open.** No release writes such a number, and the frame's digest excludes bit rot, so it takes a faulty writer.
+**Fix.** A counter above 2^48 makes a snapshot malformed, and a malformed snapshot counts as a lost one, which `repair --admit` replaces.
 
-**Test.** `TestKnownIssueRepairFailsAfterASnapshotWithTheHighestEncodableVersion`.
+**Test.** `TestRepairSucceedsAfterASnapshotWithTheHighestEncodableCounter`.

@@ -17,7 +17,6 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -147,13 +146,30 @@ func TestBitRotInTheFormatFileIsCorruptionEvenIfItRaisesTheVersion(t *testing.T)
 	}
 }
 
-// Only a faulty writer stores such a number, which the next snapshot exceeds.
-func TestKnownIssueRepairFailsAfterASnapshotWithTheHighestEncodableVersion(t *testing.T) {
-	servers := StartLocal(t, 2)
-	lab := servers.CloneFrom()
-	SaveNewCommit(t, lab, "before")
-	MustSucceed(updateSnapshot(servers, lab, func(next *commitlog.Snapshot) { next.Version = codec.MaxInt }))
-	SaveNewCommit(t, lab, "after")
-	_, err := lab.Repair(t.Context(), bkv.RepairOptions{Admit: true})
-	knownissue.ExpectFailure(t, "FP2", "malformed snapshot", err)
+// Only a faulty writer stores such a number, which the next snapshot would exceed.
+func TestRepairSucceedsAfterASnapshotWithTheHighestEncodableCounter(t *testing.T) {
+	for name, change := range map[string]func(*commitlog.Snapshot){
+		"version":     func(next *commitlog.Snapshot) { next.Version = codec.MaxInt },
+		"generation":  func(next *commitlog.Snapshot) { next.Generation = codec.MaxInt },
+		"epoch":       func(next *commitlog.Snapshot) { next.Members[0].EpochCount = codec.MaxInt },
+		"collections": func(next *commitlog.Snapshot) { next.CollectionCount = codec.MaxInt },
+	} {
+		t.Run(name, func(t *testing.T) {
+			servers := StartLocal(t, 2)
+			servers.Options.Remote.AllowPartial = false
+			lab := servers.CloneFrom()
+			SaveNewCommit(t, lab, "before")
+			_ = updateSnapshot(servers, lab, change) // its own read of the result can fail
+			if _, err := bkv.ListRemote(t.Context(), servers.URLs[:1], servers.Options.Remote); !errors.Is(err, bkv.ErrCorrupt) {
+				t.Fatalf("the listing of the first server has returned %v, expected ErrCorrupt", err)
+			}
+			ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+			SaveNewCommit(t, lab, "after")
+			for index := range servers.Roots {
+				servers.ReplaceDisk(index, "")
+				ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+				servers.ExpectIntact(lab)
+			}
+		})
+	}
 }

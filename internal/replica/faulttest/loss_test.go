@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
@@ -153,24 +153,34 @@ func TestMaintenanceWithoutTheOtherServerRestoresAShortPackFromItsClone(t *testi
 	MustReturn(servers.CloneFrom(servers.URLs[1]).Verify(t.Context()))
 }
 
-// No record has the lengths of the packs, so only a walk of the links finds a short part.
-func TestKnownIssueStatusCountsOnlyTheLastSlicesOfRefsAsMissing(t *testing.T) {
-	servers := StartWithSmallPacks(t, 1)
-	lab := servers.CloneFrom()
-	CommitRandomValues(t, lab, "first", 60, 2000)
-	ExpectPush(t, lab, bkv.PushSaved, nil)
-	for _, path := range servers.GlobFiles(0, "packs/*.data") {
-		if address, _ := slice.DecodeMarker(MustReturn(os.ReadFile(path))); address.CommitLength == 0 {
-			MustSucceed(os.Truncate(path, address.Length-1))
-		}
-	}
-	var failure error
-	if status := MustReturn(bkv.GetRemoteStatus(t.Context(), servers.URLs, servers.Options.Remote))[0]; status.Health != bkv.ServerLost {
-		failure = fmt.Errorf("the health is %q with %d missing bytes", status.Health, status.MissingBytes)
-	}
-	knownissue.ExpectFailure(t, "FP1", "0 missing bytes", failure)
-	if _, err := lab.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
-		t.Errorf("verify = %v, expected ErrCorrupt", err)
+func TestStatusCountsExactlyTheMissingBytes(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			servers, random := StartWithSmallPacks(t, 1), rand.New(rand.NewPCG(seed, 0))
+			lab := servers.CloneFrom()
+			for _, name := range []string{"first", "second"} {
+				CommitRandomValues(t, lab, name, 60, 2000)
+				ExpectPush(t, lab, bkv.PushSaved, nil)
+			}
+			var expectedBytes int64
+			hasLostHeader := false // only the header of a push names its parts
+			for _, path := range servers.GlobFiles(0, "packs/*.data") {
+				size := MustReturn(os.Stat(path)).Size()
+				newSize := []int64{size, size, size, size + 100, size - 1, random.Int64N(size)}[random.IntN(6)]
+				for data := MustReturn(os.ReadFile(path)); len(data) > 0; {
+					address, _ := slice.DecodeMarker(data)
+					hasLostHeader = hasLostHeader || address.CommitLength > 0 && newSize < address.Offset+address.GetRecordsOffset()
+					data = data[address.Length:]
+				}
+				MustSucceed(os.Truncate(path, newSize))
+				expectedBytes += max(size-newSize, 0)
+			}
+			status := MustReturn(bkv.GetRemoteStatus(t.Context(), servers.URLs, servers.Options.Remote))[0]
+			isCounted := status.MissingBytes == expectedBytes || hasLostHeader && status.MissingBytes > 0 && status.MissingBytes < expectedBytes
+			if !isCounted || (status.Health == bkv.ServerLost) != (expectedBytes > 0) {
+				t.Errorf("status = %+v, expected %d missing bytes", status, expectedBytes)
+			}
+		})
 	}
 }
 

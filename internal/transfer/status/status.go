@@ -147,9 +147,16 @@ func (r Reporter) compareRefs(ctx context.Context, refs replica.Refs, statuses [
 	return err
 }
 
+// checkedMoveCount is the number of moves whose slices a status compares with the listing. Maintenance compares all packs of a pair daily.
+const checkedMoveCount = 8192
+
 // readUsage lists the packs. Only a walk of all moves could tell an upload that was never saved, so only torn slices count as uncommitted.
 func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[string]replica.Record) (usage backend.Usage, _ error) {
 	packs := m.GetPacks()
+	addresses, err := heal.ListRecentSlices(ctx, r.session, m, slices.Collect(maps.Values(records)), checkedMoveCount)
+	if err != nil {
+		return usage, err
+	}
 	directories, err := packs.ListDirectoryNames(ctx)
 	if err != nil {
 		return usage, err
@@ -160,8 +167,8 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 	}
 	var mutex sync.Mutex
 	uncovered := map[codec.ID][]slice.Address{}
-	for _, record := range records {
-		address := record.GetMove().Slice
+	dataSizes := map[codec.ID]int64{}
+	for _, address := range addresses {
 		uncovered[address.Pack] = append(uncovered[address.Pack], address)
 	}
 	locked := map[codec.ID]packstore.Pack{}
@@ -173,6 +180,9 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 		mutex.Lock()
 		defer mutex.Unlock()
 		for packID, pack := range directory {
+			if uncovered[packID] != nil {
+				dataSizes[packID] = pack.DataSize
+			}
 			_, isLocked := locked[packID]
 			if isLocked {
 				locked[packID] = pack
@@ -191,7 +201,7 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 	}); err != nil {
 		return usage, err
 	}
-	if usage.MissingBytes, err = checkSlices(ctx, m, slices.Concat(slices.Collect(maps.Values(uncovered))...)); err != nil {
+	if usage.MissingBytes, err = checkSlices(ctx, m, slices.Concat(slices.Collect(maps.Values(uncovered))...), dataSizes); err != nil {
 		return usage, err
 	}
 	// Each clone keeps its pack open between its pushes, so only a torn end is a push in progress.
@@ -225,8 +235,8 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 	return usage, err
 }
 
-// checkSlices reports a loss if m lacks the end of one of addresses, which are those of heads that no listed file is known to have.
-func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Address) (missingBytes int64, _ error) {
+// checkSlices reports a loss if m lacks the end of one of addresses, which are those of recent pushes that no listed file is known to have.
+func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Address, dataSizes map[codec.ID]int64) (missingBytes int64, _ error) {
 	if len(addresses) == 0 {
 		return 0, nil
 	}
@@ -244,7 +254,11 @@ func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Addre
 			return nil
 		})
 		if errors.Is(err, packstore.ErrAbsent) {
-			byteCount.Add(address.Length)
+			if beyondEnd := address.GetEnd() - dataSizes[address.Pack]; beyondEnd > 0 {
+				byteCount.Add(min(beyondEnd, address.Length))
+			} else { // other bytes have its position
+				byteCount.Add(address.Length)
+			}
 			example.Store(m.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
 			return nil
 		}
