@@ -217,7 +217,7 @@ func (c *logClock) addPackTimes(ctx context.Context, creationTime int64) error {
 	return oldformat.IgnoreAbsence(err)
 }
 
-// setTimes follows the last read of h, and sets the times and orders of its moves, and its losses. now is the upgrade's own time.
+// setTimes follows the last read of h, and sets the times of its moves, and its losses. now is the upgrade's own time.
 func (h *history) setTimes(ctx context.Context, now int64) error {
 	c := h.clock
 	restoreTime, isRestored, err := c.server.old.FindUnrecordedRestore(ctx)
@@ -233,28 +233,43 @@ func (h *history) setTimes(ctx context.Context, now int64) error {
 	for _, moves := range h.refs {
 		setMoveTimes(moves, times, own)
 	}
-	var order int64
-	markers := c.markers
-	for index := 0; index <= len(h.moves); index++ {
-		for ; len(markers) > 0 && markers[0].moveCount == index; markers = markers[1:] {
-			marker := markers[0]
-			if restoreTime := oldformat.ParseRestoreTime(marker.author); restoreTime != 0 {
-				h.markMovesSince(restoreTime, index)
-			}
-			h.losses = append(h.losses, commitlog.Loss{
-				StartTime: times[marker.start].earliest, UnixTime: min(times[marker.end].latest, maxTime), Order: order, HadIntactPeer: marker.author != oldformat.GapMarker,
-			})
+	for _, next := range h.moves {
+		next.hasServerTime = c.samples[next.sampleIndex].hasServerTime && !c.samples[next.sampleIndex].isInferred
+	}
+	for _, marker := range c.markers {
+		if restoreTime := oldformat.ParseRestoreTime(marker.author); restoreTime != 0 {
+			h.markMovesSince(restoreTime, marker.moveCount)
 		}
-		if index < len(h.moves) {
-			// The moves of one entry share their order, which follows the record, and is comparable between the servers.
-			if index == 0 || h.moves[index].arrival != h.moves[index-1].arrival {
-				order = max(order+1, 1000*h.moves[index].earliest)
-			}
-			sample := c.samples[h.moves[index].sampleIndex]
-			h.moves[index].order, h.moves[index].hasServerTime = order, sample.hasServerTime && !sample.isInferred
-		}
+		h.losses = append(h.losses, commitlog.Loss{
+			StartTime: times[marker.start].earliest, UnixTime: min(times[marker.end].latest, maxTime), HadIntactPeer: marker.author != oldformat.GapMarker,
+		})
 	}
 	return nil
+}
+
+// finishTimes follows combineTimes. The moves of one entry get one order, which follows the record, and is comparable between the servers.
+func (h *history) finishTimes() {
+	var order int64
+	for index, next := range h.moves {
+		if index == 0 || next.arrival != h.moves[index-1].arrival {
+			order = max(order+1, 1000*next.earliest)
+		}
+		next.order = order
+	}
+	for index, marker := range h.clock.markers {
+		if marker.moveCount > 0 {
+			h.losses[index].Order = h.moves[marker.moveCount-1].order
+		}
+	}
+	for _, moves := range h.refs {
+		var previous interval
+		for _, next := range moves {
+			if next.isCopy && !next.followsGap && !next.hasOriginal { // its push lies anywhere after the previous one
+				next.earliest = min(next.latest, previous.latest+1)
+			}
+			previous = next.interval
+		}
+	}
 }
 
 // markMovesSince marks a gap before those of the first moveCount moves that may have followed a restore at restoreTime.
@@ -304,17 +319,6 @@ func (u *upgrade) dateHistories(ctx context.Context) error {
 			return h.clock.server.wrapError(err)
 		}
 	}
-	for _, h := range []*history{first, last} {
-		for _, moves := range h.refs {
-			var previous interval
-			for _, next := range moves {
-				if next.isCopy && !next.followsGap { // its push lies anywhere after the previous one
-					next.earliest = min(next.earliest, previous.latest+1)
-				}
-				previous = next.interval
-			}
-		}
-	}
 	for name, moves := range first.refs {
 		peers := map[object.Hash]*move{}
 		for _, next := range last.refs[name] {
@@ -325,6 +329,9 @@ func (u *upgrade) dateHistories(ctx context.Context) error {
 				combineTimes(own, peer)
 			}
 		}
+	}
+	for _, h := range slices.Compact([]*history{first, last}) {
+		h.finishTimes()
 	}
 	// Healing repeats the markers of the other server later. Only the earlier time of the two ends that loss.
 	for index, own := range first.losses {
@@ -350,8 +357,8 @@ func combineTimes(own, peer *move) {
 			if copied.hasServerTime && copied.latest >= original.earliest {
 				original.latest = common.latest
 			}
-			if !copied.followsGap {
-				copied.interval, copied.hasServerTime = original.interval, original.hasServerTime
+			if !copied.followsGap || !copied.hasServerTime {
+				copied.interval, copied.hasOriginal = original.interval, true
 			}
 			return
 		case copied.origin.IsReplayed && !original.origin.IsReplayed && original.delayIndex != original.sampleIndex:

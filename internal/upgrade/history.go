@@ -40,6 +40,8 @@ type move struct {
 	order int64
 	// followsGap is set if the ref may have had other heads before this one, which the record lacks.
 	followsGap bool
+	// hasOriginal is set if the interval is that of the push on the other server.
+	hasOriginal bool
 }
 
 // history is what one server's length record shows before the fence.
