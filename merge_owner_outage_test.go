@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -458,8 +457,10 @@ func TestExclusionRefusesTheLostHeadOfASplitBranch(t *testing.T) {
 }
 
 // As above, but the first clone's push has compared both servers, and is killed between them.
-func TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush(t *testing.T) {
-	ctx, servers := t.Context(), StartLocal(t, 2)
+func TestExclusionRefusesTheLostHeadBesideAKilledPush(t *testing.T) {
+	t.Parallel()
+	ctx, servers := t.Context(), NewLocalWithFormat(t, 2, 3)
+	servers.AnnouncesReplacements = true
 	analyst := servers.CloneFrom()
 	SaveNewCommit(t, analyst, "base")
 	pushContext, killPush := context.WithCancel(ctx)
@@ -487,14 +488,5 @@ func TestKnownIssueExclusionMergesTheLostHeadBesideAKilledPush(t *testing.T) {
 	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
 	SaveNewCommit(t, lab18, "run")
 	_, err = analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
-	if errors.Is(err, bkv.ErrInvalid) {
-		err = nil
-	} else if err == nil && ReadAllValues(t, analyst, "HEAD")["calibration/0"] != "" {
-		err = errors.New("the commit of lab/17 was merged")
-	}
-	if os.Getenv("BKV_TEST_FORMAT") == "3" { // its witnesses show which pushes have reached both servers
-		MustSucceed(err)
-		return
-	}
-	knownissue.ExpectFailure(t, "TN5", "the commit of lab/17 was merged", err)
+	expectRefusalThroughLab18(t, err)
 }

@@ -19,6 +19,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3-tests.md](format-3-tests.md): The existing tests on format 3
 - [format-3-healing.md](format-3-healing.md): Catch-up, return to service, the scrub and salvage of format 3
 - [format-3-recovery.md](format-3-recovery.md): Admission, return to service and the copy lease of format 3
+- [format-3-dates.md](format-3-dates.md): Dates, the reflog and exclusions on format 3
 - [format-3-upgrade.md](format-3-upgrade.md): The upgrade to format 3 converts the data
 - [format-3-simulation.md](format-3-simulation.md): The simulation of format 3: what is ported, and the bugs that it has found
 - [format-3-pack-model.md](format-3-pack-model.md): Model checks of packs, healing and `remote gc`

@@ -39,29 +39,14 @@ In the last one the batch waits a quarter of a round trip for the witness. Witho
 
 ## Dates
 
-A date needs both servers' records, since each can lack moves or have diverged. The table has the bytes for one date on a pair: the median and the maximum of 50 dates.
-One branch has all pushes, with pauses of a heavy-tailed length. The entries were 17 to 50 bytes shorter than today's.
-
-| pushes | bisection | interpolation, with bisection after three slow steps |
-|---|---|---|
-| 20,000 | 43; 46 KB | 36; 53 KB |
-| 200,000 | 53; 59 KB | 42; 60 KB |
-| 1,000,000 | 60; 62 KB | 42; 82 KB |
-
-Interpolation stays because the same search finds a move by its sequence, where it is almost exact. Its worst case exceeds 64 KB at a million pushes to one branch.
-Starting the second server's search at the first one's result would about halve that, for more round trips; it was not built.
-`reflog -n 10` among 41 branches reads 45 KB in a clone that has listed them before. A run of void entries once took 25 round trips to cross, so an empty probe now grows eightfold.
-
-Two wrong guesses gave wrong heads in the simulation. I took the next move's lower bound, and the record's modification time, for upper bounds; either can come from a slow clock.
-Now only the author's own bound counts, and the confirmation carries it to the first server.
+[format-3-dates.md](format-3-dates.md) has the rules for clocks, and the costs. The search interpolates, because it then finds a move by its sequence almost at once.
+A run of void entries once took 25 round trips to cross, so an empty probe grows eightfold.
 
 A record cannot show that its end was lost. An epoch in each entry can, but then two replaced disks would make every date of an idle branch ambiguous.
 So the snapshot lists each return to service, and whether a member was intact.
-
-**Still wrong:** two servers whose clocks have both stopped outvote the client.
 
 ## Which branch had a commit first
 
 `merge --exclude` needs an order among the moves of different refs, which format 2 got from its single record. My first version grouped moves whose times overlap.
 Within 2 s it then merged an excluded lab's commit. Each move now has a hybrid logical clock. A lab can only pull what it has seen, so the first holder has the lowest value whatever the clocks show.
-The search reads each record only down to the generation of the shared commits, unless a server has lost data. I have not measured that at age.
+

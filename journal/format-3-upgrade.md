@@ -50,8 +50,7 @@ pair takes 210 requests and 434 KB of index bytes, and took 142 and 145 KB. An o
 - **A reserve, not a clean-up, protects the old format from a full disk.** Deleting the copied packs would race with a second upgrade that is about to publish
   them. The reserve is deleted after a failure, and also just before the fence, so that the records have room.
 - **The whole log is read again in each pass.** A cursor would have to notice every power loss. The log is 6% of the aged store.
-- **Dates.** An entry with a receipt and two agreeing clocks is exact. Any other is bounded by later entries. An entry without a server's clock
-  also removes the upper bound of its predecessor: without that, a wrong clock gave a wrong head in the seeded test.
+- **Dates** follow the rules of release 0.4; see [format-3-dates.md](format-3-dates.md#the-upgrade).
 
 ## The fence
 
