@@ -91,6 +91,13 @@ func (s *Session) isTimeAgreed() bool {
 	return isAgreed
 }
 
+// isTimeConfirmed is isTimeAgreed without the slow replies, which agree with a wide range of wrong clocks.
+func (s *Session) isTimeConfirmed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.Members, func(m *Member) bool { return m.clock != nil && m.clock.low >= -maxClockSkew && m.clock.high <= maxClockSkew })
+}
+
 // EstimateTime returns the current Unix time on a server's clock, if one has been observed. Clients with wrong clocks thus get the
 // same result. It is safe for concurrent use.
 func (s *Session) EstimateTime() int64 {
@@ -100,17 +107,25 @@ func (s *Session) EstimateTime() int64 {
 
 // GetTimeBounds returns bounds of the current time in Unix seconds. They are equal if the client's clock agrees with a server's, or if
 // no server's clock has been observed. It is safe for concurrent use.
-func (s *Session) GetTimeBounds() (earliest, latest int64) { return s.boundTime(0) }
+func (s *Session) GetTimeBounds() (earliest, latest int64) { return s.boundTime(commitlog.Move{}) }
 
-// boundTime is GetTimeBounds without the clocks that precede pastTime, unless all do.
-func (s *Session) boundTime(pastTime int64) (earliest, latest int64) {
+// getExactTime returns the time of move, or 0 if that is disputed. All clocks of a dispute can be ahead, so it refutes no other clock.
+func getExactTime(move commitlog.Move) int64 {
+	if move.LatestTime == 0 || move.LatestTime-move.EarliestTime > MaxClockSkew {
+		return 0
+	}
+	return move.EarliestTime
+}
+
+// boundTime is GetTimeBounds without the clocks that precede the exact time of previous, unless all do.
+func (s *Session) boundTime(previous commitlog.Move) (earliest, latest int64) {
 	clocks, _ := s.listClocks()
 	now, uncertainty := s.now(), time.Duration(0)
 	for _, clock := range clocks {
 		uncertainty = max(uncertainty, clock.high-clock.low)
 	}
 	clocks[0].high = uncertainty // Move.BoundTime subtracts the client's lead, and must not get less than a server's upper bound
-	pastTime = max(pastTime, s.pastTime.Load())
+	pastTime := max(getExactTime(previous), s.pastTime.Load())
 	if remaining := slices.DeleteFunc(slices.Clone(clocks), func(clock clockOffset) bool {
 		return now.Add(clock.high).Unix()+MaxClockSkew < pastTime
 	}); len(remaining) > 0 {
@@ -123,11 +138,11 @@ func (s *Session) boundTime(pastTime int64) (earliest, latest int64) {
 	return max(0, now.Add(low).Unix()), max(0, now.Add(high).Unix())
 }
 
-// SettleClocks tries to refute the lower clock of a wide dispute that pastTime, a time in the past or 0, leaves open. A slow client is
+// SettleClocks tries to refute the lower clock of a wide dispute that previous, which may be zero, leaves open. A slow client is
 // refuted by the newest saved push to any ref, and a server by file times that never advance. A failure only leaves the bounds wide.
-func (m *Member) SettleClocks(ctx context.Context, pastTime int64) {
+func (m *Member) SettleClocks(ctx context.Context, previous commitlog.Move) {
 	s := m.session
-	if earliest, latest := s.boundTime(pastTime); time.Duration(latest-earliest)*time.Second < minSettledDispute {
+	if earliest, latest := s.boundTime(previous); time.Duration(latest-earliest)*time.Second < minSettledDispute {
 		return
 	}
 	unlock := m.lock()
@@ -137,7 +152,7 @@ func (m *Member) SettleClocks(ctx context.Context, pastTime int64) {
 	case own == nil:
 	case own.low > 0 && check != nil && check.read.wait(ctx) == nil && check.witness != nil:
 		if record, err := m.ReadRecord(ctx, check.witness.Ref); err == nil {
-			s.pastTime.Store(record.GetMove().EarliestTime)
+			s.pastTime.Store(getExactTime(record.GetMove()))
 		}
 	case own.low < 0 && own.modTime.Equal(stateTime) && reliable.Sleep(ctx, clockTick) == nil:
 		if modTime, err := m.readClock(ctx); err == nil && modTime.Equal(stateTime) {
@@ -149,7 +164,7 @@ func (m *Member) SettleClocks(ctx context.Context, pastTime int64) {
 // GetArrivalTime returns an upper bound of the time of an entry that has been read. Unless isOwnMove is set, the bound needs two
 // agreeing clocks, and is otherwise commitlog.UnknownTime: all clocks of a later command may be below the author's.
 func (s *Session) GetArrivalTime(isOwnMove bool) int64 {
-	if _, latest := s.GetTimeBounds(); isOwnMove || s.isTimeAgreed() {
+	if _, latest := s.GetTimeBounds(); isOwnMove || s.isTimeConfirmed() {
 		return max(latest, 1)
 	}
 	return commitlog.UnknownTime
@@ -162,8 +177,11 @@ func (m *Member) NarrowTime(ctx context.Context, record Record) error {
 	if record.Name == "" || record.Ref.IsTag || move.LatestTime != 0 && move.LatestTime <= now+MaxClockSkew {
 		return nil
 	}
-	if !m.session.isTimeAgreed() {
-		if err := m.MeasureClock(ctx); err != nil || !m.session.isTimeAgreed() {
+	if now+MaxClockSkew < max(move.EarliestTime, move.LatestTime-max(move.ClockLead, 0)) {
+		return nil // the author has read a later time on a server's clock
+	}
+	if !m.session.isTimeConfirmed() {
+		if err := m.MeasureClock(ctx); err != nil || !m.session.isTimeConfirmed() {
 			return err
 		}
 	}

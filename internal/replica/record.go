@@ -392,7 +392,7 @@ func (s *Session) NewMove(head backend.Head, generation int64, records ...Record
 		move.Sequence = max(move.Sequence, m.GetSeenMove(head.Name).Sequence+1)
 	}
 	var latest int64
-	move.EarliestTime, latest = s.boundTime(previous.EarliestTime)
+	move.EarliestTime, latest = s.boundTime(previous)
 	if move.Previous, move.RunStart = codec.ID(previous.Head[:]), previous.RunStart; latest+MaxClockSkew < previous.EarliestTime {
 		move.RunStart = move.Sequence
 	} else if move.EarliestTime < previous.EarliestTime {

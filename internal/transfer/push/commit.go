@@ -64,7 +64,7 @@ func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef
 		}
 	}
 	if current.relation == isBehind && !peer.hasEntry && !backend.IsTag(r.Name) {
-		s.SettleClocks(ctx, current.record.GetMove().EarliestTime)
+		s.SettleClocks(ctx, current.record.GetMove())
 	}
 	hasSentMove := false
 	record, result, err := s.MoveRef(ctx, current.record, func(record replica.Record) (_ *commitlog.Update, err error) {

@@ -208,3 +208,30 @@ func TestRepeatWithoutARightClockBoundsNoTime(t *testing.T) {
 		repeater.expectAmbiguity(t, d.samples[0].formatAbsolute(), "absent", formatShort(headSample{head: head}))
 	})
 }
+
+func TestPushWithoutARightClockRefutesNoClockOfAnotherBranch(t *testing.T) {
+	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
+		d.Servers[0].ClockOffset.Store(int64(45 * time.Minute))
+		other := d.openSkewedClone(day)
+		MustSucceed(SwitchTo(t.Context(), other.Repository, "other"))
+		SaveNewCommit(t, other.Repository, "other")
+		lab := d.openSkewedClone(0)
+		pushed := d.pushVersion(lab)
+		lab.expectAmbiguity(t, pushed.formatAbsolute(), formatShort(pushed))
+	})
+}
+
+func TestMaintenanceWithSlowClocksKeepsTheTimeOfAPush(t *testing.T) {
+	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
+		lab := d.openSkewedClone(0)
+		SaveNewCommit(t, lab.Repository, "first")
+		d.Servers[0].ClockOffset.Store(int64(-45 * time.Minute))
+		path := d.GetRecordPath(0, mainRef)
+		size := len(MustReturn(os.ReadFile(path)))
+		MustReturn(d.openSkewedClone(-45*time.Minute).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+		if grownSize := len(MustReturn(os.ReadFile(path))); grownSize != size {
+			t.Errorf("the record has %d bytes, expected %d without a new receipt", grownSize, size)
+		}
+		lab.expectAnswers(t, d.samples...)
+	})
+}

@@ -98,7 +98,7 @@ func (r Reader) resolveDate(ctx context.Context, date backend.Date) (interval, e
 	if date.IsRelative() {
 		err = r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
 			if err := m.MeasureClock(ctx); err == nil {
-				m.SettleClocks(ctx, 0)
+				m.SettleClocks(ctx, commitlog.Move{})
 				return nil
 			} else if !errors.Is(err, transport.ErrRejected) && !errors.Is(err, transport.ErrNoSpace) && !errors.Is(err, fs.ErrNotExist) {
 				return err
