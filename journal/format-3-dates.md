@@ -11,6 +11,7 @@ The simulation and the [ported tests](ported-tests/dates.md) found these wrong h
 | A slow client repeats its killed push, after the server's clock has stepped back | The repeat's receipt had no right clock, and bounded the move | Only two agreeing clocks bound another command's move |
 | A date among pushes that both servers have lost | The loss was placed by its time, which the operator's or a pusher's clock can shift | It is placed by the order of moves |
 | A lab pushes through alternating outages, or after the loss of its partial push | The second record had consecutive sequences | A push skips the sequences that its clone has seen |
+| A client is 3 s slow | Rounded file times made it agree, and its own time was rounded down too | The time moves three quarters of the way to the server's |
 | Two pushes whose intervals overlap | The list of candidates still took a lower bound for an upper one | It does not |
 
 ## Options for clocks

@@ -78,7 +78,9 @@ func (s *Session) listClocks() (clocks []clockOffset, isAgreed bool) {
 	clocks = []clockOffset{{}}
 	for _, m := range s.Members {
 		if m.clock != nil && m.clock.low <= maxClockSkew && m.clock.high >= -maxClockSkew {
-			return clocks[:1], true
+			// File times are rounded down, so a client that agrees can be 3 s slow. Its time moves towards the server's.
+			shift := max(m.clock.low, 0) * 3 / 4
+			return []clockOffset{{low: shift, high: shift}}, true
 		} else if m.clock != nil {
 			clocks = append(clocks, *m.clock)
 		}
@@ -95,7 +97,9 @@ func (s *Session) isTimeAgreed() bool {
 func (s *Session) isTimeConfirmed() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.Members, func(m *Member) bool { return m.clock != nil && m.clock.low >= -maxClockSkew && m.clock.high <= maxClockSkew })
+	return slices.ContainsFunc(s.Members, func(m *Member) bool {
+		return m.clock != nil && m.clock.low >= -maxClockSkew && m.clock.high <= maxClockSkew
+	})
 }
 
 // EstimateTime returns the current Unix time on a server's clock, if one has been observed. Clients with wrong clocks thus get the
@@ -124,7 +128,7 @@ func (s *Session) boundTime(previous commitlog.Move) (earliest, latest int64) {
 	for _, clock := range clocks {
 		uncertainty = max(uncertainty, clock.high-clock.low)
 	}
-	clocks[0].high = uncertainty // Move.BoundTime subtracts the client's lead, and must not get less than a server's upper bound
+	clocks[0].high += uncertainty // Move.BoundTime subtracts the client's lead, and must not get less than a server's upper bound
 	pastTime := max(getExactTime(previous), s.pastTime.Load())
 	if remaining := slices.DeleteFunc(slices.Clone(clocks), func(clock clockOffset) bool {
 		return now.Add(clock.high).Unix()+MaxClockSkew < pastTime
