@@ -183,7 +183,7 @@ func searchRecord(ctx context.Context, m *replica.Member, record replica.Record,
 // precedes reports whether m has certainly happened by date, to within the tolerance of clocks.
 func (m *move) precedes(date int64) bool {
 	return m.Head.IsZero() || date >= math.MaxInt64/2 ||
-		(m.LatestTime != 0 && (m.LatestTime <= date || (m.EarliestTime <= date && m.LatestTime-m.EarliestTime <= replica.MaxClockSkew)))
+		(m.LatestTime != 0 && (m.LatestTime <= date || (m.LatestTime-1 == date && m.EarliestTime <= date && m.LatestTime-m.EarliestTime <= replica.MaxClockSkew)))
 }
 
 // doubt says why a date has several candidates. Its cause is empty if the date has one.
