@@ -26,6 +26,8 @@ type ProxyConfig struct {
 	HoldDuration time.Duration
 	// OnFault, if not nil, is called concurrently with each fault.
 	OnFault func(Fault)
+	// ReplyBytes, if not nil, counts the bytes that the server sends.
+	ReplyBytes *atomic.Int64
 	// Seed determines the lifetimes and the faults.
 	Seed uint64
 	// ListenAddress is a loopback HOST:PORT. The default is a free port.
@@ -122,8 +124,8 @@ func (p *Proxy) forwardConnection(l *link, client *net.TCPConn, serverAddress st
 		server.Close()
 	})
 	var directions sync.WaitGroup
-	directions.Go(func() { p.forwardStream(p.newStream(l, server.(*net.TCPConn), 0), client) })
-	p.forwardStream(p.newStream(l, client, 1), server)
+	directions.Go(func() { p.forwardStream(p.newStream(l, server.(*net.TCPConn), 0), client, nil) })
+	p.forwardStream(p.newStream(l, client, 1), server, p.config.ReplyBytes)
 	directions.Wait()
 }
 
@@ -133,7 +135,7 @@ func (p *Proxy) newStream(l *link, destination *net.TCPConn, directionIndex int)
 }
 
 // forwardStream delivers each segment of source after its transmission time and the one-way delay.
-func (p *Proxy) forwardStream(s *stream, source net.Conn) {
+func (p *Proxy) forwardStream(s *stream, source net.Conn, totalBytes *atomic.Int64) {
 	segments := make(chan segment, 1024)
 	p.goroutines.Go(func() {
 		defer close(segments)
@@ -141,6 +143,9 @@ func (p *Proxy) forwardStream(s *stream, source net.Conn) {
 		var busyUntil time.Time
 		for {
 			byteCount, err := source.Read(buffer)
+			if totalBytes != nil {
+				totalBytes.Add(int64(byteCount))
+			}
 			if now := time.Now(); now.After(busyUntil) {
 				busyUntil = now
 			}

@@ -1,5 +1,5 @@
-// Package aging generates a pair of servers that a long history of pushes has aged, and gives
-// workloads disposable copies of it.
+// Package aging generates a pair of servers that a long history of pushes has aged, gives workloads disposable
+// copies of it, and measures the daily commands on one.
 package aging
 
 import (
@@ -7,10 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,28 +21,28 @@ const (
 	descriptionName = "description.json"
 	// ValuesPerPush gives about 40 objects a push, with the tree nodes and the commit.
 	ValuesPerPush = 35
-	// MainBranch merges the branches of all labs.
-	MainBranch = "main"
+	// MainBranch merges the branches of the analysts, each of which merges those of LabsPerAnalyst labs.
+	MainBranch     = "main"
+	LabsPerAnalyst = 50
 	// rootKey is the only key of the commit from which every lab starts.
 	rootKey = "about"
 )
 
-// Description determines the content of an aged pair, and records its size.
+// Stages are the directories with the appends that follow the history of the servers: one day, and then a few minutes.
+var Stages = []string{"next-day", "next-minutes"}
+
+// Description determines the content of an aged pair, and records its size before Stages.
 type Description struct {
 	Seed        uint64 `json:"seed"`
 	BranchCount int    `json:"branch_count"`
-	// PushesPerBranch is the number of pushes of each lab. Each has one commit of ValuesPerPush new keys.
-	PushesPerBranch int `json:"pushes_per_branch"`
+	PushCount   int    `json:"push_count"`
+	// KeyCounts has the number of keys of each lab on its own branch, and MergedKeyCounts that on MainBranch.
+	KeyCounts       []int `json:"key_counts"`
+	MergedKeyCounts []int `json:"merged_key_counts"`
 	// ObjectCount and ObjectBytes are the totals of the records on one server.
 	ObjectCount int64 `json:"object_count"`
 	ObjectBytes int64 `json:"object_bytes"`
 }
-
-// GetPushCount returns the number of pushes of all labs.
-func (d Description) GetPushCount() int { return d.BranchCount * d.PushesPerBranch }
-
-// GetKeysPerBranch returns the number of keys that each lab has added.
-func (d Description) GetKeysPerBranch() int { return d.PushesPerBranch * ValuesPerPush }
 
 // GetBranch returns the name of a lab's branch.
 func GetBranch(lab int) string { return fmt.Sprintf("lab/%03d", lab) }
@@ -68,58 +68,44 @@ func (d Description) write(directory string) error {
 	return os.WriteFile(filepath.Join(directory, descriptionName), append(encoded, '\n'), 0o666)
 }
 
-// StartCopy serves a copy of the aged pair in directory, which stays unchanged. The run's directory
-// must be on the same file system.
-func StartCopy(ctx context.Context, environment *bench.Environment, directory string, options bench.ServerOptions) (description Description, servers []*bench.Server, err error) {
+// CopyPair copies the aged pair in directory to the run's directory, which must be on the same file system.
+func CopyPair(ctx context.Context, environment *bench.Environment, directory string) (description Description, err error) {
 	encoded, err := os.ReadFile(filepath.Join(directory, descriptionName))
 	if err == nil {
 		err = json.Unmarshal(encoded, &description)
 	}
 	if err != nil {
-		return description, nil, fmt.Errorf("read the aged pair, which \"bkv-bench age --output DIR\" creates: %w", err)
+		return description, fmt.Errorf("read the aged pair, which \"bkv-bench age --output DIR\" creates: %w", err)
 	}
-	for index := range 2 {
-		name := fmt.Sprintf("server-%d", index)
-		if err := copyServer(ctx, GetServerRoot(directory, index), environment.GetPath(name)); err != nil {
-			return description, nil, err
-		}
-		options.Seed += 1 << 32
-		server, err := environment.StartServer(name, options)
-		if err != nil {
-			return description, nil, err
-		}
-		servers = append(servers, server)
-	}
-	return description, servers, nil
+	return description, appendPair(ctx, directory, environment.Root)
 }
 
-// copyServer copies the files at the top of source, and makes hard links to the others: a new client
-// appends only to packs of its own, and derived files are replaced, not modified.
-func copyServer(ctx context.Context, source, destination string) error {
+// appendPair appends each file of the servers in source to that in destination. It makes hard links to packs, since a new client
+// appends only to packs of its own.
+func appendPair(ctx context.Context, source, destination string) error {
 	return fs.WalkDir(os.DirFS(source), ".", func(name string, entry fs.DirEntry, err error) error {
 		sourcePath, destinationPath := filepath.Join(source, name), filepath.Join(destination, name)
 		switch err = errors.Join(err, ctx.Err()); {
-		case err != nil:
+		case err != nil || !strings.HasPrefix(name, "server-"):
 			return err
 		case entry.IsDir():
-			return os.Mkdir(destinationPath, 0o777)
-		case name != entry.Name():
+			return os.MkdirAll(destinationPath, 0o777)
+		case strings.Contains(name, "/packs/"):
 			return os.Link(sourcePath, destinationPath)
 		}
-		return copyFile(sourcePath, destinationPath)
+		data, err := os.ReadFile(sourcePath)
+		return errors.Join(err, appendFile(destinationPath, data))
 	})
 }
 
-func copyFile(sourcePath, destinationPath string) error {
-	source, err := os.Open(sourcePath)
+func appendFile(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return err
 	}
-	defer source.Close()
-	destination, err := os.Create(destinationPath)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(destination, source)
-	return errors.Join(err, destination.Close())
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close())
 }

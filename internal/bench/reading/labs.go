@@ -37,11 +37,17 @@ func startAgedPair(ctx context.Context, environment *bench.Environment, director
 		return nil, errors.New("--aged is required; \"bkv-bench age --output DIR\" creates the directory")
 	}
 	p = &agedPair{meter: meter{environment: environment}}
-	p.Description, p.servers, err = aging.StartCopy(ctx, environment, directory, bench.ServerOptions{Seed: seed, AccessLogDirectory: environment.Root})
-	if err != nil {
+	if p.Description, err = aging.CopyPair(ctx, environment, directory); err != nil {
 		return nil, err
 	}
-	environment.Printf("aged pair: %d objects, %d pushes, %d branches; seed %d\n", p.ObjectCount, p.GetPushCount(), p.BranchCount, seed)
+	for index := range 2 {
+		server, err := environment.StartServer(aging.GetServerRoot("", index), bench.ServerOptions{Seed: seed + uint64(index+1)<<32, AccessLogDirectory: environment.Root})
+		if err != nil {
+			return nil, err
+		}
+		p.servers = append(p.servers, server)
+	}
+	environment.Printf("aged pair: %d objects, %d pushes, %d branches; seed %d\n", p.ObjectCount, p.PushCount, p.BranchCount, seed)
 	for index := range min(labCount, p.BranchCount) {
 		branch := aging.GetBranch(index)
 		p.labs = append(p.labs, &lab{Client: environment.NewClient(branch), branch: branch, random: bench.NewRandom(seed, branch)})

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/bench/aging"
 	"github.com/cuvela/bkv/internal/objectindex"
-	"github.com/cuvela/bkv/internal/remote"
 )
 
 // PullOptions configure RunPull.
@@ -34,8 +34,6 @@ const (
 	pulledValueSize   = 100
 	// movingBranchCount is the number of branches that other clients push to.
 	movingBranchCount = 20
-	// maxEntrySize exceeds what one push appends to the length record.
-	maxEntrySize = 450
 )
 
 type pullWorkload struct {
@@ -46,8 +44,8 @@ type pullWorkload struct {
 	follower, observer *bench.Client
 }
 
-// RunPull measures pulls, lazy reads and comparisons on a copy of an aged pair: first just before a
-// step of maintenance is due, then just after "bkv maintain".
+// RunPull measures pulls, lazy reads and comparisons on a copy of an aged pair: first with
+// unindexed pushes, then just after "bkv maintain".
 func RunPull(ctx context.Context, environment *bench.Environment, options PullOptions) error {
 	pair, err := startAgedPair(ctx, environment, options.Aged, 1+movingBranchCount, options.Seed)
 	if err != nil {
@@ -69,7 +67,7 @@ func RunPull(ctx context.Context, environment *bench.Environment, options PullOp
 	for _, phase := range []struct {
 		name    string
 		prepare func(context.Context) error
-	}{{"just before maintenance", w.lengthenTail}, {"just after maintenance", w.maintain}} {
+	}{{"just before maintenance", w.addUnindexedPushes}, {"just after maintenance", w.maintain}} {
 		environment.Printf("\n%s\n", phase.name)
 		for _, step := range []func(context.Context, func(context.Context) error) error{w.measurePulls, w.measureFetches, w.measureIdleReads, w.measureComparisons} {
 			if err := step(ctx, phase.prepare); err != nil {
@@ -92,17 +90,9 @@ func (w *pullWorkload) pushToOthers(ctx context.Context, count int) error {
 	})
 }
 
-// lengthenTail pushes to one other branch until the next push would make maintenance due.
-func (w *pullWorkload) lengthenTail(ctx context.Context) error {
-	for {
-		info, err := os.Stat(filepath.Join(w.servers[0].Root, "lengths"))
-		if err != nil || info.Size()%remote.DefaultCheckpointInterval >= remote.DefaultCheckpointInterval-maxEntrySize {
-			return err
-		}
-		if err := w.pushToOthers(ctx, 1); err != nil {
-			return err
-		}
-	}
+// addUnindexedPushes pushes to every other branch.
+func (w *pullWorkload) addUnindexedPushes(ctx context.Context) error {
+	return w.pushToOthers(ctx, movingBranchCount)
 }
 
 func (w *pullWorkload) maintain(ctx context.Context) error {
@@ -149,7 +139,7 @@ func (w *pullWorkload) measurePulls(ctx context.Context, prepare func(context.Co
 		}
 	}
 	return errors.Join(checkSameCommit(ctx, w.follower, "HEAD", writer.Client, "HEAD"),
-		checkExport(ctx, w.follower, w.GetKeysPerBranch()+len(writer.addedKeys), w.getValue, "--prefix", writer.branch+"/"))
+		checkExport(ctx, w.follower, w.KeyCounts[0]+len(writer.addedKeys), w.getValue, "--prefix", writer.branch+"/"))
 }
 
 // measureFetches fetches all branches after none, one and many of them have moved.
@@ -183,7 +173,8 @@ func (w *pullWorkload) measureIdleReads(ctx context.Context, _ func(context.Cont
 		if repeat == 0 {
 			link, label = w.countingLink, "lazy clone and get"
 		}
-		client, key := w.environment.NewClient("reader"), aging.GetKey(random.IntN(w.BranchCount), random.IntN(w.GetKeysPerBranch()))
+		lab := random.IntN(w.BranchCount)
+		client, key := w.environment.NewClient("reader"), aging.GetKey(lab, random.IntN(max(w.MergedKeyCounts[lab], 1)))
 		result, err := w.measure(ctx, link, label, client.NewCloneCommand(ctx, w.getURLs(), "--lazy", "--branch", aging.MainBranch), client.NewCommand(ctx, "get", key))
 		if err == nil && string(result.Stdout) != w.getValue(key) {
 			err = fmt.Errorf("key %q has the value %q, expected %q", key, result.Stdout, w.getValue(key))
@@ -193,9 +184,10 @@ func (w *pullWorkload) measureIdleReads(ctx context.Context, _ func(context.Cont
 		}
 	}
 	size, err := bench.MeasureDirectory(w.servers[0].Root)
-	indexSize, indexErr := bench.MeasureDirectory(filepath.Join(w.servers[0].Root, objectindex.Directory))
+	indexPaths, _ := filepath.Glob(filepath.Join(w.servers[0].Root, "store-*", objectindex.Directory))
+	indexSize, indexErr := bench.MeasureDirectory(strings.Join(indexPaths, ""))
 	objectBytes := w.ObjectBytes + w.addedBytes.Load()
-	overhead := float64(size-objectBytes) / float64(w.GetPushCount())
+	overhead := float64(size-objectBytes) / float64(w.PushCount)
 	w.environment.Printf("%-34s megabytes=%.1f object_megabytes=%.1f index_megabytes=%.1f other_bytes_per_push=%.0f\n",
 		"size of one server", float64(size)/1e6, float64(objectBytes)/1e6, float64(indexSize)/1e6, overhead)
 	return errors.Join(err, indexErr)
@@ -259,5 +251,5 @@ func (w *pullWorkload) measureFullClone(ctx context.Context) error {
 	if _, err := w.measure(ctx, bench.Link{}, "clone all branches, no delay", client.NewCloneCommand(ctx, w.getURLs())); err != nil {
 		return err
 	}
-	return checkExport(ctx, client, w.BranchCount*w.GetKeysPerBranch(), w.getValue, "--prefix", "lab/")
+	return checkExport(ctx, client, w.MergedKeyCounts[0], w.getValue, "--prefix", aging.GetBranch(0)+"/")
 }
