@@ -13,6 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // sentSlice is a slice that some process has sent. Its address determines every field but sender.
@@ -37,6 +38,9 @@ func (w *world) recordSentSlice(r *request) {
 	w.require(slice.Verify(address, data) == nil, "I3: %s sends a corrupt slice", r)
 	header, entries, records, _ := slice.Decode(address, data) // Verify has decoded it
 	w.history.slices[address] = &sentSlice{data: data, header: header, entries: entries, records: records, sender: r.process}
+	links := sliceutil.Map(header.Links, func(link slice.Link) string { return fmt.Sprintf("%.8s in %.8s", link.Commit, link.Address.Digest) })
+	hashes := sliceutil.Map(entries, func(entry pack.Entry) string { return entry.Hash.String()[:8] })
+	w.printTrace("SLICE by %s: %s links to %q, and has %s", r.process.name, address, links, hashes)
 }
 
 // joinFragments returns the data of r. For a range file, it returns all that has been sent without a gap under the same digest.
