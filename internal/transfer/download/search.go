@@ -154,7 +154,7 @@ func (l *lookup) searchLargeTables(ctx context.Context, tables []*largeTable) er
 			whole := []*Table{{Address: t.Address, Header: t.Header}}
 			err := l.reader.ReadEntries(groupContext, whole)
 			l.addTables(whole)
-			t.HasEntries = whole[0].HasEntries
+			t.HasEntries = len(whole[0].Entries) > 0 // A second scan of the records would find no more.
 			return err
 		})
 	}

@@ -2,6 +2,7 @@ package download
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -16,7 +17,7 @@ type Table struct {
 	Address slice.Address
 	// Header is nil if it has no intact copy.
 	Header *slice.Header
-	// Entries are valid if HasEntries is set.
+	// HasEntries is set if Entries are those of an intact table. Otherwise they may omit objects, and have hashes of corrupt records.
 	Entries    []pack.Entry
 	HasEntries bool
 }
@@ -76,7 +77,7 @@ func (r *Reader) readIndexCopy(ctx context.Context, t *Table) (err error) {
 	return err
 }
 
-// ReadEntries completes those of tables that have a header. Where no copy of a table is intact, the records give the entries.
+// ReadEntries completes those of tables that have a header. Where no copy of a table is intact, the records give some entries.
 func (r *Reader) ReadEntries(ctx context.Context, tables []*Table) error {
 	var extents []*Extent
 	for _, t := range tables {
@@ -96,12 +97,12 @@ func (r *Reader) ReadEntries(ctx context.Context, tables []*Table) error {
 	return r.Read(ctx, extents)
 }
 
-// scanRecords adds the records that decode to t.Entries, which may have some from another copy.
+// scanRecords adds the records that decode to t.Entries. A corrupt record can decode too, so it asks for every other copy.
 func (t *Table) scanRecords(data []byte) error {
-	return visitRecords(data, func(entry pack.Entry, _ []byte) error {
-		t.Entries, t.HasEntries = append(t.Entries, entry), true
+	return cmp.Or(visitRecords(data, func(entry pack.Entry, _ []byte) error {
+		t.Entries = append(t.Entries, entry)
 		return nil
-	})
+	}), errRejectedCopy)
 }
 
 // searchEntries returns the entries of hashes by range reads of t, whose header is known. It reads all of t if that fails.
