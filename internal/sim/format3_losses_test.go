@@ -142,18 +142,10 @@ func TestSyncIsNotSavedIfAPartOfItsOfferIsLost(t *testing.T) {
 	runOnFormat3(t, 2, func(w *world, winner *client) {
 		s, lab := w.servers[1], w.addClone(false)
 		w.sizes.Part = 300
-		before := s.disk.copyFiles()
 		p := w.startCommand(lab, "commit, sync", w.commitKeys(20), syncBranch)
 		w.loseRace(p, winner, w.commitKeys(1))
 		held := w.holdRequest(p, matchRequest(operationAppend, "offers/"))
-		contents := s.disk.copyFiles()
-		maps.DeleteFunc(contents, func(name string, f *file) bool {
-			address, isValid := slice.DecodeMarker(f.data)
-			return before[name] == nil && isValid && address.CommitLength == 0 && w.getSlice(address).sender == p && len(w.getSlice(address).header.Links) == 0 &&
-				address.GetEnd() == int64(len(f.data))
-		})
-		w.require(len(contents) < len(s.disk), "the offer has no part in a pack of its own")
-		s.replaceDisk(contents, 0)
+		s.replaceDisk(w.omitParts(s.disk, p), 0)
 		w.deliverRequest(held, delivery{})
 		w.require(w.waitForExit(p).status != bkv.PushSaved || s.layout.wasFlaggedAfterLoss(), "%s is saved without a part of its upload", p.name)
 	})
@@ -283,4 +275,51 @@ func TestLazyCloneReadsAVanishedProvisionalHeadAfterItsOwnPowerLoss(t *testing.T
 			w.runCommand(reader, "fetch, read", fetchEverything, readCommits([]bkv.Hash{head}))
 		})
 	}
+}
+
+// The offer links to the upload of the branch "side" for its first commit, although the head of that upload is no ancestor of the offer.
+func TestSyncIsNotSavedIfAnEarlierUploadThatItsOfferLinksToIsLost(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, winner *client) {
+		s, lab := w.servers[1], w.addClone(false)
+		w.sizes.Part = 300
+		earlier := w.startCommand(lab, "commit, push", w.commitKeys(20), switchTo("side"), w.commitKeys(1), pushBranch)
+		w.holdRequest(earlier, isCommitAppend)
+		w.killProcess(earlier)
+		p := w.startCommand(lab, "commit, sync", switchTo(sharedBranch), w.commitKeys(1), syncBranch)
+		w.loseRace(p, winner, w.commitKeys(1))
+		held := w.holdRequest(p, matchRequest(operationAppend, "offers/"))
+		s.replaceDisk(w.omitParts(s.disk, earlier), 0)
+		w.deliverRequest(held, delivery{})
+		w.require(w.waitForExit(p).status != bkv.PushSaved || s.layout.wasFlaggedAfterLoss(), "%s is saved without a part that its offer reaches", p.name)
+	})
+}
+
+// omitParts returns a copy of d without the data files of those parts of sender that have neither commits nor links.
+func (w *world) omitParts(d disk, sender *process) disk {
+	contents := d.copyFiles()
+	maps.DeleteFunc(contents, func(_ string, f *file) bool {
+		address, isValid := slice.DecodeMarker(f.data)
+		return isValid && address.CommitLength == 0 && w.getSlice(address).sender == sender && len(w.getSlice(address).header.Links) == 0 &&
+			address.GetEnd() == int64(len(f.data))
+	})
+	w.require(len(contents) < len(d), "%s has sent no part in a pack of its own", sender.name)
+	return contents
+}
+
+// Without its table, the records of a slice give its hashes, and a corrupt record that still decodes gives a wrong one.
+func TestCloneFindsEachObjectOfASliceThatWasIndexedWhileItsTableWasCorrupt(t *testing.T) {
+	runOnFormat3(t, 1, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, address := w.servers[0], w.servers[0].getHeadAddress(sharedRef)
+		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+		operator := w.addClone(true)
+		w.runUntilIdle()
+		s.replaceDisk(s.disk.omitFiles("buckets/").omitFiles(getPackStem(address.Pack)+".index"), 0)
+		data := s.getStoreView().readFile(getDataFileName(address))
+		clear(data[address.GetRecordsOffset()+w.getSlice(address).header.GetRecordsLength()-1 : address.Length])
+		w.waitForExit(w.startCommand(operator, "maintenance step", runUpkeepStep))
+		w.require(len(s.getStoreView().listFiles("buckets/objects/")) > 0, "the step has written no index")
+		copy(data, w.getSlice(address).data)
+		w.runCommand(w.addClone(true), "read", readValues(1))
+	})
 }

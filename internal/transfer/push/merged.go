@@ -7,7 +7,6 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
-	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
@@ -40,23 +39,11 @@ func (p *Pusher) isMerged(ctx context.Context, commit, head object.Hash) bool {
 	return isStored
 }
 
-// CheckMerged precedes RecordMerged. The leader has read only the trailer of the offered slice, so it reads those of the other slices that
-// this clone has uploaded for offer, and reports whether each usable server still has them. An offer of one slice needs no request.
+// CheckMerged precedes RecordMerged. The leader has read only the trailer of the offered slice, so it reads those of this clone's other
+// slices that a push of offer would check, and reports whether each usable server still has them. An offer of one slice needs no request.
 func (p *Pusher) CheckMerged(ctx context.Context, offer Uploaded) bool {
-	usable, unchecked := p.session.ListUsable(), map[*replica.Member][]slice.Address{}
-	for _, u := range p.state.Unsaved {
-		if !u.IsComplete || u.IsExpired || u.IsReported || !p.isMerged(ctx, u.Head, offer.Head) {
-			continue
-		}
-		for _, written := range u.Slices {
-			for _, m := range usable {
-				if written.Acknowledged[m.GetIndex()] && written.Address != offer.Address {
-					unchecked[m] = append(unchecked[m], written.Address)
-				}
-			}
-		}
-	}
-	return len(unchecked) == 0 || p.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
-		return checkSlices(ctx, &server{Member: m, unchecked: unchecked[m]})
-	}) == nil && len(p.session.ListUsable()) == len(usable)
+	usableCount := len(p.session.ListUsable())
+	return len(offer.unchecked) == 0 || p.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
+		return checkSlices(ctx, &server{Member: m, unchecked: offer.unchecked[m]})
+	}) == nil && len(p.session.ListUsable()) == usableCount
 }

@@ -42,6 +42,8 @@ type Uploaded struct {
 	Address slice.Address
 	// Servers have the closure, under the session's snapshot.
 	Servers upload.ServerSet
+	// unchecked are the slices that Pusher.CheckMerged must find on each server.
+	unchecked map[*replica.Member][]slice.Address
 }
 
 // Request is the argument of Pusher.Run.

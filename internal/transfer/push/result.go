@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -183,10 +184,21 @@ func describeRefusal(name string) string {
 
 // listUploads returns Result.Uploads.
 func (a *attempt) listUploads() (uploads []Uploaded) {
+	isOwn := map[slice.Address]bool{}
+	for _, u := range a.state.Unsaved {
+		for _, written := range u.Slices {
+			isOwn[written.Address] = true
+		}
+	}
 	for _, r := range a.refs {
-		next := Uploaded{Head: r.Commit, Address: a.sending.plan.GetSource(r.Name).Link.Address}
+		next := Uploaded{Head: r.Commit, Address: a.sending.plan.GetSource(r.Name).Link.Address, unchecked: map[*replica.Member][]slice.Address{}}
 		for _, s := range selectUsable(a.servers) {
 			next.Servers[s.index] = s.hasClosures
+			for _, address := range s.unchecked {
+				if isOwn[address] && address != next.Address {
+					next.unchecked[s.Member] = append(next.unchecked[s.Member], address)
+				}
+			}
 		}
 		uploads = append(uploads, next)
 	}
