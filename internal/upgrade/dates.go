@@ -314,6 +314,8 @@ func setMoveTimes(moves []*move, times []interval, own clockSample) {
 // dateHistories follows the last read of the length records. A push that both servers have gets what either shows about its time.
 func (u *upgrade) dateHistories(ctx context.Context) error {
 	first, last := u.servers[0].history, u.servers[len(u.servers)-1].history
+	first.markSupersededLoss(last)
+	last.markSupersededLoss(first)
 	for _, h := range slices.Compact([]*history{first, last}) {
 		if err := h.setTimes(ctx, u.servers[0].environment.Now().Unix()); err != nil {
 			return h.clock.server.wrapError(err)

@@ -42,6 +42,12 @@ func (w *recordWriter) appendEntry(payload []byte) {
 	w.replay.Feed(frames, func(*oldformat.Record) bool { return true })
 }
 
+// storeRecord replaces the length record of the server at index, and deletes the files that are derived from the old one.
+func (w *recordWriter) storeRecord(f fixture, index int) {
+	MustSucceed(os.WriteFile(filepath.Join(f.Roots[index], oldformat.LengthsPath), w.data, 0o666))
+	MustSucceed(os.RemoveAll(filepath.Join(f.Roots[index], "buckets")))
+}
+
 func appendPosition(buffer []byte, p oldformat.Position) []byte {
 	if buffer = codec.AppendInt(buffer, p.Offset); p.Offset == 0 {
 		return buffer
@@ -68,7 +74,7 @@ func (w *recordWriter) appendPush(index int, serverTime, clientTime int64, peer 
 	}
 	binary.BigEndian.PutUint64(push[:], bits)
 	update := w.pushes[index].Updates[0]
-	payload := appendPosition(appendPosition(slices.Concat([]byte{byte(oldformat.KindCommit)}, nonce[:], []byte{1}), w.replay.Position), peer)
+	payload := appendPosition(appendPosition(slices.Concat([]byte{byte(oldformat.KindCommit)}, nonce[:], codec.AppendInt(nil, w.replay.Position.Epoch)), w.replay.Position), peer)
 	payload = codec.AppendBytes(codec.AppendInt(append(payload, push[:]...), clientTime), "lab@machine")
 	payload = codec.AppendBytes(append(update.Slice.Append(append(payload, 0, 1)), 1), update.Name)
 	w.appendEntry(slices.Concat(payload, w.token[:], update.Head[:], []byte{1}))
@@ -118,8 +124,7 @@ func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
 			}
 		}
 		for index, w := range writers {
-			MustSucceed(os.WriteFile(filepath.Join(f.Roots[index], oldformat.LengthsPath), w.data, 0o666))
-			MustSucceed(os.RemoveAll(filepath.Join(f.Roots[index], "buckets")))
+			w.storeRecord(f, index)
 		}
 		if isSurvivor { // its record has gaps that no other record fills
 			f.ReplaceDisk(0, "")
@@ -138,6 +143,35 @@ func TestDateGivesTheRightHeadOrARefusal(t *testing.T) {
 	}
 }
 
+// Only the first server had the second push. It is restored to before the first, begins an epoch alone, and accepts the fourth push. Only
+// the position that the other server quotes from the earlier epoch shows the loss, as it does for a retired directory.
+func TestLossBehindASupersededPositionIsAGap(t *testing.T) {
+	t.Parallel()
+	f, start := openFixture(t, "long-2"), time.Now().Add(-12*time.Hour)
+	getTime := func(index int) int64 { return start.Unix() + 3600*int64(index) }
+	original, restored, second := newRecordWriter(f, 0), newRecordWriter(f, 0), newRecordWriter(f, 1)
+	original.appendPush(0, getTime(0), getTime(0), second.replay.Position, true)
+	second.appendPush(0, getTime(0), getTime(0), original.replay.Position, true)
+	original.appendPush(1, getTime(1), getTime(1), oldformat.Position{}, true)
+	original.appendPush(2, getTime(2), getTime(2), second.replay.Position, true)
+	second.hasMissedPush = true
+	second.appendPush(2, getTime(2), getTime(2), original.replay.Position, true)
+	fence := codec.ComputeDigest([]byte("fence 2"))
+	restored.appendEntry(slices.Concat([]byte{byte(oldformat.KindEpoch)}, fence[:], []byte{2, 0, 0}))
+	restored.appendPush(3, getTime(3), getTime(3), oldformat.Position{}, true)
+	for index, w := range []*recordWriter{restored, second} {
+		w.storeRecord(f, index)
+	}
+	f.completeUpgrade()
+	reader := f.OpenClone(true)
+	for index, expected := range f.Heads[:4] {
+		head, err := reader.Resolve(t.Context(), formatRevision(time.Unix(getTime(index)+1800, 0)))
+		if head != expected && (index == 3 || !errors.Is(err, bkv.ErrInvalid)) {
+			t.Errorf("main after push %d is %.8s (%v), expected %.8s", index, head, err, expected)
+		}
+	}
+}
+
 // upgradeWithoutReceipts upgrades a single server with a push of release 0.3 at each of times, and returns a reader and the heads.
 func upgradeWithoutReceipts(t *testing.T, times ...time.Time) (*bkv.Repository, []bkv.Hash) {
 	f := openFixture(t, "long-1")
@@ -146,8 +180,7 @@ func upgradeWithoutReceipts(t *testing.T, times ...time.Time) (*bkv.Repository, 
 	for index, sentAt := range times {
 		w.appendPush(index, sentAt.Unix(), sentAt.Unix(), oldformat.Position{}, true)
 	}
-	MustSucceed(os.WriteFile(filepath.Join(f.Roots[0], oldformat.LengthsPath), w.data, 0o666))
-	MustSucceed(os.RemoveAll(filepath.Join(f.Roots[0], "buckets")))
+	w.storeRecord(f, 0)
 	f.completeUpgrade()
 	return f.OpenClone(true), f.Heads
 }

@@ -49,6 +49,8 @@ type history struct {
 	// moves are in record order, and refs has the same moves by full name.
 	moves []*move
 	refs  map[string][]*move
+	// comparedCount is the number of moves up to the last entry that has compared the servers.
+	comparedCount int
 	// otherHolders are those of the updates that have moved no ref.
 	otherHolders []holder
 	// repairSlices may be replacements of corrupt slices.
@@ -73,8 +75,6 @@ type historyScan struct {
 	server *server
 	// unfenced is the state before the first fence.
 	unfenced oldformat.Summary
-	// comparedCount is the number of moves up to the last entry that has compared the servers.
-	comparedCount int
 }
 
 // readHistory reads the whole length record. It starts from the beginning each time, since a power loss can have removed entries.
@@ -148,9 +148,18 @@ func (h *historyScan) addRecord(record *oldformat.Record) bool {
 
 // markUncomparedMoves takes a result of oldformat.GetLossMarker. A push that has not reached the other server could not notice a loss,
 // and so may have followed it.
-func (h *historyScan) markUncomparedMoves(marker string) {
-	for ; marker == oldformat.RestoreMarker && h.server.format.Count == 2 && h.comparedCount < len(h.moves); h.comparedCount++ {
+func (h *history) markUncomparedMoves(marker string) {
+	for ; marker == oldformat.RestoreMarker && h.clock.server.format.Count == 2 && h.comparedCount < len(h.moves); h.comparedCount++ {
 		h.moves[h.comparedCount].followsGap = true
+	}
+}
+
+// markSupersededLoss records a loss if the record lacks a position of an earlier epoch that peer quotes, and peer knows of no loss there.
+// The later epoch has then begun on a restored or retired directory, and no repair has written its marker.
+func (h *history) markSupersededLoss(peer *history) {
+	if quoted := peer.replay.Peer; peer != h && peer.replay.PeerStaleEpoch < quoted.Epoch && quoted.Epoch < h.replay.Position.Epoch && h.replay.LacksPrefix(quoted) {
+		h.markUncomparedMoves(oldformat.RestoreMarker)
+		h.clock.markers = append(h.clock.markers, lossMarker{oldformat.RestoreMarker, 0, len(h.clock.samples), len(h.moves)})
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -39,6 +41,8 @@ func (c *converter) translateMoves(moves []*move) []commitlog.Move {
 		}
 		if index > 0 && !next.followsGap {
 			converted[index].Previous = slice.Abbreviate(moves[index-1].Head)
+		} else if index == 0 && next.followsGap && !strings.HasPrefix(next.name, backend.BranchPrefix+"recovered/") {
+			converted[index].Previous = slice.Abbreviate(next.Head) // zero would state that the ref was absent
 		}
 	}
 	setTimes(converted, moves)

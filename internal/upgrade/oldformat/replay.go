@@ -182,9 +182,11 @@ func (r *Replay) applyCommit(record *Record) Outcome {
 
 // Contradicts reports whether the bytes so far lack the prefix claim. A later epoch supersedes every claim.
 func (r *Replay) Contradicts(claim Position) bool {
-	if claim.Offset == 0 || claim.Epoch < r.Position.Epoch {
-		return false
-	}
+	return claim.Epoch >= r.Position.Epoch && r.LacksPrefix(claim)
+}
+
+// LacksPrefix is Contradicts for a claim of any epoch.
+func (r *Replay) LacksPrefix(claim Position) bool {
 	count := sort.Search(len(r.ends), func(index int) bool { return r.ends[index] > claim.Offset })
-	return claim.Epoch > r.Position.Epoch || claim.Offset > r.Length || count == 0 || r.hashes[count-1] != claim.Hash
+	return claim.Offset > 0 && (claim.Epoch > r.Position.Epoch || claim.Offset > r.Length || count == 0 || r.hashes[count-1] != claim.Hash)
 }
