@@ -225,8 +225,12 @@ func (t *task) compareListings(ctx context.Context, m *replica.Member, progress 
 	return false, err
 }
 
-// checkWitnesses reports a loss unless m has the position of the newest recent witness of each ref. A command checks only the last one.
+// checkWitnesses reports a loss unless m has the position of the newest recent witness of each ref, and each entry that the clone
+// has cached as durable. A command checks only the last witness.
 func checkWitnesses(ctx context.Context, m *replica.Member) error {
+	if err := m.CheckCachedEntries(ctx); err != nil {
+		return err
+	}
 	keeper := m
 	if peer := getSource(m); peer != nil {
 		keeper = peer

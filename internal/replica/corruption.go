@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 
@@ -106,6 +107,22 @@ func (m *Member) checkWitnessedTail(ctx context.Context, ref commitlog.RefID, vi
 		return m.ReportLoss(commitlog.StaleLoss, "%s has no intact entry before offset %d, where one was saved", m.describeRef(ref), offset)
 	}
 	return err
+}
+
+// CheckCachedEntries reports a loss if a last entry that this clone has synced is unreadable. The clone's other reads begin behind it.
+func (m *Member) CheckCachedEntries(ctx context.Context) error {
+	unlock := m.lock()
+	cache := maps.Clone(m.records)
+	unlock()
+	maps.DeleteFunc(cache, func(_ commitlog.RefID, cached cachedRecord) bool { return cached.entry.Start == 0 || !cached.isDurable() })
+	return RunParallel(ctx, slices.SortedFunc(maps.Keys(cache), commitlog.RefID.Compare), func(ctx context.Context, ref commitlog.RefID) error {
+		entry := cache[ref].entry
+		entries, err := m.readEntries(ctx, ref, entry.Base.Offset, entry.Base.Offset+commitlog.WindowSize)
+		if err == nil && len(entries) == 0 {
+			err = m.reportLostAppend(m.describeRef(ref), entry.End)
+		}
+		return err
+	})
 }
 
 // maxWitnessReadSize bounds the bytes at the end of the witness file that ReadWitnessedPositions reads.

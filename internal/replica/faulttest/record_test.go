@@ -3,6 +3,7 @@ package faulttest_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -43,4 +44,34 @@ func TestEntryThatNoClientCouldDecodeIsNotEncoded(t *testing.T) {
 		t.Errorf("MoveRef = %v, expected ErrInvalid", err)
 	}
 	ExpectRevision(t, servers.CloneFrom(), "origin/main", head)
+}
+
+// The author reads the record only from its own last append, which is intact, and so are the positions of the witness.
+func TestAuthorFindsAndRepairsItsZeroedLastEntry(t *testing.T) {
+	for _, verifiesFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("verify first ", verifiesFirst), func(t *testing.T) {
+			ForEachServerCount(t, func(t *testing.T, servers *Remote) {
+				lab := servers.CloneFrom()
+				SaveNewCommit(t, lab, "first")
+				head := SaveNewCommit(t, lab, "second")
+				EditFile(servers.GetRecordPath(0, "heads/main"), func(data []byte) []byte {
+					accepted := commitlog.Extent{Data: data}.Decode().Accepted
+					clear(data[accepted[len(accepted)-1].Start : accepted[len(accepted)-1].End-commitlog.AnchorSize])
+					return data
+				})
+				if servers.ReadHeads(0)["heads/main"] == head {
+					t.Fatal("the entry is still readable")
+				}
+				if verifiesFirst {
+					if _, err := lab.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+						t.Errorf("verify = %v, expected ErrCorrupt", err)
+					}
+				}
+				ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+				if actual := servers.ReadHeads(0)["heads/main"]; actual != head {
+					t.Errorf("main is at %.12s after the repair, expected %.12s", actual, head)
+				}
+			})
+		})
+	}
 }
