@@ -20,50 +20,60 @@ const (
 	yieldWindowSize = 8 << 10
 )
 
-// Push is a push outside any sync. That of one branch first waits for a leader that has lost a race, since a lab that pushes
-// faster than the leader can merge would starve it. That costs a stat in round trip 1, and a read if the offers file has changed.
+// Push is a push outside any sync. It first waits for each leader of its branches that has lost a race, since a lab that pushes faster
+// than the leader can merge would starve it. That costs a stat for each branch in round trip 1, and a read if its offers file has changed.
 func Push(ctx context.Context, session *replica.Session, pusher *push.Pusher, request backend.PushRequest) (backend.PushResult, error) {
-	if len(request.Heads) != 1 || backend.IsTag(request.Heads[0].Name) || request.IsRecovery || session.Config.Files == nil {
-		return pusher.Push(ctx, request)
-	}
-	s := New(session, pusher, request.Heads[0].Name, nil)
-	var mutex sync.Mutex
-	var queues []*queue
-	readQueue := func(ctx context.Context, m *replica.Member) error {
-		q, err := openQueue(ctx, m, s.fileName)
-		if index := m.GetIndex(); err == nil && index >= 0 && q.initialSize != s.previous.PushSizes[index] {
-			if q.reset(max(0, q.initialSize-yieldWindowSize)); s.updateQueue(ctx, q, nil) == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				queues = append(queues, q)
-			}
+	var branches []*Sync
+	for _, head := range request.Heads {
+		if !backend.IsTag(head.Name) && !request.IsRecovery && session.Config.Files != nil {
+			branches = append(branches, New(session, pusher, head.Name, nil))
 		}
-		return nil // the other requests decide whether m has failed
+	}
+	var mutex sync.Mutex
+	queues := map[*Sync][]*queue{}
+	readQueues := func(ctx context.Context, m *replica.Member) error {
+		// The other requests decide whether m has failed.
+		_ = replica.RunParallel(ctx, branches, func(ctx context.Context, s *Sync) error {
+			q, err := openQueue(ctx, m, s.fileName)
+			if index := m.GetIndex(); err == nil && index >= 0 && q.initialSize != s.previous.PushSizes[index] {
+				if q.reset(max(0, q.initialSize-yieldWindowSize)); s.updateQueue(ctx, q, nil) == nil {
+					mutex.Lock()
+					defer mutex.Unlock()
+					queues[s] = append(queues[s], q)
+				}
+			}
+			return nil
+		})
+		return nil
 	}
 	yield := func() bool {
 		mutex.Lock()
-		read := slices.Clone(queues)
-		queues = nil
+		read := queues
+		queues = map[*Sync][]*queue{}
 		mutex.Unlock()
-		for _, q := range read {
-			s.waitForLeader(ctx, q)
-			if index := q.member.GetIndex(); index >= 0 {
-				mutex.Lock()
-				s.stored.PushSizes[index] = q.extent.GetEnd()
-				mutex.Unlock()
+		ctx, cancel := context.WithTimeout(ctx, maxYieldDuration)
+		defer cancel()
+		for _, s := range branches {
+			for _, q := range read[s] {
+				s.waitForLeader(ctx, q)
+				if index := q.member.GetIndex(); index >= 0 {
+					mutex.Lock()
+					s.stored.PushSizes[index] = q.extent.GetEnd()
+					mutex.Unlock()
+				}
 			}
 		}
 		return true
 	}
-	result, err := pusher.Run(ctx, push.Request{PushRequest: request, FirstStep: readQueue, MayCommit: yield})
-	s.saveState()
+	result, err := pusher.Run(ctx, push.Request{PushRequest: request, FirstStep: readQueues, MayCommit: yield})
+	for _, s := range branches {
+		s.saveState()
+	}
 	return result.PushResult, err
 }
 
-// waitForLeader polls q for as long as a push yields.
+// waitForLeader polls q until its leader needs no more time, or ctx ends.
 func (s *Sync) waitForLeader(ctx context.Context, q *queue) {
-	ctx, cancel := context.WithTimeout(ctx, maxYieldDuration)
-	defer cancel()
 	// A rival of a successful leader has lost a race too, and has then ended.
 	isStarving := func() bool {
 		return q.hasLostRace && (q.hasLeader() || slices.ContainsFunc(q.offers, (*offer).isPending))
