@@ -132,10 +132,8 @@ func TestRepairedShortPackIsALossOnlyIfItShrinksAgain(t *testing.T) {
 	EditFile(path, func(data []byte) []byte { return append(data, "a late append"...) })
 	expectHealth(bkv.ServerHealthy)
 
-	MustSucceed(os.Truncate(path, 100)) // the pack is of an earlier epoch by now, and has no last slice of a ref
-	if _, err := lab.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{Quick: true}); !errors.Is(err, bkv.ErrCorrupt) {
-		t.Errorf("verify --quick = %v, expected ErrCorrupt", err)
-	}
+	MustSucceed(os.Truncate(path, 100)) // the pack is of an earlier epoch by now
+	expectHealth(bkv.ServerLost)
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 	expectHealth(bkv.ServerHealthy)
 	servers.ExpectOnEachServer(lab, "main")

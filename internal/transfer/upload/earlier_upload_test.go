@@ -59,11 +59,14 @@ func interruptAfterRefUpdate(t *testing.T, servers *Remote) *bkv.Repository {
 }
 
 // expectResendingPush checks that a push of lab is saved, and that the server then returns every value of every commit.
+// A repair in a clone without objects must succeed too.
 func expectResendingPush(t *testing.T, servers *Remote, lab *bkv.Repository) {
 	t.Helper()
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	servers.ExpectOnEachServer(lab, "main")
 	MustReturn(servers.CloneFrom().Verify(t.Context()))
+	ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil) // an earlier move still reaches the corrupt slice
+	servers.ExpectIntact(lab)
 }
 
 func TestRepeatedPushDetectsAPartThatALateAppendHasReplaced(t *testing.T) {
@@ -77,8 +80,6 @@ func TestRepeatedPushDetectsAPartThatALateAppendHasReplaced(t *testing.T) {
 				CommitRandomValues(t, lab, "next", 2, 1000)
 			}
 			expectResendingPush(t, servers, lab)
-			ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil) // the first move still reaches the part
-			servers.ExpectIntact(lab)
 		})
 	}
 }

@@ -245,8 +245,12 @@ func TestPushReadsBackTheUnsavedCommitsThatItSharesWithAnotherRef(t *testing.T) 
 				servers.Servers[1].IsDown.Store(false)
 				MustReturn(lab.SwitchToNewBranch(ctx, "side", shared.String()))
 				ExpectPush(t, lab, bkv.PushSaved, nil)
-				if copyCount := len(servers.FindCopies(0, content)); copyCount < 2 {
-					t.Fatalf("the first server has %d copies of the value, expected the corrupt one and a new one", copyCount)
+				maxCopyCount := 2
+				if isLazy && !pushesTwice { // An early upload precedes the read-back, in a data file and in a side file.
+					maxCopyCount = 4
+				}
+				if copyCount := len(servers.FindCopies(0, content)); copyCount < 2 || copyCount > maxCopyCount {
+					t.Fatalf("the first server has %d copies of the value, expected the corrupt one, a new one, and at most %d", copyCount, maxCopyCount)
 				}
 				servers.Options.Remote.AllowPartial = false
 				servers.ExpectOnEachServer(lab, "side")
