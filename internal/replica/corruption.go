@@ -114,7 +114,9 @@ func (m *Member) CheckCachedEntries(ctx context.Context) error {
 	unlock := m.lock()
 	cache := maps.Clone(m.records)
 	unlock()
-	maps.DeleteFunc(cache, func(_ commitlog.RefID, cached cachedRecord) bool { return cached.entry.Start == 0 || !cached.isDurable() })
+	maps.DeleteFunc(cache, func(_ commitlog.RefID, cached cachedRecord) bool {
+		return cached.entry.Start == 0 || !cached.isDurable()
+	})
 	return RunParallel(ctx, slices.SortedFunc(maps.Keys(cache), commitlog.RefID.Compare), func(ctx context.Context, ref commitlog.RefID) error {
 		entry := cache[ref].entry
 		entries, err := m.readEntries(ctx, ref, entry.Base.Offset, entry.Base.Offset+commitlog.WindowSize)
