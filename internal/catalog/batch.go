@@ -101,8 +101,8 @@ func getFrameSize(data []byte) int64 {
 	return int64(frameHeaderSize+frameTrailerSize) + int64(binary.BigEndian.Uint32(data[len(batchMagic):]))
 }
 
-// decodeBatch decodes frame, which ends at endOffset of the catalog.
-func decodeBatch(frame []byte, endOffset int64) (b Batch, isValid bool) {
+// DecodeBatch decodes frame, which ends at endOffset of the catalog.
+func DecodeBatch(frame []byte, endOffset int64) (b Batch, isValid bool) {
 	if size := getFrameSize(frame); size == 0 || size != int64(len(frame)) {
 		return Batch{}, false
 	}

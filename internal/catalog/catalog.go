@@ -77,7 +77,7 @@ func ReadProgress(ctx context.Context, m *replica.Member, cursor objectindex.Cur
 			break
 		}
 		size = int64(frameHeaderSize+frameTrailerSize) + int64(min(binary.BigEndian.Uint32(extent.Data[size-frameTrailerSize:]), maxBodySize))
-		if batch, isValid := decodeBatch(extent.Data[max(int64(len(extent.Data))-size, 0):], cursor.Offset); isValid && batch.End == cursor {
+		if batch, isValid := DecodeBatch(extent.Data[max(int64(len(extent.Data))-size, 0):], cursor.Offset); isValid && batch.End == cursor {
 			return batch.Progress, nil
 		}
 	}
@@ -100,7 +100,7 @@ func ReadNext(ctx context.Context, m *replica.Member, base objectindex.Cursor) (
 		} else if len(data) < frameHeaderSize {
 			return Batch{}, false, nil
 		}
-		batch, isValid := decodeBatch(data[:min(size, int64(len(data)))], offset+size)
+		batch, isValid := DecodeBatch(data[:min(size, int64(len(data)))], offset+size)
 		if !isValid {
 			size = 1
 		} else if batch.Base == base {

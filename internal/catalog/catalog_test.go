@@ -64,8 +64,8 @@ func FuzzBatch(f *testing.F) {
 	frame := newBatch(objectindex.Cursor{Offset: 1, Token: 2}, 1, 2).Encode()
 	f.Add(frame[frameHeaderSize : len(frame)-frameTrailerSize])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		decodeBatch(body, 0)
-		if batch, isValid := decodeBatch(encodeFrame(body), 0); isValid && !bytes.Equal(batch.Encode(), encodeFrame(body)) {
+		DecodeBatch(body, 0)
+		if batch, isValid := DecodeBatch(encodeFrame(body), 0); isValid && !bytes.Equal(batch.Encode(), encodeFrame(body)) {
 			t.Errorf("the body %x decodes to a batch with another encoding", body)
 		}
 	})

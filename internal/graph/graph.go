@@ -70,6 +70,9 @@ func (g *Graph) Fork(reader object.Reader) *Graph {
 	return fork
 }
 
+// ForkInMemory is Fork with the reader of g.
+func (g *Graph) ForkInMemory() *Graph { return g.Fork(g.reader) }
+
 // Close releases the mapped files. No other method may be running.
 func (g *Graph) Close() error {
 	g.current.Store(nil)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/object"
 )
 
@@ -15,7 +16,12 @@ func (g *Graph) IsAncestor(ctx context.Context, ancestor, descendant object.Hash
 	if ancestor == descendant {
 		return true, nil
 	}
-	return runAcrossGaps(ctx, g, []object.Hash{descendant}, func(g *Graph) (bool, error) { return g.searchAncestor(ctx, ancestor, descendant) })
+	return runCheapest(ctx, g, func(ctx context.Context) (bool, error) {
+		return runAcrossGaps(ctx, g, []object.Hash{descendant}, func(g *Graph) (bool, error) { return g.searchAncestor(ctx, ancestor, descendant) })
+	}, func(pair ancestry.Pair) (bool, error) {
+		holders, err := pair.FindDescendants(ctx, []object.Hash{ancestor}, []object.Hash{descendant})
+		return slices.Contains(holders, descendant), err
+	})
 }
 
 func (g *Graph) searchAncestor(ctx context.Context, ancestor, descendant object.Hash) (bool, error) {
@@ -83,8 +89,11 @@ type mergeBases struct {
 }
 
 func (g *Graph) findMergeBases(ctx context.Context, lefts, rights []object.Hash) (mergeBases, error) {
-	return runAcrossGaps(ctx, g, slices.Concat(lefts, rights), func(g *Graph) (mergeBases, error) {
-		return g.searchMergeBases(ctx, lefts, rights)
+	return runCheapest(ctx, g, func(ctx context.Context) (mergeBases, error) {
+		return runAcrossGaps(ctx, g, slices.Concat(lefts, rights), func(g *Graph) (mergeBases, error) { return g.searchMergeBases(ctx, lefts, rights) })
+	}, func(pair ancestry.Pair) (mergeBases, error) {
+		commits, err := pair.FindMergeBases(ctx, lefts, rights)
+		return mergeBases{commits: commits}, err
 	})
 }
 
@@ -135,6 +144,19 @@ type Boundary struct {
 // first, and their boundary. A member of known that is not indexed is excluded and ends the search
 // along that path, but is never read, so it may be absent.
 func (g *Graph) ListNew(ctx context.Context, heads, known []object.Hash) (commits []object.Hash, boundary []Boundary, err error) {
+	result, err := runCheapest(ctx, g, func(ctx context.Context) (newCommits, error) { return g.searchNew(ctx, heads, known) },
+		func(pair ancestry.Pair) (newCommits, error) { return g.queryNew(ctx, pair, heads, known) })
+	return result.commits, result.boundary, err
+}
+
+// newCommits is the result of ListNew.
+type newCommits struct {
+	commits  []object.Hash
+	boundary []Boundary
+}
+
+func (g *Graph) searchNew(ctx context.Context, heads, known []object.Hash) (newCommits, error) {
+	var boundary []Boundary
 	isKnown := make(map[object.Hash]bool, len(known))
 	for _, hash := range known {
 		isKnown[hash] = true
@@ -142,7 +164,7 @@ func (g *Graph) ListNew(ctx context.Context, heads, known []object.Hash) (commit
 	if slices.ContainsFunc(known, func(hash object.Hash) bool { return !g.Contains(hash) }) {
 		g.Refresh() // another process may have indexed it, and only then are its ancestors excluded
 	}
-	commits, err = runQuery(g, func(index *snapshot) ([]object.Hash, error) {
+	commits, err := runQuery(g, func(index *snapshot) ([]object.Hash, error) {
 		boundary = nil
 		// No indexed commit reaches an unindexed one, so everything in history is new.
 		history, err := g.readHistory(ctx, index, heads, isKnown)
@@ -183,7 +205,7 @@ func (g *Graph) ListNew(ctx context.Context, heads, known []object.Hash) (commit
 		slices.Reverse(commits)
 		return history.appendHashes(commits), nil
 	})
-	return commits, boundary, err
+	return newCommits{commits, boundary}, err
 }
 
 // ListUnindexed returns the ancestors of heads, inclusive, that Add would index, parents first.

@@ -38,7 +38,9 @@ func (p *historyPrefetcher) prefetch(ctx context.Context, reader object.Reader, 
 				absent = append(absent, hash)
 			}
 		}
-		if len(absent) > 0 {
+		if len(absent) > 0 && ctx.Value(localOnlyKey{}) != nil {
+			return errNeedsDownload
+		} else if len(absent) > 0 {
 			if p.downloadCount++; p.downloadCount >= maxSerialDownloadCount && bits.OnesCount(p.downloadCount) == 1 {
 				remote.PrefetchHistory(ctx, absent, p.getMinGeneration(generation))
 			}

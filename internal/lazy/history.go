@@ -109,6 +109,10 @@ func (s *Store) EnsureHistoryUntil(ctx context.Context, commits, known []object.
 	if isLacking, err := s.LacksHistoryUntil(ctx, commits, known); !isLacking {
 		return err
 	}
+	if _, _, err := s.Graph.ListNew(WithoutDownloads(ctx), commits, known); errors.Is(err, object.ErrMissing) &&
+		len(s.Graph.GetLosses().ListIncompleteCommits()) == 0 && s.Graph.CanListNew(ctx, commits, known) {
+		return nil
+	}
 	// A head that only a tracking ref or a server's reply has named may be absent.
 	present := slices.DeleteFunc(slices.Clone(known), func(head object.Hash) bool {
 		found, _ := s.Has(head)

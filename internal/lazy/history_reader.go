@@ -3,11 +3,16 @@ package lazy
 import (
 	"context"
 
+	"github.com/cuvela/bkv/internal/ancestry"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 )
 
-var _ graph.RemoteReader = (*Store)(nil)
+var (
+	_ graph.RemoteReader   = (*Store)(nil)
+	_ graph.AncestryReader = (*Store)(nil)
+)
 
 // NeedsDownload implements graph.RemoteReader.
 func (s *Store) NeedsDownload(hash object.Hash) bool {
@@ -20,6 +25,21 @@ func (s *Store) NeedsDownload(hash object.Hash) bool {
 
 // PrefetchHistory implements graph.RemoteReader.
 func (s *Store) PrefetchHistory(ctx context.Context, commits []object.Hash, minGeneration int64) {
+	s.visitDownloaders(ctx, func(downloader backend.Downloader) { downloader.PrefetchHistory(ctx, commits, minGeneration) })
+}
+
+// QueryAncestry implements graph.AncestryReader.
+func (s *Store) QueryAncestry(ctx context.Context, query func(ancestry.Pair) error) (isAnswered bool) {
+	s.visitDownloaders(ctx, func(downloader backend.Downloader) {
+		if remote, hasIndexes := downloader.(graph.AncestryReader); hasIndexes && !isAnswered {
+			isAnswered = remote.QueryAncestry(ctx, query)
+		}
+	})
+	return isAnswered
+}
+
+// visitDownloaders calls visit for each remote, unless that cannot be opened or ctx forbids downloads.
+func (s *Store) visitDownloaders(ctx context.Context, visit func(backend.Downloader)) {
 	if ctx.Value(offlineKey{}) != nil {
 		return
 	}
@@ -30,6 +50,6 @@ func (s *Store) PrefetchHistory(ctx context.Context, commits []object.Hash, minG
 	defer s.releaseDownloaders(set)
 	firstIndex := int(set.firstIndex.Load())
 	for offset := range set.downloaders {
-		set.getDownloader(ctx, (firstIndex+offset)%len(set.downloaders)).PrefetchHistory(ctx, commits, minGeneration)
+		visit(set.getDownloader(ctx, (firstIndex+offset)%len(set.downloaders)))
 	}
 }

@@ -58,6 +58,8 @@ type Downloader struct {
 	connectSlot  *semaphore.Weighted
 	hasRefreshed atomic.Bool
 
+	ancestry ancestryCache
+
 	mutex   sync.Mutex
 	servers []*server
 	finder  *finder

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -14,6 +15,10 @@ import (
 const (
 	// defaultEagerHistory is the default of backend.Sizes.EagerHistory.
 	defaultEagerHistory = 96 << 10
+	// indexedEagerShare divides that limit for a history that stays deferred, if the ancestry indexes can replace it.
+	indexedEagerShare = 6
+	// maxEagerHeadCount is the number of new heads up to which a clone does not ask for those indexes.
+	maxEagerHeadCount = 8
 	// minCommitSize is the length of the shortest record of a commit with a parent.
 	minCommitSize = 80
 )
@@ -21,14 +26,20 @@ const (
 // storeCommits stores the commits of heads, and their history unless that is deferred.
 func (r *reading) storeCommits(ctx context.Context, d *download.Downloader, heads []download.Target) error {
 	local, seenHeads := r.Config.Local, map[commitlog.RefID][]object.Hash{}
-	knownSequences, knownGeneration := map[commitlog.RefID]int64{}, int64(0)
+	knownSequences, knownGenerations, knownGeneration := map[commitlog.RefID]int64{}, map[commitlog.RefID]int64{}, int64(0)
 	for _, seen := range download.ListSeenHeads(r.Members...) {
 		seenHeads[seen.GetRef()], knownGeneration = append(seenHeads[seen.GetRef()], seen.Head), max(knownGeneration, seen.Generation)
 		knownSequences[seen.GetRef()] = max(knownSequences[seen.GetRef()], seen.Sequence)
+		knownGenerations[seen.GetRef()] = max(knownGenerations[seen.GetRef()], seen.Generation)
 	}
 	// continued are the heads whose predecessor has its whole history in the graph. The history of the others may be deferred.
 	var continued, others []download.Target
+	// mayAddFleet is set if a seen head has advanced by more than a commit, or the heads are many.
+	mayAddFleet := len(heads) > maxEagerHeadCount
 	for _, head := range heads {
+		if generation, isSeen := knownGenerations[head.GetRef()]; isSeen && head.Generation > generation+1 {
+			mayAddFleet = true
+		}
 		switch previous := seenHeads[head.GetRef()]; {
 		case slices.Contains(previous, head.Head) && !d.NeedsDownload(head.Head):
 		case slices.ContainsFunc(previous, local.Graph.Contains):
@@ -40,14 +51,21 @@ func (r *reading) storeCommits(ctx context.Context, d *download.Downloader, head
 	if len(continued)+len(others) == 0 {
 		return nil
 	}
+	limit := cmp.Or(r.Config.Environment.Sizes.EagerHistory, defaultEagerHistory)
+	// With the indexes no merge needs the history, which for one merged branch may be that of a whole fleet.
+	if !mayAddFleet || !d.QueryAncestry(ctx, func(ancestry.Pair) error { return nil }) {
+		limit += limit / 12 * int64(len(others))
+	} else if len(continued) == 0 {
+		limit /= indexedEagerShare
+	} else {
+		continued, others = nil, append(continued, others...)
+	}
 	if _, err := d.FetchCommits(ctx, continued, download.CommitLimits{}); err != nil {
 		return err
 	}
 	if err := completeHistory(ctx, d, local, getHashes(continued)); err != nil {
 		return err
 	}
-	limit := cmp.Or(r.Config.Environment.Sizes.EagerHistory, defaultEagerHistory)
-	limit += limit / 12 * int64(len(others))
 	// A head has a new push for each sequence, and at least one new ancestor for each generation that exceeds those of the seen heads.
 	estimateSize := func(head download.Target) int64 {
 		return max(min(head.Sequence-knownSequences[head.GetRef()], limit)*download.TypicalPushSize, min(head.Generation-knownGeneration, limit)*minCommitSize)

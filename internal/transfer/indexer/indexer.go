@@ -1,4 +1,4 @@
-// Package indexer maintains the catalog and the object index of one server of a remote of format 3.
+// Package indexer maintains the catalog, the object index and the ancestry index of one server of a remote of format 3.
 //
 // Any number of clients may run it at once, and be killed at any point. Its cost follows the pushes since the last update: it
 // reads the change feeds, the new entries of the records that those name, and the tables of the new slices.
@@ -42,6 +42,8 @@ type update struct {
 	Options
 	session *replica.Session
 	member  *replica.Member
+	// members are those from which slices are read.
+	members []*replica.Member
 	reader  *download.Reader
 	index   *objectindex.Index
 	// hasReadFeeds is set once a batch has the result, so that a busy remote does not prolong the update.
@@ -52,6 +54,8 @@ type update struct {
 	sliceLimit int
 	// lastSliceCount is that of the update's last batch. An empty batch follows a long one, as every update reads the last for its progress.
 	lastSliceCount int
+	// hasVerifiedAncestry and hasTruncated limit each of those steps on the ancestry index to one.
+	hasVerifiedAncestry, hasTruncated bool
 }
 
 // Update adds the slices that the accepted moves of m reach to its object index, repairs the gaps of that, and does the merges that are
@@ -61,7 +65,7 @@ func Update(ctx context.Context, session *replica.Session, m *replica.Member, op
 	if peer := m.GetPeer(); peer != nil && peer.GetError() == nil {
 		members = append(members, peer)
 	}
-	u := &update{Options: options, session: session, member: m, reader: download.NewReader(session, members...), sliceLimit: firstSliceLimit}
+	u := &update{Options: options, session: session, member: m, members: members, reader: download.NewReader(session, members...), sliceLimit: firstSliceLimit}
 	if hasMore, err = u.run(ctx); errors.Is(err, catalog.ErrCorrupt) {
 		// No run has a cursor in the new catalog, so the merges delete them all.
 		if err = m.Client.Delete(ctx, m.GetPath(catalog.Path)); err == nil {
@@ -98,6 +102,9 @@ func (u *update) run(ctx context.Context) (hasMore bool, err error) {
 		if hasMore, err = u.extendIndex(ctx); err == nil && u.index.IsMergeDue() {
 			err = u.runWrite(ctx, func() error { return u.index.MergeStep(ctx) })
 			hasMore = true
+		}
+		if err == nil && !hasMore {
+			hasMore, err = u.extendAncestry(ctx)
 		}
 		if u.Duration > 0 && now().Sub(startTime) >= u.Duration {
 			break

@@ -1,0 +1,116 @@
+package ancestry
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/sliceutil"
+)
+
+// maxMergedCount bounds the commits of a segment that results from a merge of segments, and thus the bytes of one update.
+const maxMergedCount = 1 << 16
+
+// Builder extends the files of an index by one segment. It is not safe for concurrent use.
+type Builder struct {
+	*Index
+	// Progress is stored with each segment. It tells the caller where to continue, also if later segments are lost.
+	Progress []byte
+}
+
+// NewBuilder reads the state of the last segment of x, which has not been used.
+func NewBuilder(ctx context.Context, x *Index) (*Builder, error) {
+	b := &Builder{Index: x}
+	if len(x.segments) == 0 {
+		return b, nil
+	}
+	last := x.segments[len(x.segments)-1]
+	state, err := x.readColumns(ctx, last, last.getStateOffset(), last.stateSize)
+	if err != nil {
+		return nil, err
+	}
+	decoder := codec.NewDecoder(state)
+	for chain := range x.tips {
+		x.tips[chain] = uint32(decoder.ReadBounded(int(x.GetCommitCount())))
+	}
+	if b.Progress = decoder.ReadBytes(); decoder.Finish("state") != nil {
+		return nil, &segmentError{last}
+	}
+	return b, nil
+}
+
+// readColumns reads a range that is used once.
+func (x *Index) readColumns(ctx context.Context, s *segment, offset, length int64) ([]byte, error) {
+	first := offset / payloadSize
+	payloads, err := x.readBlocks(ctx, blockID{s, first}, (offset+length)/payloadSize-first+1)
+	if err != nil {
+		return nil, err
+	}
+	return payloads[offset%payloadSize:][:length], nil
+}
+
+// Add adds heads and their ancestors, except for those that descend from a commit with a wrong generation number.
+func (b *Builder) Add(ctx context.Context, heads []object.Hash) error {
+	if _, err := b.findNodes(ctx, heads, math.MaxInt); !errors.Is(err, errWrongGeneration) {
+		return err
+	}
+	return nil
+}
+
+// Finish returns the file of a new segment with its name, and the manifest that must be written after that. The segment includes each
+// earlier one that has at most twice the commits of what follows it.
+func (b *Builder) Finish(ctx context.Context) (name string, file, manifest []byte, err error) {
+	next := &segment{chainCount: int64(len(b.tips)), maxTime: b.maxTime}
+	var nodes, state []byte
+	for _, n := range b.added {
+		nodes, next.maxGeneration = appendNode(nodes, n), max(next.maxGeneration, int64(n.generation))
+	}
+	kept, clocks := b.segments, b.addedClocks
+	for ; len(kept) > 0; kept = kept[:len(kept)-1] {
+		s, count := kept[len(kept)-1], int64(len(nodes)/nodeSize)
+		if s.commitCount > 2*count || s.commitCount+count > maxMergedCount {
+			break
+		}
+		columns, err := b.readColumns(ctx, s, s.getNodeOffset(), s.getStateOffset()-s.getNodeOffset())
+		if err != nil {
+			return "", nil, nil, err
+		}
+		nodes, clocks = slices.Concat(columns[:s.commitCount*nodeSize], nodes), slices.Concat(columns[s.commitCount*nodeSize:], clocks)
+		next.maxGeneration, next.maxTime = max(next.maxGeneration, s.maxGeneration), max(next.maxTime, s.maxTime)
+	}
+	for _, tip := range b.tips {
+		state = codec.AppendInt(state, int64(tip))
+	}
+	file, err = next.encodeFile(nodes, clocks, codec.AppendBytes(state, b.Progress))
+	return next.id.String(), file, encodeManifest(append(slices.Clip(kept), next)), err
+}
+
+// Verify reads every segment.
+func (x *Index) Verify(ctx context.Context) (err error) {
+	for index := 0; index < len(x.segments) && err == nil; index++ {
+		s := x.segments[index]
+		_, err = x.readColumns(ctx, s, 0, s.getStateOffset()+s.stateSize)
+	}
+	return err
+}
+
+// ListSegments returns the names of the files that manifest refers to.
+func ListSegments(manifest []byte) []string {
+	return sliceutil.Map(decodeManifest(manifest), func(s *segment) string { return s.id.String() })
+}
+
+// TruncateManifest returns the manifest of the segments before the first that err reports as corrupt, or that isPresent rejects.
+func TruncateManifest(manifest []byte, err error, isPresent func(name string) bool) (_ []byte, isTruncated bool) {
+	segments := decodeManifest(manifest)
+	corrupt, isLocated := errors.AsType[*segmentError](err)
+	index := slices.IndexFunc(segments, func(s *segment) bool {
+		return !isPresent(s.id.String()) || isLocated && s.id == corrupt.id || !isLocated && errors.Is(err, errCorrupt)
+	})
+	if index < 0 {
+		return manifest, false
+	}
+	return encodeManifest(segments[:index]), true
+}

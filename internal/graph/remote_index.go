@@ -1,0 +1,134 @@
+package graph
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/ancestry"
+	"github.com/cuvela/bkv/internal/loss"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// maxConcurrentQueryCount bounds the queries of PrefetchMergeBases, which mostly wait for the link.
+const maxConcurrentQueryCount = 128
+
+// AncestryReader is a RemoteReader whose remote may have ancestry indexes. A query that would download a commit asks those first.
+type AncestryReader interface {
+	// QueryAncestry reports whether a call of query, of which it may make several, has succeeded.
+	QueryAncestry(ctx context.Context, query func(ancestry.Pair) error) (isAnswered bool)
+}
+
+// errNeedsDownload ends a query under a context with localOnlyKey.
+var errNeedsDownload = errors.New("the query needs a download")
+
+type localOnlyKey struct{}
+
+// queryRemote is QueryAncestry, unless g has a gap, for which only a walk has rules.
+func (g *Graph) queryRemote(ctx context.Context, query func(ancestry.Pair) error) bool {
+	remote, hasIndexes := g.reader.(AncestryReader)
+	entries, err := g.losses.ListEntries()
+	return hasIndexes && err == nil && !slices.ContainsFunc(entries, loss.Entry.IsGap) && remote.QueryAncestry(ctx, query)
+}
+
+// runCheapest returns the result of walk if that needs no download, or else that of query, or else that of walk with downloads.
+func runCheapest[T any](ctx context.Context, g *Graph, walk func(context.Context) (T, error), query func(ancestry.Pair) (T, error)) (T, error) {
+	if _, hasIndexes := g.reader.(AncestryReader); hasIndexes {
+		result, err := walk(context.WithValue(ctx, localOnlyKey{}, true))
+		if !errors.Is(err, errNeedsDownload) {
+			return result, err
+		}
+		if g.queryRemote(ctx, func(pair ancestry.Pair) (err error) {
+			result, err = query(pair)
+			return err
+		}) {
+			return result, nil
+		}
+	}
+	return walk(ctx)
+}
+
+// PrefetchMergeBases reads from the remote's indexes, in few round trips, what the searches of a merge of heads need. It reports whether
+// the indexes have answered, so that the merge needs no deferred history.
+func (g *Graph) PrefetchMergeBases(ctx context.Context, heads []object.Hash) bool {
+	return g.queryRemote(ctx, func(pair ancestry.Pair) error { return prefetchBases(ctx, pair, heads, true) })
+}
+
+// prefetchBases finds the bases of each of heads against the others. With isOuter it does so for several bases too, as a merge does to
+// select its version.
+func prefetchBases(ctx context.Context, pair ancestry.Pair, heads []object.Hash, isOuter bool) error {
+	var group errgroup.Group // A cancellation would stay in pair.
+	group.SetLimit(maxConcurrentQueryCount)
+	for index := range heads {
+		group.Go(func() error {
+			bases, err := pair.FindMergeBases(ctx, heads[index:index+1], slices.Concat(heads[:index], heads[index+1:]))
+			if err != nil || !isOuter || len(bases) < 2 {
+				return err
+			}
+			return prefetchBases(ctx, pair, bases, false)
+		})
+	}
+	return group.Wait()
+}
+
+// CanListNew reports whether the remote's indexes answer ListNew.
+func (g *Graph) CanListNew(ctx context.Context, heads, known []object.Hash) bool {
+	return g.queryRemote(ctx, func(pair ancestry.Pair) error {
+		_, err := g.queryNew(ctx, pair, heads, known)
+		return err
+	})
+}
+
+// queryNew is ListNew. A known commit that is absent counts only as a parent of a new one.
+func (g *Graph) queryNew(ctx context.Context, pair ancestry.Pair, heads, known []object.Hash) (result newCommits, err error) {
+	reached, isKnown, isListed := slices.Clone(heads), map[object.Hash]bool{}, map[object.Hash]bool{}
+	for _, hash := range known {
+		isKnown[hash] = true
+	}
+	known = slices.DeleteFunc(slices.Clone(known), g.reader.(RemoteReader).NeedsDownload)
+	if result.commits, _, err = pair.ListOwnCommits(ctx, heads, known, math.MaxInt); err != nil {
+		return result, err
+	}
+	for _, hash := range result.commits {
+		commit, err := g.readCommit(ctx, hash)
+		if err != nil {
+			return result, err
+		}
+		reached, isListed[hash] = append(reached, commit.parents...), true
+	}
+	var excluded []object.Hash
+	for _, hash := range reached {
+		if !isListed[hash] {
+			excluded, isListed[hash] = append(excluded, hash), true
+		}
+	}
+	holders, err := pair.FindDescendants(ctx, excluded, known)
+	for index := 0; index < len(excluded) && err == nil; index++ {
+		if isKnown[excluded[index]] {
+			holders[index] = excluded[index]
+		}
+		result.boundary = append(result.boundary, Boundary{excluded[index], holders[index]})
+	}
+	return result, err
+}
+
+// ListOwnCommits returns the ancestors of heads, inclusive, that others lack, parents first. Unlike that of ListNew, the result does not
+// depend on what g has indexed. If they are more than limit, it may instead only report that. g must be a fork, as it indexes the arguments.
+func (g *Graph) ListOwnCommits(ctx context.Context, heads, others []object.Hash, limit int) (commits []object.Hash, isWithinLimit bool, err error) {
+	isWithinLimit = true
+	commits, err = runCheapest(ctx, g, func(ctx context.Context) ([]object.Hash, error) {
+		if err := g.Add(ctx, slices.Concat(heads, others)...); err != nil {
+			return nil, err
+		}
+		result, err := g.searchNew(ctx, heads, others)
+		isWithinLimit = len(result.commits) <= limit
+		return result.commits, err
+	}, func(pair ancestry.Pair) (commits []object.Hash, err error) {
+		commits, isWithinLimit, err = pair.ListOwnCommits(ctx, heads, others, limit)
+		return commits, err
+	})
+	return commits, isWithinLimit, err
+}

@@ -1,0 +1,123 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/ancestry"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+)
+
+const (
+	// AncestryDirectory has the files of a server's ancestry index.
+	AncestryDirectory = "buckets/ancestry/"
+	// ManifestName is that of the only one that is replaced.
+	ManifestName    = "manifest"
+	maxManifestSize = 4 << 20
+	// ancestryLifetime is the time after which unused indexes, or the failure to use them, are forgotten.
+	ancestryLifetime = time.Minute
+)
+
+// ancestryCache has the indexes that the queries of a Downloader share.
+type ancestryCache struct {
+	mutex sync.Mutex
+	// pair is zero if the servers have no usable indexes.
+	pair    ancestry.Pair
+	expiry  time.Time
+	isRetry bool
+}
+
+// ReadAncestryFile is an ancestry.ReadFunc for the index of m.
+func ReadAncestryFile(ctx context.Context, m *replica.Member, name string, offset, length int64) (data []byte, err error) {
+	if name == ManifestName {
+		data, err = m.Client.ReadReplaceable(ctx, m.GetPath(AncestryDirectory+name), 0, maxManifestSize)
+	} else {
+		data, err = m.Client.ReadImmutable(ctx, m.GetPath(AncestryDirectory+name), offset, length)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// QueryAncestry implements graph.AncestryReader.
+func (d *Downloader) QueryAncestry(ctx context.Context, query func(ancestry.Pair) error) (isAnswered bool) {
+	var err error
+	for pair := (ancestry.Pair{}); ; {
+		if pair = d.getAncestry(ctx, pair, err); pair[0] == nil {
+			return false
+		} else if err = query(pair); err == nil {
+			return true
+		}
+	}
+}
+
+// getAncestry returns the indexes, or zero. failed is a pair on which a query has ended with err. It is opened once more, since
+// maintenance may have replaced a segment.
+func (d *Downloader) getAncestry(ctx context.Context, failed ancestry.Pair, err error) ancestry.Pair {
+	c, now := &d.ancestry, d.session.Config.Environment.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch hasFailed := err != nil && c.pair == failed; {
+	case hasFailed && (c.isRetry || !errors.Is(err, failure.ErrCorrupt)):
+		if c.pair = (ancestry.Pair{}); errors.Is(err, ancestry.ErrDisagreement) && !d.options.IsQuiet {
+			d.session.Members[0].Warnf("%v, so history is downloaded instead; delete %s on both", err, AncestryDirectory)
+		}
+	case hasFailed || !now.Before(c.expiry):
+		c.pair, c.isRetry, c.expiry = d.openAncestry(ctx), hasFailed, now.Add(ancestryLifetime)
+	case c.pair[0] != nil:
+		c.expiry = now.Add(ancestryLifetime)
+	}
+	if ctx.Err() != nil { // That says nothing about the servers, but an Index keeps the error.
+		c.pair, c.expiry = ancestry.Pair{}, time.Time{}
+	}
+	return c.pair
+}
+
+func (d *Downloader) openAncestry(ctx context.Context) (pair ancestry.Pair) {
+	if len(d.session.Members) != len(pair) {
+		return pair
+	}
+	r, _, err := d.start(ctx)
+	if err != nil || len(r.servers) != len(pair) || slices.ContainsFunc(r.servers, func(s *server) bool { return s.hasFailed.Load() || s.GetDirectory() == "" }) {
+		return pair
+	}
+	if replica.RunParallel(ctx, sliceutil.ListIndexes(pair[:]), func(ctx context.Context, index int) error {
+		readFile := func(ctx context.Context, name string, offset, length int64) (data []byte, _ error) {
+			s := r.servers[index]
+			err := r.run(ctx, s, func(ctx context.Context) (err error) {
+				data, err = ReadAncestryFile(ctx, s.Member, name, offset, length)
+				return err
+			})
+			return data, errors.Join(err, r.getFailure(s))
+		}
+		manifest, err := readFile(ctx, ManifestName, 0, 0)
+		if pair[index] = ancestry.Open(manifest, readFile, d); pair[index].GetCommitCount() == 0 {
+			return fs.ErrNotExist
+		}
+		return err
+	}) != nil {
+		return ancestry.Pair{}
+	}
+	return pair
+}
+
+// FetchSliceCommits stores the commits in the uploads of targets, and follows no other link.
+func (d *Downloader) FetchSliceCommits(ctx context.Context, targets []Target) error {
+	r, f, err := d.start(ctx)
+	var walk Walk
+	for walk.Add(targets...); err == nil && !walk.IsDone(); {
+		var links []Target
+		links, _, err = readCommits(ctx, r, walk.TakeRound(maxRoundCount), func(commits []slice.Record) error { return storeRecords(commits, d.Cache.WriteRecord) })
+		f.addCommitLinks(links)
+		walk.Add(slices.DeleteFunc(links, func(link Target) bool { return !link.IsPart() || link.Address.CommitLength == 0 })...)
+	}
+	return err
+}
