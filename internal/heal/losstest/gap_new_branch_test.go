@@ -50,16 +50,17 @@ func TestLazyCloneBranchesOffAnOldCommitAfterALostRootNode(t *testing.T) {
 	servers := startRemote(t, 1)
 	AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) { environment.Sizes.EagerHistory = 1 })
 	writer := servers.CloneFrom()
-	pushVersions(t, writer, "first")
-	pushCopyOfMain(t, writer) // That branch bounds the upload.
-	commits := pushVersions(t, writer, "incomplete", "second", "start")
-	pushVersions(t, writer, "fourth", "fifth", "sixth")
-	corruptRootNode(servers, writer, commits["incomplete"])
+	incomplete := pushVersions(t, writer, "first", "incomplete")["incomplete"]
+	MustSucceed(SwitchTo(t.Context(), writer, "side"))
+	side := SaveNewCommit(t, writer, "side") // The upload then begins with the child of the incomplete commit.
+	MustReturn(writer.Switch(t.Context(), "main"))
+	commits := pushVersions(t, writer, "second", "start", "fourth", "fifth", "sixth")
+	corruptRootNode(servers, writer, incomplete)
 	acceptLoss(servers)
 	PushLongHistory(t, writer)
 
 	lab := servers.CloneLazily()
-	MustSucceed(GetStore(lab).EnsureHistory(t.Context(), commits["start"]))
+	MustSucceed(GetStore(lab).EnsureHistory(t.Context(), commits["start"], side))
 	MustSucceed(SwitchTo(t.Context(), lab, "lab", commits["start"].String()))
 	CommitKey(t, lab, "note", "text")
 	if GetStore(lab).Graph.Contains(MustReturn(writer.Resolve(t.Context(), "main"))) {
