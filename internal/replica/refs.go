@@ -73,13 +73,13 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 		mutex.Unlock()
 		return record, err
 	}
-	// A ref that a glob also selects needs no read of its own.
+	// A name is read even if a glob also selects it, since the entry of a killed writer has no note.
 	globs := slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return !refname.IsPattern(pattern) })
 	var named []commitlog.RefID
-	matchesGlob := globs.NewMatcher()
+	matchesGlob, isNamed := globs.NewMatcher(), map[commitlog.RefID]bool{}
 	for _, name := range patterns {
-		if !refname.IsPattern(name) && !matchesGlob(name) {
-			named = append(named, commitlog.GetRefID(name))
+		if ref := commitlog.GetRefID(name); !refname.IsPattern(name) && !isNamed[ref] {
+			named, isNamed[ref] = append(named, ref), true
 		}
 	}
 	kinds := listSelectedKinds(globs)
@@ -99,7 +99,7 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 		cache := maps.Clone(m.records)
 		unlock()
 		for ref, cached := range cache {
-			if !slices.Contains(kinds, ref.IsTag) || (cached.name != "" && !matchesGlob(cached.name)) {
+			if isNamed[ref] || !slices.Contains(kinds, ref.IsTag) || (cached.name != "" && !matchesGlob(cached.name)) {
 				continue
 			}
 			if record, err := newRecord(ref, logView{tail: cached.tail}); cached.isOutdated || err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -74,4 +75,27 @@ func TestAuthorFindsAndRepairsItsZeroedLastEntry(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A pull selects its branch by name and by a glob. The record includes the push, although its writer has appended no note.
+func TestPullSeesTheEntryOfAKilledWriter(t *testing.T) {
+	ForEachServerCount(t, func(t *testing.T, servers *Remote) {
+		SaveNewCommit(t, servers.CloneFrom(), "first")
+		reader := servers.CloneFrom()
+		MustReturn(reader.Pull(t.Context(), bkv.PullOptions{}))
+		ctx, kill := context.WithCancel(t.Context())
+		defer kill()
+		writer := servers.WithAppendHook(0, func(path string, _ []byte) error {
+			if strings.Contains(path, "/"+replica.FeedDirectory+"/") {
+				kill()
+			}
+			return ctx.Err()
+		}).CloneFrom()
+		head := CommitKey(t, writer, "gain", "1")
+		if _, err := writer.Push(ctx, bkv.PushOptions{}); err == nil || servers.ReadHeads(0)["heads/main"] != head {
+			t.Fatalf("push = %v, expected a kill after its entry", err)
+		}
+		MustReturn(reader.Pull(t.Context(), bkv.PullOptions{}))
+		ExpectRevision(t, reader, "main", head)
+	})
 }
