@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -62,12 +63,16 @@ func TestReadCostsDoNotGrowWithTheRemote(t *testing.T) {
 func TestLazyHistoryTakesFewRequests(t *testing.T) {
 	servers := StartMetered(t)
 	source := servers.OpenClone(false)
-	follower := servers.OpenClone(true)
+	follower, namingFollower := servers.OpenClone(true), servers.OpenClone(true)
 	var commits []bkv.Hash
 	for _, pushCount := range []int{1, 2, 21, 150, 24} {
 		commits = append(commits, PushCommits(t, source, fmt.Sprint("round-", pushCount), pushCount, 1)...)
-		if result := MustReturn(follower.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"main"}})); result.RequestCount > int64(32+pushCount/3) {
-			t.Errorf("a lazy fetch of %d pushes sent %d requests", pushCount, result.RequestCount)
+		limit := int64(max(32, 24+pushCount/3))
+		if result := MustReturn(namingFollower.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"main"}})); result.RequestCount > limit {
+			t.Errorf("a lazy fetch of %d pushes by name sent %d requests, expected at most %d", pushCount, result.RequestCount, limit)
+		}
+		if result := MustReturn(follower.Fetch(t.Context(), bkv.FetchOptions{})); result.RequestCount > limit+2*commitlog.FeedCount {
+			t.Errorf("a lazy fetch of %d pushes sent %d requests, expected at most %d and one for each feed", pushCount, result.RequestCount, limit)
 		}
 	}
 	servers.RunOffline(follower, func(offline *bkv.Repository) {

@@ -105,7 +105,7 @@ func TestPushOfAHeadThatARepairDroppedIsRefused(t *testing.T) {
 	operator := servers.CloneFrom()
 	CommitRandomValues(t, author, "dropped", 1, 3000)
 	ExpectPush(t, author, bkv.PushSaved, nil)
-	corruptObject(servers, MustReturn(author.Resolve(t.Context(), "main"))) // only the loss of its commit drops a head
+	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), ReadAllValues(t, author, "main")["dropped/0"])
 	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 	CommitRandomValues(t, operator, "later", 1, 10)
 	ExpectPush(t, operator, bkv.PushSaved, nil)
