@@ -53,6 +53,8 @@ type Copier struct {
 	IgnoresLease bool
 	// HashesFound also hashes the slices that the target has already, without an accepted move that reaches them.
 	HashesFound bool
+	// IsForeign is set if the source is a member of another remote. The Copier then writes nothing there.
+	IsForeign bool
 	// ReportsLoss takes a target out of service that lacks a head which its author has confirmed as saved.
 	ReportsLoss bool
 	// Rebuild, if not nil, is called concurrently for a slice without an intact copy. It returns the slice's bytes, or nil.
@@ -198,6 +200,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 	if err != nil || last.Head.IsZero() || last.Kind == commitlog.MoveRemoval {
 		return err
 	}
+	last.IsMirrored = last.IsMirrored && !c.IsForeign
 	b := &backlog{ref: ref, name: record.Name, head: head.Head, generation: head.Generation, last: last, readSequence: head.Sequence}
 	var isBehind, isAhead bool
 	switch {
@@ -209,7 +212,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 		if b.generation = 0; !head.Head.IsZero() {
 			b.moves, b.readSequence = []commitlog.Move{last}, last.Sequence
 		}
-		if isBehind = true; ref.IsTag && c.source.GetIndex() == 0 {
+		if isBehind = true; ref.IsTag && c.source.GetIndex() == 0 && !c.IsForeign {
 			isBehind, err = c.confirmTag(ctx, record)
 		}
 	case ref.IsTag:
@@ -316,6 +319,7 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 			} else if move.Sequence <= b.readSequence {
 				break
 			}
+			move.IsMirrored = move.IsMirrored && !c.IsForeign
 			if read = append(read, move); move.Sequence == b.readSequence+1 {
 				break
 			}
@@ -326,11 +330,10 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 		}
 	}
 	// A repair can move a head backwards. A member in service must never do that, so it gets only the last move.
-	isHealing := func(move commitlog.Move) bool {
-		return move.Kind == commitlog.MoveHealing || move.Kind == commitlog.MoveRemoval
-	}
-	if c.target.GetError() != nil || !slices.ContainsFunc(b.moves, isHealing) {
+	if c.target.GetError() != nil {
 		return nil
+	} else if mayGoBack, err := c.mayMoveBackwards(ctx, b); err != nil || !mayGoBack {
+		return err
 	}
 	if b.moves, b.readSequence = []commitlog.Move{b.last}, b.last.Sequence; b.generation == 0 {
 		return nil
@@ -342,6 +345,25 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 		b.moves, c.Diverged, err = nil, append(c.Diverged, b.ref), nil
 	}
 	return err
+}
+
+// mayMoveBackwards reports whether a repair has written one of b.moves. A foreign target has no peer with the other moves, so there
+// it counts only a move that is no fast-forward.
+func (c *Copier) mayMoveBackwards(ctx context.Context, b *backlog) (bool, error) {
+	previous := commitlog.Move{Head: b.head, Generation: b.generation}
+	for _, move := range b.moves {
+		if move.Kind == commitlog.MoveRemoval || (move.Kind == commitlog.MoveHealing && !c.IsForeign) {
+			return true, nil
+		} else if move.Kind == commitlog.MoveHealing && previous.Generation > 0 {
+			if isForward, err := IsAncestor(ctx, c.session, c.source, previous.Head, previous.Generation, move); err != nil && !errors.Is(err, ErrNoCopy) {
+				return false, err
+			} else if !isForward {
+				return true, nil
+			}
+		}
+		previous = move
+	}
+	return false, nil
 }
 
 // appendWindow appends those of the taken moves of b whose closure is complete.

@@ -128,6 +128,7 @@ func newRemoteCommand(a *app) *cobra.Command {
 		newRemoteInitCommand(a),
 		newRemoteStatusCommand(a),
 		newRemoteUpgradeCommand(a),
+		newRemoteCopyCommand(a),
 		newRemoteGCCommand(a),
 		newRemoteConfigCommand(a),
 		a.newRemoteURLCommand("add", "Name a remote, or a mirrored pair", (*bkv.Repository).AddRemote),

@@ -26,6 +26,10 @@ type collection struct {
 // CollectGarbage deletes the packs that no accepted move reaches, and rolls back the torn slices of the others.
 func (h *Healer) CollectGarbage(ctx context.Context, request backend.CollectRequest) (freedBytes int64, _ error) {
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
+		// A copy cannot send its slices again under new addresses, so it relies on the files of an earlier attempt.
+		if _, isCopy := t.GetSnapshot().GetCopyTime(); isCopy {
+			return failure.Errorf(failure.ErrInvalid, "the remote is a destination of `bkv remote copy`, whose next run needs the unsaved files; --replace ends that")
+		}
 		c := &collection{task: t}
 		if err := c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error { return c.listPacks(ctx, m, request.MinAge) }); err != nil {
 			return err

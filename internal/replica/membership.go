@@ -99,7 +99,8 @@ func (m *Member) findDirectory(ctx context.Context) (directory string, state log
 	if len(names) > 1 && found.directory == "" {
 		return "", state, failure.Errorf(failure.ErrServerLost, "it has the store directories %q, and none is a member; keep one, and run `bkv repair --admit`", names)
 	}
-	if known := m.session.GetSnapshot().Repository; !known.IsZero() && found.snapshot.Generation > 0 && found.snapshot.Repository != known {
+	if known := m.session.GetSnapshot().Repository; !known.IsZero() && found.snapshot.Generation > 0 && found.snapshot.Repository != known &&
+		!found.snapshot.Replaces(known) {
 		return "", state, errOtherRemote
 	}
 	return found.directory, foundView, nil
@@ -262,6 +263,13 @@ func (s *Session) evaluate() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	first, last := s.Members[0], s.Members[len(s.Members)-1]
+	// What the clone knows of a replaced repository says nothing about a silent server of its successor.
+	isReplaced := slices.ContainsFunc(s.Members, func(m *Member) bool { return m.hasCountingSnapshot() && m.snapshot.Replaces(s.snapshot.Repository) })
+	for _, m := range s.Members {
+		if isReplaced && m.snapshot.Repository == s.snapshot.Repository && (!m.isRefreshed || m.needsDiscovery) {
+			m.switchDirectory("", logView{})
+		}
+	}
 	if first != last && first.snapshot.Generation > 0 && last.snapshot.Generation > 0 &&
 		(first.snapshot.Repository != last.snapshot.Repository || first.directory == last.directory) {
 		first.needsDiscovery, last.needsDiscovery, first.snapshot, last.snapshot = true, true, commitlog.Snapshot{}, commitlog.Snapshot{}
@@ -278,7 +286,7 @@ func (s *Session) evaluate() error {
 		}
 	}
 	newest := s.snapshot
-	if answeredCount >= len(newest.Members) {
+	if answeredCount >= len(newest.Members) || isReplaced {
 		newest = commitlog.Snapshot{}
 	}
 	for _, m := range s.Members {

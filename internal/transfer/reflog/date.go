@@ -245,6 +245,12 @@ func (r Reader) combineEstimates(ctx context.Context, estimates []*estimate, dat
 		result.addCandidates(gapCause, current.Head)
 		result.candidates = append(result.candidates, candidate)
 	}
+	// Only a later move, or a push to the copy itself, shows a head after the time of the copy.
+	if copyTime, _ := r.session.GetSnapshot().GetCopyTime(); date.latest > copyTime && date.earliest < math.MaxInt64/2 &&
+		!slices.ContainsFunc(estimates, func(e *estimate) bool { return !e.next.Head.IsZero() || e.record.IsConfirmed }) {
+		result.addCandidates("the remote is a copy, which has every push only up to "+time.Unix(copyTime, 0).UTC().Format(time.RFC3339), current.Head)
+		result.candidates = append(result.candidates, "a commit that was not copied")
+	}
 	if current.Kind == commitlog.MoveRemoval {
 		return object.Hash{}, result, nil
 	}

@@ -1,0 +1,349 @@
+package heal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transfer/indexer"
+)
+
+// CopyResult is the outcome of CopyFrom. Unsaved has the full names of the refs that were refused, or whose data the source has lost.
+type CopyResult struct {
+	Status  backend.PushStatus
+	Unsaved map[string]backend.PushStatus
+}
+
+// remoteCopy is one attempt at `remote copy`. Its task is on the destination. It writes nothing to the source.
+type remoteCopy struct {
+	*task
+	source *replica.Session
+	// refs may differ between the remotes. failures has an ErrRefused or an ErrNoCopy for those that are not saved.
+	refs     []commitlog.RefID
+	failures map[commitlog.RefID]error
+}
+
+// copyState is the file on the destination's first server with what a copy from one source has left: Pending, and the refs with notes
+// after Cursors. It counts while the destination has Epochs.
+type copyState struct {
+	Epochs  []codec.ID
+	Cursors [2]replica.Cursors
+	Pending []commitlog.RefID
+}
+
+// errSourceChanged restarts the operation on the source, which encloses that on the destination.
+var errSourceChanged = errors.New("the membership of the source has changed")
+
+// CopyFrom saves every ref of source on the remote of h, with its moves. The errors are those of backend.Pusher. With replaces, a copy
+// that has succeeded becomes the successor of source.
+func (h *Healer) CopyFrom(ctx context.Context, source *replica.Session, replaces bool) (CopyResult, error) {
+	c, movedCount := &remoteCopy{}, 0
+	err := source.RunOperation(ctx, func(ctx context.Context) error {
+		err := source.Refresh(ctx, nil)
+		if err == nil {
+			err = source.CheckLosses(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
+			c = &remoteCopy{task: t, source: source, failures: map[commitlog.RefID]error{}}
+			return c.run(ctx, replaces)
+		})
+		for _, totals := range t.totals {
+			movedCount += totals.MovedRefCount
+		}
+		if errors.Is(err, errSourceChanged) {
+			return replica.ErrChanged
+		} else if len(source.ListUsable()) > 0 {
+			_, err = t.finish(ctx, err, "copied to")
+		}
+		return err
+	})
+	result := CopyResult{Status: backend.UpToDate, Unsaved: map[string]backend.PushStatus{}}
+	if movedCount > 0 {
+		result.Status = backend.Saved
+	}
+	if err == nil {
+		err = source.CheckReadComplete()
+	}
+	if errors.Is(err, failure.ErrPartial) {
+		result.Status = backend.Partial
+	} else if err != nil {
+		result.Status = backend.Unknown
+		return result, err
+	}
+	for _, ref := range sortRefs(c.failures) {
+		status := backend.Unknown
+		if errors.Is(c.failures[ref], failure.ErrRefused) {
+			status = backend.Refused
+		}
+		if result.Unsaved[c.getName(ref)] = status; !errors.Is(err, catchup.ErrNoCopy) {
+			result.Status, err = status, fmt.Errorf("%w; %d refs are not copied, and --json lists them", c.failures[ref], len(c.failures))
+		}
+	}
+	return result, err
+}
+
+// getName returns the full name of a ref that the attempt has read on the source.
+func (c *remoteCopy) getName(ref commitlog.RefID) (name string) {
+	for _, m := range c.source.Members {
+		name = cmp.Or(name, m.GetCachedRecord(ref).Name)
+	}
+	return name
+}
+
+func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
+	if len(c.ListUsable()) == 0 {
+		return nil
+	} else if c.GetSnapshot().Repository == c.source.GetSnapshot().Repository {
+		return failure.Errorf(failure.ErrInvalid, "the source and the destination are the same remote; create the destination with `bkv remote init`")
+	}
+	// 1. Read the time, and then which refs have moved since the last copy.
+	fileName := "copy-" + c.source.GetSnapshot().Repository.String()
+	var previous copyState
+	if err := c.RunFirst(ctx, func(ctx context.Context, m *replica.Member) (err error) {
+		if previous, err = readDerivedFile[copyState](ctx, m, fileName); err == nil {
+			err = m.UseReserve(ctx, func() error { return m.MeasureClock(ctx) })
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	startTime, _ := c.GetTimeBounds()
+	next := copyState{Epochs: sliceutil.Map(c.GetSnapshot().Members, func(member commitlog.Membership) codec.ID { return member.Epoch })}
+	if slices.Equal(previous.Epochs, next.Epochs) && !replaces { // A replacement needs the order of every ref.
+		next.Cursors, c.refs = previous.Cursors, previous.Pending
+	}
+	if err := c.listChangedRefs(ctx, &next.Cursors); err != nil {
+		return err
+	}
+	// 2. Mark the destination as a copy before the first write. That stops `remote gc`, and the answers for later dates.
+	if err := c.updateLineage(ctx, 0, false); err != nil {
+		return err
+	}
+	// 3. Copy to the first server, and from there to the second.
+	if err := c.copyToMembers(ctx); err != nil || !c.IsEveryServerUsable() || len(c.problems) > 0 {
+		return err
+	}
+	// 4. Record the progress.
+	if c.source.IsEveryServerCompared() && len(c.failures) == 0 {
+		// A date counts a move as done up to MaxClockSkew before its entry, and the clocks can differ by as much.
+		startTime -= 2*replica.MaxClockSkew + 1
+	} else {
+		startTime = 0
+	}
+	if err := c.updateLineage(ctx, startTime, replaces && len(c.failures) == 0 && c.source.CheckReadComplete() == nil); err != nil {
+		return err
+	}
+	next.Pending = sortRefs(c.failures)
+	return c.runOn(ctx, c.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		_, err := indexer.Update(ctx, c.Session, m, indexer.Options{}) // No push to a copy starts its maintenance.
+		if err != nil || m.GetIndex() > 0 || reflect.DeepEqual(previous, next) {
+			return err
+		}
+		return writeDerivedFile(ctx, m, fileName, next)
+	})
+}
+
+// runOnSource runs step on each of members. It fails once no server of the source is usable.
+func (c *remoteCopy) runOnSource(ctx context.Context, members []*replica.Member, step replica.Step) error {
+	if err := c.source.RunOn(ctx, members, step); !errors.Is(err, replica.ErrChanged) {
+		return err
+	}
+	return errSourceChanged
+}
+
+// listChangedRefs adds the refs with notes after cursors to c.refs, and advances cursors.
+func (c *remoteCopy) listChangedRefs(ctx context.Context, cursors *[2]replica.Cursors) error {
+	var changed [2][]commitlog.RefID
+	err := c.runOnSource(ctx, c.source.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		refs, next, isComplete, err := m.ReadFeeds(ctx, cursors[m.GetIndex()], maxNoteCount)
+		if err == nil && !isComplete {
+			var sizes map[commitlog.RefID]int64
+			sizes, err = listRecordSizes(ctx, m)
+			refs = sortRefs(sizes)
+		}
+		if err == nil {
+			changed[m.GetIndex()], cursors[m.GetIndex()] = refs, next
+		}
+		return err
+	})
+	c.refs = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(c.refs, changed[0], changed[1])), commitlog.RefID.Compare))
+	return err
+}
+
+// updateLineage records on the destination that it has every push of the source up to unixTime, and what the source has lost.
+func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces bool) error {
+	current, source := c.GetSnapshot(), c.source.GetSnapshot()
+	next := current.NewVersion(c.GenerateID())
+	next.MarkAsCopy(source, unixTime)
+	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.
+	for _, loss := range source.Losses {
+		if !loss.HadIntactPeer && !slices.Contains(next.Losses, loss) {
+			next.Losses = append(next.Losses, loss)
+		}
+	}
+	if _, now := c.GetTimeBounds(); replaces {
+		var order int64
+		for _, ref := range c.refs {
+			order = max(order, c.ListUsable()[0].GetCachedRecord(ref).GetMove().Order)
+		}
+		next.MarkAsReplacement(now, order)
+	}
+	if maps.Equal(next.Settings, current.Settings) && slices.Equal(next.Losses, current.Losses) && next.CollectionCount == current.CollectionCount {
+		return nil
+	}
+	return c.UpdateSnapshot(ctx, func(snapshot *commitlog.Snapshot) error {
+		*snapshot = next
+		return nil
+	})
+}
+
+// copyToMembers saves c.refs on each usable member, in commit order. A member that fails leaves the others to continue.
+func (c *remoteCopy) copyToMembers(ctx context.Context) error {
+	var first *replica.Member
+	for _, m := range c.ListUsable() {
+		var sourceErr error
+		err := c.runOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) (err error) {
+			// The second server gets the copy in this way, and the first one the partial pushes that a refusal depends on.
+			if peer := m.GetPeer(); peer != nil && peer.GetError() == nil {
+				_, err = c.catchUp(ctx, m, c.refs)
+				c.reportBlocked(m)
+			}
+			if err == nil && first == nil {
+				sourceErr, err = c.copyFromSource(ctx, m)
+			}
+			if err != nil || sourceErr != nil {
+				return err
+			}
+			return replica.RunParallel(ctx, c.refs, func(ctx context.Context, ref commitlog.RefID) error { return c.confirmHead(ctx, m, first, ref) })
+		})
+		if sourceErr != nil || isFatal(ctx, err) || errors.Is(err, failure.ErrServerLost) {
+			return cmp.Or(sourceErr, err)
+		} else if err == nil {
+			first = cmp.Or(first, m)
+		} else if c.IsEveryServerUsable() {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyFromSource brings c.refs on m up to each server of the source. The second one goes first: its tags are final, and its entries
+// have both bounds of their times. sourceErr ends the attempt.
+func (c *remoteCopy) copyFromSource(ctx context.Context, m *replica.Member) (sourceErr, _ error) {
+	refs := c.refs
+	omitTags := func() {
+		refs = slices.DeleteFunc(slices.Clone(refs), func(ref commitlog.RefID) bool { return ref.IsTag })
+	}
+	if !c.IsEveryServerUsable() { // The other server of the destination may have another value.
+		omitTags()
+	}
+	var copiers []*catchup.Copier
+	for _, source := range slices.Backward(c.source.ListUsable()) {
+		copier, err := c.newForeignCopier(ctx, source, m)
+		if err == nil {
+			err = copier.CatchUp(ctx, refs)
+		}
+		if c.totals[m].MovedRefCount += int(copier.MovedRefCount.Load()); err == nil || errors.Is(err, catchup.ErrNoCopy) {
+			copiers = append(copiers, copier)
+			omitTags()
+		} else if !errors.Is(err, catchup.ErrSourceFailed) || ctx.Err() != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		} else if err := c.runOnSource(ctx, []*replica.Member{source}, func(context.Context, *replica.Member) error { return err }); err != nil {
+			return err, nil
+		}
+	}
+	for _, copier := range copiers {
+		// The other server of the source may have had the merge of a diverged head.
+		diverged := copier.Diverged
+		if copier.Diverged = nil; len(diverged) > 0 {
+			if err := copier.CatchUp(ctx, diverged); errors.Is(err, catchup.ErrSourceFailed) {
+				return fmt.Errorf("%s: %w", copier.GetSource().URL, err), nil
+			} else if err != nil && !errors.Is(err, catchup.ErrNoCopy) {
+				return nil, err
+			}
+		}
+		maps.Copy(c.failures, copier.Blocked)
+		for _, ref := range copier.Diverged {
+			c.refuse(ref)
+		}
+	}
+	return nil, nil
+}
+
+func (c *remoteCopy) refuse(ref commitlog.RefID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failures[ref] = failure.Errorf(failure.ErrRefused, "%s has diverged, so the copy would drop a commit; merge both heads, and push that to the source", c.getName(ref))
+}
+
+// newForeignCopier returns a Copier from source, a member of the other remote, to m. It gives m the losses that source lists, unless
+// m has those slices: it may be their only copy.
+func (c *remoteCopy) newForeignCopier(ctx context.Context, source, m *replica.Member) (copier *catchup.Copier, err error) {
+	copier = catchup.New(c.Session, source, m)
+	copier.IsForeign, copier.IgnoresLease, copier.MaxLeaseWait, copier.AfterWindow = true, true, 0, newProgressWriter(c.Session, m)
+	copier.MaxBytesWithoutLease, copier.Rebuild = maxBytesWithoutLease, func(ctx context.Context, address slice.Address) (intact []byte, _ error) {
+		peer := source.GetPeer()
+		if peer == nil || peer.HasFailed() {
+			return nil, nil
+		}
+		err := download.NewReader(c.source, peer).Read(ctx, []*download.Extent{{Address: address, Length: address.Length, Consume: func(data []byte) (err error) {
+			if err = slice.Verify(address, data); err == nil {
+				intact = slices.Clone(data)
+			}
+			return err
+		}}})
+		return intact, catchup.WrapSourceError(err)
+	}
+	absent, err := catchup.ReadAbsent(ctx, source)
+	if err != nil {
+		return copier, catchup.WrapSourceError(err)
+	} else if copier.Absent, err = catchup.ReadAbsent(ctx, m); err != nil {
+		return copier, err
+	}
+	replaced := slices.DeleteFunc(absent.ListAddresses(catchup.Replaced), copier.Absent.HasSlice)
+	headers, err := catchup.FindWholeSlices(ctx, c.Session, m, replaced, func(slice.Address) bool { return true })
+	var lacking []slice.Address
+	for index, header := range headers {
+		if header == nil {
+			lacking = append(lacking, replaced[index])
+		}
+	}
+	if err != nil || (len(replaced) > 0 && len(lacking) == 0) {
+		return copier, err
+	}
+	return copier, copier.Absent.Append(ctx, m, absent.ListEntries(), catchup.Replaced, lacking)
+}
+
+// confirmHead makes the head of ref on m durable, with a note. The entry of a killed copy may have neither. first is the member that
+// has got the ref before m, or nil.
+func (c *remoteCopy) confirmHead(ctx context.Context, m, first *replica.Member, ref commitlog.RefID) (err error) {
+	record := m.GetCachedRecord(ref)
+	if record.Name != "" && !record.IsOwn && !record.IsConfirmed {
+		record, _, err = m.MoveRef(ctx, replica.Record{Ref: ref}, func(current replica.Record) (*commitlog.Update, error) {
+			if current.Name == "" {
+				return nil, replica.ErrChanged // A power loss has removed the entry.
+			}
+			return &commitlog.Update{Name: current.Name, IsRepeat: true, Moves: []commitlog.Move{current.GetMove()}}, nil
+		})
+	}
+	if first != nil && slices.Contains(c.splits, record.Name) {
+		c.refuse(ref)
+	}
+	return err
+}
