@@ -144,13 +144,19 @@ func (m *Member) IterateLastEntries(ctx context.Context, ref commitlog.RefID) it
 type logRead struct {
 	path  string
 	known tail
+	// listedSize is the size of the record in a listing, or 0. Without a known entry, it saves a read from the start.
+	listedSize int64
 	// appended is an append that precedes the read in the batch, and nonce is its nonce.
 	appended []byte
 	nonce    codec.ID
 }
 
 func (r logRead) listRequests() []transport.Request {
-	return []transport.Request{newLogRead(r.path, r.known.getReadOffset(), tailReadSize+int64(len(r.appended))), newOptionalStat(r.path)}
+	offset := r.known.getReadOffset()
+	if r.known.entry.End == 0 && r.known.own.IsZero() && r.appended == nil && r.listedSize > tailReadSize {
+		offset = r.listedSize - tailReadSize + 1 // A short reply shows the end.
+	}
+	return []transport.Request{newLogRead(r.path, offset, tailReadSize+int64(len(r.appended))), newOptionalStat(r.path)}
 }
 
 // newAppend returns the request for r.appended. An accepted entry shows that its author has synced the directory.

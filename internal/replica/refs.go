@@ -29,6 +29,8 @@ type cachedRecord struct {
 	isShared bool
 	// isContended is the result of Member.IsContended. It is not stored.
 	isContended bool
+	// listedSize is that of logRead. It is not stored.
+	listedSize int64
 	// checkedTail is the digest of invalid bytes after the entry, which are known to hide no saved one.
 	checkedTail codec.ID
 }
@@ -190,8 +192,9 @@ func (m *Member) markOutdated(ctx context.Context, kinds []bool) error {
 	}
 	for _, listing := range listings {
 		for ref, info := range listing {
-			if end := m.records[ref].entry.End; end == 0 || info.Size < end || info.Size >= end+commitlog.WindowSize {
-				markRef(ref)
+			if cached := m.records[ref]; cached.entry.End == 0 || info.Size < cached.entry.End || info.Size >= cached.entry.End+commitlog.WindowSize {
+				cached.isOutdated, cached.listedSize = true, info.Size
+				m.records[ref] = cached
 			}
 		}
 	}

@@ -98,7 +98,7 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 		}
 		return d.NeedsDownload(t.Head)
 	}}
-	walk.getKnownSequence = newSequenceFinder(d.session)
+	walk.getKnownSequence, walk.minGeneration = newSequenceFinder(d.session), limits.MinGeneration
 	walk.Add(roots...)
 	flusher, remaining := newFlusher(d.Cache, d.session.Config.Environment.Now), limits.Size
 	if remaining == 0 {

@@ -22,6 +22,8 @@ const (
 	maxRoundSize  = 32 << 20
 	// minMoveCount is the number of moves that one short read of a record returns.
 	minMoveCount = 8
+	// maxExpectedCount bounds a guess from generations, since one push can add many.
+	maxExpectedCount = 128
 )
 
 // sliceID is shorter than an address. An upload that is sent again keeps its digest, but gets another pack.
@@ -77,6 +79,8 @@ type Walk struct {
 	IsNeeded func(Target) bool
 	// getKnownSequence, if not nil, returns the move of a ref at which the walk will probably end. It is called concurrently.
 	getKnownSequence func(commitlog.RefID) int64
+	// minGeneration, if not 0, is that at which the walk ends.
+	minGeneration int64
 	// pending is a stack, so that the links of a round come before the targets that it has left.
 	pending []Target
 	isAdded map[sliceID]bool
@@ -128,10 +132,11 @@ func getPrefixLength(address slice.Address) int64 {
 
 // AddEarlierMoves adds about moveCount moves that precede the chained ones of targets.
 func (w *Walk) AddEarlierMoves(ctx context.Context, r *Reader, targets []Target, moveCount int) error {
-	newest := map[commitlog.RefID]int64{}
+	newest, generations := map[commitlog.RefID]int64{}, map[commitlog.RefID]int64{}
 	for _, target := range targets {
 		if read := w.readRanges[target.GetRef()]; target.chainSequence > 0 && (target.Sequence < read.low || target.Sequence > read.high) {
 			newest[target.GetRef()] = max(newest[target.GetRef()], target.chainSequence)
+			generations[target.GetRef()] = max(generations[target.GetRef()], target.Generation)
 		}
 	}
 	refs := slices.SortedFunc(maps.Keys(newest), commitlog.RefID.Compare)
@@ -142,7 +147,7 @@ func (w *Walk) AddEarlierMoves(ctx context.Context, r *Reader, targets []Target,
 	earlier, ranges := make([][]Target, len(refs)), make([]sequenceRange, len(refs))
 	err := r.run(ctx, s, func(ctx context.Context) error {
 		return replica.RunParallel(ctx, sliceutil.ListIndexes(refs), func(ctx context.Context, index int) (err error) {
-			earlier[index], ranges[index], err = w.readMoves(ctx, s.Member, refs[index], newest[refs[index]], moveCount/len(refs))
+			earlier[index], ranges[index], err = w.readMoves(ctx, s.Member, refs[index], newest[refs[index]], generations[refs[index]], moveCount/len(refs))
 			return err
 		})
 	})
@@ -154,10 +159,15 @@ func (w *Walk) AddEarlierMoves(ctx context.Context, r *Reader, targets []Target,
 }
 
 // readMoves returns up to count needed moves of ref, from maxSequence backwards, and the range that is then read without a gap.
-func (w *Walk) readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, maxSequence int64, count int) (moves []Target, read sequenceRange, _ error) {
+// generation is about that of the newest.
+func (w *Walk) readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, maxSequence, generation int64, count int,
+) (moves []Target, read sequenceRange, _ error) {
 	previous, expectedCount := w.readRanges[ref], int64(0)
 	if w.getKnownSequence != nil {
 		expectedCount = min(maxSequence-w.getKnownSequence(ref), int64(count))
+	}
+	if w.minGeneration > 0 && expectedCount <= 0 { // Each push adds a generation.
+		expectedCount = min(generation-w.minGeneration+2, int64(count), maxExpectedCount)
 	}
 	for move, err := range m.IterateExpectedMoves(ctx, ref, maxSequence, expectedCount) {
 		if errors.Is(err, failure.ErrCorrupt) {
