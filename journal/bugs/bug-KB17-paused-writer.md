@@ -17,3 +17,7 @@ because programs keep complete files open for days. The next import stages the r
 **Cost.** `--min-age`, or a temporary name, avoids it.
 
 **Review after 0.4.** Accepted as a limit for a closed file or another machine. An open writer on a system without leases stays open. See [fault-test-review.md](../fault-test-review.md#after-release-04).
+
+**Fixed on Windows.** `ReOpenFile` without `FILE_SHARE_WRITE` fails while any process has the file open for writing. `TestIncompleteLineIsNotReadUntilItsWriterClosesIt` fails
+without that under Wine 8.0, and passes with it; it has not run on Windows. A writer that opens the file between the two system calls gets a sharing violation. An import
+asks only about recent text that ends inside a line. macOS and BSD stay open.

@@ -23,3 +23,6 @@ The clone's next export deletes the unmodified ones, and names the others and ex
 - Without a bound, an export that deletes 50 GB would free nothing. So one export keeps at most 1,024 files and 64 MiB.
 
 (a) therefore stays open on another file system than `.bkv`, past that bound, and for a call that is suspended until the next export. Its expected failure is unchanged, and has no retention directory. (b) is unchanged.
+
+A later look found no simple end. A retention directory on the export's own file system has to be inside the exported directory, or beside it where bkv may not write. Case (b) needs a
+system call that NFS, SMB and Windows lack.
