@@ -60,6 +60,11 @@ func (r *Repository) runPick(ctx context.Context, options PickOptions, pick func
 	if len(options.Exclude) > 0 || options.FastForwardOnly {
 		return MergeResult{}, failure.Errorf(ErrInvalid, "Exclude and FastForwardOnly apply only to a merge")
 	}
+	unpin, err := r.store.PinObjects(ctx) // the values of resolutions are stored before the write lock is taken
+	if err != nil {
+		return MergeResult{}, err
+	}
+	defer unpin()
 	converted, err := r.convertMergeOptions(ctx, options.MergeOptions)
 	if err != nil {
 		return MergeResult{}, err

@@ -25,6 +25,8 @@ const DefaultRemote = "origin"
 const (
 	configMetadata = "remotes"
 	configLock     = "config"
+	// remoteListLock is held to add a remote, or to hold the lock of every remote.
+	remoteListLock = "remote-list"
 )
 
 // Remote is a named server, or mirrored pair of servers.
@@ -158,6 +160,11 @@ func (r *Repository) AddRemote(ctx context.Context, name string, urls ...string)
 	if err != nil {
 		return err
 	}
+	unlock, err := r.core.AcquireLock(ctx, remoteListLock)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
 		if config.findIndex(name) >= 0 {
 			return nil, failure.Errorf(ErrExists, "remote %q already exists; change its URLs with `bkv remote set-url`", name)

@@ -141,10 +141,7 @@ func (r *Repository) convertToLazy(ctx context.Context, options FetchOptions) (T
 		if err := t.requireMatches(options.Branches, slices.Concat(listing.Branches, listing.Tags)); err != nil {
 			return errors.Join(err, t.CheckReadComplete())
 		}
-		return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
-			config.IsLazy = true
-			return nil, nil
-		})
+		return r.storeLazyFlag(ctx)
 	})
 }
 

@@ -212,7 +212,7 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	if target, err = r.GetRemote(target.Name); err != nil { // it may have changed during the wait
 		return TransferCounters{}, err
 	}
-	r.graph.Refresh() // A push reads the history of an unindexed head from the servers.
+	r.refreshGraph() // A push reads the history of an unindexed head from the servers.
 	config, err := r.getSessionConfig(target.Name, agent.Foreground)
 	if err != nil {
 		return TransferCounters{}, err

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/agent"
@@ -69,6 +70,8 @@ type Repository struct {
 	scheduler *maintenance.Scheduler
 	// connections outlive the operations that opened them.
 	connections *agent.Pool
+	// removalCount is that of the store when graph was last refreshed.
+	removalCount atomic.Uint64
 }
 
 func getStoreDirectory(directory string) string { return repo.GetStoreDirectory(directory) }

@@ -69,7 +69,7 @@ func (r *Repository) verifyObjects(ctx context.Context, isDiscarded map[Hash]boo
 		return result, err
 	}
 	result.ObjectCount, result.ProblemCount = report.ObjectCount, report.OmittedCount
-	checker := &referenceChecker{repository: r, isLazy: r.objects.IsLazy(), corruptErrors: map[Hash]error{}}
+	checker := &referenceChecker{repository: r, corruptErrors: map[Hash]error{}}
 	reported := map[Hash]bool{}
 	for _, problem := range report.Problems {
 		if isDiscarded[problem.Hash] {
@@ -97,7 +97,6 @@ func (r *Repository) verifyObjects(ctx context.Context, isDiscarded map[Hash]boo
 // referenceChecker finds references to objects that are missing or malformed.
 type referenceChecker struct {
 	repository *Repository
-	isLazy     bool
 	// corruptErrors has the discarded objects that are still corrupt.
 	corruptErrors map[Hash]error
 }
@@ -153,7 +152,7 @@ func (c *referenceChecker) checkVersions(ctx context.Context, versions []version
 			subject = "the staged state"
 		}
 		reportDamage := func(hash Hash, cause error) {
-			mayBeAbsent := c.isLazy || c.repository.graph.GetLosses().IsLost(hash)
+			mayBeAbsent := c.repository.objects.IsLazy() || c.repository.graph.GetLosses().IsLost(hash)
 			if len(problems) <= MaxProblems && (!mayBeAbsent || !errors.Is(cause, object.ErrMissing)) {
 				problems = append(problems, Problem{Object: hash, Message: fmt.Sprintf("%s: %v", subject, cause)})
 			}
@@ -195,7 +194,7 @@ func (c *referenceChecker) checkVersion(ctx context.Context, checked version, re
 			}
 			return nil
 		})
-		if errors.Is(err, object.ErrMissing) && !c.isLazy && !c.repository.graph.GetLosses().IsEmpty() {
+		if errors.Is(err, object.ErrMissing) && !c.repository.objects.IsLazy() && !c.repository.graph.GetLosses().IsEmpty() {
 			var hashes []Hash
 			hashes, err = objectwalk.ListReadableObjects(ctx, localStore, checked.commit.Tree, append(bases, tree.EmptyRoot)[0])
 			if slices.ContainsFunc(hashes, func(hash Hash) bool { return !yield(hash, nil) }) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/cuvela/bkv/internal/object"
+
 	"github.com/cuvela/bkv/internal/loss"
 )
 
@@ -35,6 +37,9 @@ type Administrator interface {
 	// CollectGarbage deletes the uploads that no accepted move reaches, and returns their bytes on all servers. It needs every server
 	// in service, and is safe beside any operation. A push whose upload it deletes sends that again.
 	CollectGarbage(ctx context.Context, request CollectRequest) (freedBytes int64, err error)
+	// ListUnreadable returns the objects of batches that some server cannot return and decode from the slices of its accepted moves.
+	// It fails unless every server is in service, and the remote still has expected and the saved heads.
+	ListUnreadable(ctx context.Context, expected []Head, batches [][]object.Hash) ([]object.Hash, error)
 	// SendHeartbeat replaces the heartbeat of the branch name on each usable server.
 	SendHeartbeat(ctx context.Context, name string, heartbeat Heartbeat) error
 	// ListBranchStatuses returns every branch in name order. Its caller ends with Session.CheckReadComplete.

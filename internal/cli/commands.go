@@ -69,6 +69,7 @@ func listCommandGroups() []commandGroup {
 			{"verify", newVerifyCommand},
 			{"repair", newRepairCommand},
 			{"maintain", newMaintainCommand},
+			{"gc", newGCCommand},
 			{"metrics", newMetricsCommand},
 		}},
 	}

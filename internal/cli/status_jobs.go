@@ -41,6 +41,8 @@ func (a *app) printJobs(report jobsReport) {
 		subject, lastSuccess := "The import of "+job.Directory, "it has never succeeded"
 		if job.Branch != "" {
 			subject = "The export of " + job.Branch + " to " + job.Directory
+		} else if job.Kind == "gc" {
+			subject = "The garbage collection for max-size"
 		}
 		if job.LastSuccessAge != nil {
 			lastSuccess = "it last succeeded " + (time.Duration(*job.LastSuccessAge) * time.Second).String() + " ago"

@@ -119,7 +119,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	if w.service.Config, err = labservice.ReadConfig(w.repository.Directory()); err != nil {
 		return err
 	}
-	if len(w.service.Config.Imports)+len(w.service.Config.Exports) > 0 {
+	if w.service.Config.HasJobs() {
 		limitServiceMemory()
 	}
 	w.logger.Info("started", "directory", w.repository.Directory(), "interval_seconds", w.interval.Seconds())

@@ -1,4 +1,4 @@
-// Package labservice runs the imports and exports of .bkv/watch.toml for `sync --watch`, and stores their state for `status`.
+// Package labservice runs the imports, exports and collections of .bkv/watch.toml for `sync --watch`, and stores their state for `status`.
 //
 // Each job repeats independently of the others and of the syncs, so an outage delays no import. An import commits in the
 // same durable step, and the watcher saves that commit like any other.
@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/docker/go-units"
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -27,11 +28,16 @@ const defaultMinAge = 5 * time.Second
 
 // Config is the content of watch.toml.
 type Config struct {
-	// MaxSize is accepted, and has no effect yet.
+	// MaxSize is the flag of `bkv gc`, as a number or a string.
 	MaxSize any            `toml:"max-size"`
 	Imports []ImportConfig `toml:"import"`
 	Exports []ExportConfig `toml:"export"`
+
+	maxSize int64
 }
+
+// HasJobs reports whether c gives the watcher anything to do beside its syncs.
+func (c Config) HasJobs() bool { return len(c.Imports)+len(c.Exports) > 0 || c.maxSize > 0 }
 
 // ImportConfig is one [[import]] table. Its fields are the flags of `bkv import`.
 type ImportConfig struct {
@@ -88,6 +94,11 @@ func parseConfig(data []byte, repositoryDirectory string) (config Config, _ erro
 		return config, fmt.Errorf("line %d: %w", line, err)
 	} else if err != nil {
 		return config, err
+	}
+	if config.MaxSize != nil {
+		if config.maxSize, err = units.RAMInBytes(fmt.Sprint(config.MaxSize)); err != nil || config.maxSize <= 0 {
+			return config, fmt.Errorf(`max-size is %v; expected a positive size such as "2G"`, config.MaxSize)
+		}
 	}
 	isExported := map[string]bool{}
 	for index := range config.Imports {

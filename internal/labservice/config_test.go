@@ -32,6 +32,7 @@ func TestConfigAsEditorsSaveIt(t *testing.T) {
 func TestMistakeInConfigIsNamed(t *testing.T) {
 	const anImport, anExport = "[[import]]\ndirectory = 'a'\n", "[[export]]\ndirectory = 'a'\nbranch = 'b'\n"
 	for text, expected := range map[string]string{
+		"max-size = 'a lot'":                           "expected a positive size",
 		"[[import]]":                                   "[[import]] 1: directory is required",
 		anImport + "min_age = '1s'":                    `line 3: unknown setting "import.min_age"`,
 		anImport + "min-age = 10":                      "line 3: ",

@@ -37,9 +37,6 @@ type Service struct {
 
 // Run repeats each job until ctx is done. A failure is logged and stored, and the job is retried.
 func (s *Service) Run(ctx context.Context) {
-	if s.Config.MaxSize != nil {
-		s.Logger.Warn("warning", "detail", "max-size of watch.toml has no effect in this release")
-	}
 	states := &stateFile{path: getStatePath(s.Repository.Directory()), jobs: s.Config.ReadStates(s.Repository.Directory())}
 	var jobs sync.WaitGroup
 	for index, config := range s.Config.Imports {
@@ -49,6 +46,10 @@ func (s *Service) Run(ctx context.Context) {
 	for index, config := range s.Config.Exports {
 		job := &exportJob{Service: s, config: config}
 		jobs.Go(func() { s.repeatJob(ctx, states, len(s.Config.Imports)+index, job.exportFiles) })
+	}
+	if s.Config.maxSize > 0 {
+		job := &gcJob{Service: s}
+		jobs.Go(func() { s.repeatJob(ctx, states, len(s.Config.Imports)+len(s.Config.Exports), job.limitSize) })
 	}
 	jobs.Wait()
 }
@@ -178,4 +179,33 @@ func (j *exportJob) exportCommit(ctx context.Context, commit bkv.Hash) error {
 		j.recheckTime = time.Now().Add(recheckFactor * time.Since(startTime))
 	}
 	return nil
+}
+
+type gcJob struct {
+	*Service
+	// lastErr is the failure of the last collection, which is not repeated before retryTime.
+	lastErr   error
+	retryTime time.Time
+}
+
+// limitSize collects once the clone exceeds seven eighths of max-size, which leaves room for the imports meanwhile. It frees another
+// quarter, since each collection reads the whole history.
+func (j *gcJob) limitSize(ctx context.Context) runResult {
+	maxSize, startTime := j.Config.maxSize, time.Now()
+	if j.Repository.MeasureSize() <= maxSize-maxSize/8 {
+		j.lastErr = nil
+	} else if startTime.After(j.retryTime) {
+		result, err := j.Repository.CollectGarbage(ctx, bkv.GCOptions{MaxSize: maxSize - 3*maxSize/8})
+		if result.FreedBytes > 0 {
+			j.Logger.Info("collected", "freed_bytes", result.FreedBytes, "size", result.Size, "unreachable_count", result.UnreachableCount,
+				"evicted_count", result.EvictedCount, "duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
+		}
+		if j.lastErr = err; err == nil && result.Size > maxSize {
+			j.lastErr = errors.New("the clone exceeds max-size, and its unsaved data, commits and current lists of keys cannot be freed")
+		}
+		if err != nil || result.Size > maxSize-maxSize/8 { // a repetition at once would free no more
+			j.retryTime = time.Now().Add(pauseFactor * min(time.Since(startTime), j.Interval))
+		}
+	}
+	return runResult{err: j.lastErr, delay: min(minScanDelay, j.Interval)}
 }

@@ -20,7 +20,7 @@ const (
 
 // JobName identifies a job of a Config.
 type JobName struct {
-	// Kind is "import" or "export".
+	// Kind is "import", "export" or "gc".
 	Kind      string `json:"kind"`
 	Directory string `json:"directory"`
 	Prefix    string `json:"prefix"`
@@ -62,13 +62,16 @@ func getStatePath(repositoryDirectory string) string {
 	return getStorePath(repositoryDirectory, "watch-state.json")
 }
 
-// ReadStates returns the stored state of each job of c: first the imports, and then the exports. A job that has none is stale.
+// ReadStates returns the stored state of each job of c: the imports, the exports, and then the collection. A job that has none is stale.
 func (c Config) ReadStates(repositoryDirectory string) (jobs []JobState) {
 	for _, job := range c.Imports {
 		jobs = append(jobs, JobState{JobName: JobName{"import", job.Directory, job.Prefix, ""}})
 	}
 	for _, job := range c.Exports {
 		jobs = append(jobs, JobState{JobName: JobName{"export", job.Directory, job.Prefix, job.Branch}})
+	}
+	if c.maxSize > 0 {
+		jobs = append(jobs, JobState{JobName: JobName{Kind: "gc", Directory: getStorePath(repositoryDirectory, "")}})
 	}
 	var stored []JobState
 	if data, err := os.ReadFile(getStatePath(repositoryDirectory)); err != nil || json.Unmarshal(data, &stored) != nil {

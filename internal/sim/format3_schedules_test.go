@@ -44,6 +44,7 @@ func listFormat3Schedules() []scheduleKind {
 		{firstFormat3LastCopySeed, format3Faults{losesData: true}.wrapScript(runLastCopySchedule),
 			[]string{"fault: lost end of the record", "fault: objects lost on every server"}, quickSeedCount},
 		{firstFormat3CorruptRecordSeed, format3Faults{losesData: true}.wrapScript(runCorruptRecordSchedule), []string{"fault: corrupt record on every server"}, 1},
+		{firstGCSeed, func(w *world) { format3Faults{losesData: w.drawBool(0.6)}.wrapScript(runGCSchedule)(w) }, gcCoverage, quickSeedCount},
 	}
 }
 

@@ -19,6 +19,7 @@ type transaction struct {
 	conditions  []func(State) error // also checked against that state
 	skipSync    bool
 	replacement *runReplacement
+	retired     []packLength // these packs are deleted after the commit
 }
 
 // unsyncedLogFactor multiplies limits.logSize for unsynced edits, whose callers cannot afford the
@@ -57,7 +58,7 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 		}
 		t.entries, t.skipSync = bucket.Sort(getRunLayout(), t.entries), false
 	}
-	if t.isEmpty() && current.isDurable() {
+	if t.packs = append(t.packs, t.retired...); t.isEmpty() && current.isDurable() {
 		return false, nil
 	}
 
@@ -72,7 +73,7 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 	if err := current.state.checkExpectedHashes(t.refUpdates); err != nil {
 		return false, err
 	}
-	for _, checkState := range t.conditions {
+	for _, checkState := range append(t.conditions, s.pins.checkState) {
 		if err := checkState(current.state); err != nil {
 			return false, err
 		}
@@ -97,7 +98,7 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 	}
 
 	// The frozen entries are dropped only once the manifest serves them.
-	if len(t.entries) > 0 || rewritten {
+	if len(t.entries) > 0 || len(t.retired) > 0 || rewritten {
 		if _, err := s.revalidateManifest(); errors.Is(err, ErrReplaced) {
 			return false, err
 		} else if err != nil {
@@ -110,7 +111,7 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 }
 
 func (t *transaction) isEmpty() bool {
-	return len(t.entries) == 0 && len(t.pairs) == 0 && t.replacement == nil
+	return len(t.entries) == 0 && len(t.pairs) == 0 && len(t.retired) == 0 && t.replacement == nil
 }
 
 // encodeAppendableFrame returns the frame of t, or nil if t requires a new manifest.
@@ -154,7 +155,7 @@ func (s *Store) rewriteManifest(current *manifest, t *transaction) error {
 	if recent := s.listRecentEntries(current); len(recent)+len(t.entries) > 0 {
 		sources := []bucket.Source{bucket.NewSource(t.entries), bucket.NewSource(recent)}
 		path := s.getNumberedPath(indexDirectory, next.nextRunNumber)
-		entryCount, err := s.writeRun(context.Background(), path, sources, int64((len(recent)+len(t.entries))/entrySize))
+		entryCount, err := s.writeRun(context.Background(), path, sources, int64((len(recent)+len(t.entries))/entrySize), nil)
 		if err != nil {
 			return err
 		}

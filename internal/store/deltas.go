@@ -32,7 +32,7 @@ func (s *Store) ReadDelta(hash object.Hash) []byte {
 			return nil
 		}
 	}
-	record, _ := s.appendRecordAt(nil, key, stored, isPending)
+	record, _ := s.appendMovableRecord(nil, key, stored, isPending)
 	return record
 }
 

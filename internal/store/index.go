@@ -162,11 +162,15 @@ func mergeNewestEntries(ctx context.Context, sources []bucket.Source, visit func
 	return vfs.AccessMapping(func() error { return bucket.Merge(getRunLayout(), sources, visitFirst) })
 }
 
-// writeRun merges sources, newest first, into a synced run file.
-func (s *Store) writeRun(ctx context.Context, path string, sources []bucket.Source, expectedCount int64) (entryCount int64, err error) {
+// writeRun merges sources, newest first, into a synced run file. isOmitted may be nil.
+func (s *Store) writeRun(ctx context.Context, path string, sources []bucket.Source, expectedCount int64,
+	isOmitted func(object.Hash) bool) (entryCount int64, err error) {
 	err = vfs.CreateFile(s.fsys, path, true, func(file vfs.File) error {
 		writer := bucket.NewWriter(io.NewOffsetWriter(&writebackFile{File: file}, 0), getRunLayout(), int(expectedCount))
 		err := mergeNewestEntries(ctx, sources, func(entry []byte) error {
+			if isOmitted != nil && isOmitted(object.Hash(entry)) {
+				return nil
+			}
 			entryCount++
 			return writer.Add(entry)
 		})

@@ -129,6 +129,7 @@ func (s *Store) replayNewEdits() *manifest {
 		return nil
 	}
 	s.replaceManifest(&next, newEntries)
+	s.closeRetiredPacks(&next)
 	return &next
 }
 
@@ -176,6 +177,7 @@ func (s *Store) reloadManifest() (*manifest, error) {
 		return nil, newManifestError(s.getPath(manifestName), "was truncated")
 	}
 	s.replaceManifest(next, nil).close(next)
+	s.closeRetiredPacks(next)
 	return next, nil
 }
 

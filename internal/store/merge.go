@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/bucket"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
@@ -70,24 +71,29 @@ func (s *Store) mergeRuns(ctx context.Context, descriptors []runDescriptor) erro
 		_ = s.fsys.Remove(s.getMergeOutputPath()) // It exists only after an interrupted merge.
 		return nil
 	}
-	runs, err := s.openRuns(descriptors, nil)
+	entryCount, err := s.writeMergeOutput(ctx, descriptors, nil)
 	if err != nil {
 		return err
+	}
+	return s.commit(transaction{replacement: &runReplacement{descriptors, entryCount}})
+}
+
+// writeMergeOutput is writeRun for the described runs.
+func (s *Store) writeMergeOutput(ctx context.Context, descriptors []runDescriptor, isOmitted func(object.Hash) bool) (entryCount int64, _ error) {
+	runs, err := s.openRuns(descriptors, nil)
+	if err != nil {
+		return 0, err
 	}
 	defer closeRuns(runs, nil)
 	var sources []bucket.Source
 	var expectedCount int64
 	for _, run := range runs {
 		if run.isDamaged() {
-			return run.openError
+			return 0, run.openError
 		}
 		sources, expectedCount = append(sources, run.reader.NewSource()), expectedCount+run.entryCount
 	}
-	entryCount, err := s.writeRun(ctx, s.getMergeOutputPath(), sources, expectedCount)
-	if err != nil {
-		return err
-	}
-	return s.commit(transaction{replacement: &runReplacement{descriptors, entryCount}})
+	return s.writeRun(ctx, s.getMergeOutputPath(), sources, expectedCount, isOmitted)
 }
 
 func (s *Store) getMergeOutputPath() string {
@@ -96,6 +102,9 @@ func (s *Store) getMergeOutputPath() string {
 
 // applyReplacement is called with manifestLock held.
 func (s *Store) applyReplacement(next *snapshot, replacement *runReplacement) error {
+	if len(replacement.removed) == 0 {
+		return nil
+	}
 	start := slices.Index(next.runs, replacement.removed[0])
 	end := start + len(replacement.removed)
 	if start < 0 || end > len(next.runs) || !slices.Equal(next.runs[start:end], replacement.removed) {

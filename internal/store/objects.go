@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -140,7 +141,21 @@ func (s *Store) AppendRecord(buffer []byte, hash object.Hash) ([]byte, error) {
 	if err != nil {
 		return buffer, err
 	}
-	return s.appendRecordAt(buffer, hash, stored, isPending)
+	return s.appendMovableRecord(buffer, hash, stored, isPending)
+}
+
+// appendMovableRecord is appendRecordAt, and follows a record that a collection has moved or removed since stored was read.
+func (s *Store) appendMovableRecord(buffer []byte, hash object.Hash, stored location, isPending bool) ([]byte, error) {
+	for {
+		extended, err := s.appendRecordAt(buffer, hash, stored, isPending)
+		if err == nil || !s.isRetired(stored.pack) {
+			return extended, err
+		}
+		previous, readErr := stored, err
+		if stored, isPending, err = s.requireLocation(hash); err != nil || stored == previous {
+			return buffer, cmp.Or(err, readErr)
+		}
+	}
 }
 
 func (s *Store) requireLocation(hash object.Hash) (stored location, isPending bool, err error) {

@@ -25,7 +25,7 @@ func (s *Store) GetCommittedSize() (size int64, err error) {
 		return 0, errClosed
 	}
 	for _, length := range s.manifest.packLengths {
-		size += length
+		size += length % retiredLength
 	}
 	return size, nil
 }

@@ -66,6 +66,7 @@ type Store struct {
 	// lossError, if it is set, says why unflushed objects may be lost.
 	lossError   atomic.Pointer[error]
 	pending     pendingIndex
+	pins        pinSet
 	writer      packWriter
 	packReaders sync.Map // pack number (uint32) to vfs.File
 

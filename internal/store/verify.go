@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -9,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/bucket"
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/vfs"
@@ -59,10 +59,10 @@ func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 		for entry := range slices.Chunk(entries, entrySize) {
 			hash, stored := object.Hash(entry), decodeLocation(entry)
 			var err error
-			if record, err = s.appendRecordAt(record[:0], hash, stored, false); err == nil {
+			if record, err = s.appendMovableRecord(record[:0], hash, stored, false); err == nil {
 				_, _, err = pack.VerifyRecord(record, hash)
 			}
-			if err != nil {
+			if err != nil && !errors.Is(err, object.ErrMissing) { // a collection has removed a missing object
 				reportMutex.Lock()
 				report.addProblem(Problem{hash, s.getNumberedPath(packDirectory, stored.pack), err})
 				reportMutex.Unlock()
@@ -78,7 +78,7 @@ func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 		workers.Go(func() error { verifyEntries(entries); return nil })
 		batch, recordBytes = nil, 0
 	}
-	err = visitObjectEntries(ctx, sources, func(entry []byte) error {
+	err = mergeNewestEntries(ctx, sources, skipDeltas(func(entry []byte) error {
 		report.ObjectCount++
 		batch = append(batch, entry...)
 		recordBytes += int64(decodeLocation(entry).length)
@@ -86,7 +86,7 @@ func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 			startBatch()
 		}
 		return nil
-	})
+	}))
 	startBatch()
 	_ = workers.Wait() // The workers return no error.
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return a.Hash.Compare(b.Hash) })
@@ -126,24 +126,15 @@ func (s *Store) listIntactSources(current *manifest) (sources []bucket.Source, d
 
 // WalkHashes calls visit for the hash of every flushed object, in ascending order.
 func (s *Store) WalkHashes(ctx context.Context, visit func(object.Hash) error) error {
-	current, err := s.loadManifest(nil)
-	if err != nil {
-		return err
-	}
-	defer current.close(nil)
-	sources, damagedRuns := s.listIntactSources(current)
-	if len(damagedRuns) > 0 {
-		return failure.Errorf(failure.ErrCorrupt, "list objects: %w", damagedRuns[0].openError)
-	}
-	return visitObjectEntries(ctx, sources, func(entry []byte) error { return visit(object.Hash(entry)) })
+	return s.visitEntries(ctx, skipDeltas(func(entry []byte) error { return visit(object.Hash(entry)) }))
 }
 
-// visitObjectEntries is mergeNewestEntries without the entries of delta records.
-func visitObjectEntries(ctx context.Context, sources []bucket.Source, visit func(entry []byte) error) error {
-	return mergeNewestEntries(ctx, sources, func(entry []byte) error {
+// skipDeltas returns visit without the entries of delta records.
+func skipDeltas(visit func(entry []byte) error) func(entry []byte) error {
+	return func(entry []byte) error {
 		if isDeltaKey(object.Hash(entry)) {
 			return nil
 		}
 		return visit(entry)
-	})
+	}
 }

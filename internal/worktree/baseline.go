@@ -26,7 +26,8 @@ const (
 // baselineEdit changes the record of exported and imported versions.
 type baselineEdit func(*baseline.Index) error
 
-func (w *Worktree) readBaselineRoot() (Hash, error) {
+// ReadBaselineRoot returns the root of the baseline.Index.
+func (w *Worktree) ReadBaselineRoot() (Hash, error) {
 	state, err := w.Store.GetState()
 	return getBaselineRoot(state), err
 }
@@ -39,9 +40,9 @@ func getBaselineRoot(state store.State) Hash {
 
 // readBaselineIndex identifies the store by the directory of its packs, since a backup may be restored into an emptied .bkv.
 func (w *Worktree) readBaselineIndex() (*baseline.Index, error) {
-	root, err := w.readBaselineRoot()
+	root, err := w.ReadBaselineRoot()
 	return &baseline.Index{
-		Objects: w.Store, Root: root, Locks: w.Store, ReadStoredRoot: w.readBaselineRoot,
+		Objects: w.Store, Root: root, Locks: w.Store, ReadStoredRoot: w.ReadBaselineRoot,
 		StoreID: filetree.GetDirectoryID(w.Store.GetPackDirectory()),
 	}, err
 }
@@ -116,7 +117,7 @@ func explainCorruptBaseline(err error) error {
 // editExistingBaseline adds edit to b, unless the repository has no record yet. A corrupt
 // record does not fail the batch; the next import or export reports it.
 func (b *Batch) editExistingBaseline(edit baselineEdit) {
-	if root, err := b.worktree.readBaselineRoot(); err == nil && root == tree.EmptyRoot {
+	if root, err := b.worktree.ReadBaselineRoot(); err == nil && root == tree.EmptyRoot {
 		return
 	}
 	b.baselineEdits = append(b.baselineEdits, func(index *baseline.Index) error {

@@ -41,6 +41,11 @@ type Batch struct {
 
 // Update implements the method of package bkv that has the same name.
 func (w *Worktree) Update(ctx context.Context, fill func(*Batch) error) error {
+	unpin, err := w.Store.PinObjects(ctx)
+	if err != nil {
+		return err
+	}
+	defer unpin()
 	batch := &Batch{worktree: w}
 	batch.sorter = batch.newSorter()
 	defer func() {

@@ -130,6 +130,11 @@ func (w *Worktree) ExportDirectory(ctx context.Context, s *repo.Snapshot, direct
 	if err != nil {
 		return ExportResult{}, err
 	}
+	unpin, err := w.Store.PinObjects(ctx) // for the trees of its record
+	if err != nil {
+		return ExportResult{}, err
+	}
+	defer unpin()
 	destination, err := filetree.OpenDestination(directory)
 	if err != nil {
 		return ExportResult{}, err

@@ -108,24 +108,20 @@ func (w *Worktree) runImport(ctx context.Context, options ImportOptions,
 	if err := options.validate(); err != nil {
 		return ImportResult{}, err
 	}
-	head, err := w.ReadHead(ctx)
-	if err != nil {
-		return ImportResult{}, err
-	}
-	i := &importer{
-		options: options,
-		target: staging.Target{
+	i := &importer{options: options, skippedCounts: map[filetree.SkipCause]int64{}}
+	err := w.Update(ctx, func(batch *Batch) error {
+		head, err := w.ReadHead(ctx) // its objects stay from now on
+		if err != nil {
+			return err
+		}
+		i.batch, i.target = batch, staging.Target{
 			Objects:        w.Objects,
 			Root:           head.StagedTree,
 			IsLazy:         w.Objects.IsLazy(),
 			Losses:         w.Graph.GetLosses(),
 			HasLocalObject: w.Store.Has,
 			StoreDirectory: repo.GetStoreDirectory(w.Directory),
-		},
-		skippedCounts: map[filetree.SkipCause]int64{},
-	}
-	err = w.Update(ctx, func(batch *Batch) error {
-		i.batch = batch
+		}
 		return readInput(i)
 	})
 	if err != nil {

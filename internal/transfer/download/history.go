@@ -2,6 +2,7 @@ package download
 
 import (
 	"context"
+	"iter"
 	"errors"
 	"maps"
 	"slices"
@@ -169,11 +170,17 @@ const readBackCount = 512
 
 // ListUnreadable returns those of hashes that m alone cannot return and decode, from slices that its accepted moves reach. heads are
 // moves that the current operation has read on m. The seen ones are added. It belongs into a step on m.
-func ListUnreadable(ctx context.Context, session *replica.Session, m *replica.Member, heads []Target, hashes []object.Hash) (unreadable []object.Hash, _ error) {
+func ListUnreadable(ctx context.Context, session *replica.Session, m *replica.Member, heads []Target, hashes []object.Hash) ([]object.Hash, error) {
+	return ListUnreadableInBatches(ctx, session, m, heads, slices.Chunk(hashes, readBackCount))
+}
+
+// ListUnreadableInBatches is ListUnreadable, and holds the objects of one of batches at a time.
+func ListUnreadableInBatches(ctx context.Context, session *replica.Session, m *replica.Member, heads []Target,
+	batches iter.Seq[[]object.Hash]) (unreadable []object.Hash, _ error) {
 	d := NewDownloader(session, nil, Options{
 		Members: []*replica.Member{m}, Heads: append(slices.Clone(heads), ListEvidence(m)...), IsOperation: true, IsStrict: true,
 	})
-	for batch := range slices.Chunk(hashes, readBackCount) {
+	for batch := range batches {
 		overlay := objectcache.NewOverlay(nil)
 		d.Cache = overlay
 		err := d.Prefetch(ctx, batch)
