@@ -48,7 +48,7 @@ func TestWatcherSavesFilesAndFollowsApprovals(t *testing.T) {
 bkv -C admin put calibration/gain 9.80; bkv -C admin commit -m unapproved; bkv -C admin push origin main main~1:approved`)
 	shell.waitForOutput(listSavedFiles, `{"key":"lab/17/a.csv","value":"1\n"}`+"\n"+`{"key":"lab/17/run.log","value":"1\n2\n"}`+"\n")
 	shell.waitForOutput("cat instrument/*", "1.07own\n")
-	shell.waitForOutput("bkv -C lab status | tail -4 | sed 's,/.*/,,'", "1 staged change:\n  added    draft\nThe import of runs is up to date\nThe export of approved to instrument is up to date\n")
+	shell.waitForOutput("bkv -C lab status | tail -5 | sed 's,/.*/,,'", "1 staged change:\n  added    draft\nThe import of runs is up to date\nThe export of approved to instrument is up to date\nThe garbage collection for max-size is up to date\n")
 	shell.runScript("rm instrument/gain")
 	shell.waitForOutput("cat instrument/gain", "1.07")
 	shell.waitForOutput("mv first first-off; mv second second-off; BKV_RETRY_TIMEOUT=10ms bkv -C lab get lab/18/result --at origin/approved || echo not downloaded", "not downloaded\n")
@@ -58,7 +58,7 @@ func TestStatusShowsFailingAndStaleJobs(t *testing.T) {
 	t.Parallel()
 	shell := newLabShell(t, `min-age = "0s"`)
 	const printHealth = `bkv -C lab status --json | grep -o '"watch_healthy":[a-z]*\|"stale":true\|"error":"skipped [^ ]*' | tr '\n' ' '`
-	shell.waitForOutput(printHealth, `"watch_healthy":false "stale":true "stale":true `)
+	shell.waitForOutput(printHealth, `"watch_healthy":false "stale":true "stale":true "stale":true `)
 	watcher := shell.startWatchProcess("lab", 200*time.Millisecond)
 	shell.waitForOutput(printHealth, `"watch_healthy":true `)
 	shell.runScript("bkv -C lab put lab/17/a staged; echo 1 > runs/a; echo edited > instrument/gain")
@@ -68,7 +68,7 @@ func TestStatusShowsFailingAndStaleJobs(t *testing.T) {
 	if err := watcher.command.Process.Kill(); err != nil {
 		t.Fatal(err)
 	}
-	shell.waitForOutput(printHealth, `"watch_healthy":false "stale":true "stale":true `)
+	shell.waitForOutput(printHealth, `"watch_healthy":false "stale":true "stale":true "stale":true `)
 	shell.waitForOutput(`echo 'typo = 1' >> lab/.bkv/watch.toml; bkv -C lab sync --watch; echo $?; bkv -C lab status | grep -c 'unknown setting'`, "2\n1\n")
 }
 
