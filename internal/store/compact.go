@@ -45,7 +45,9 @@ func (s *Store) CompactPacks(ctx context.Context, maxSize int64) error {
 		return err
 	}
 	current := s.getManifest()
-	getUsedPart := func(number uint32) float64 { return float64(usedSizes[number]) / float64(current.getPackLength(number)) }
+	getUsedPart := func(number uint32) float64 {
+		return float64(usedSizes[number]) / float64(current.getPackLength(number))
+	}
 	var numbers []uint32
 	for number := range unlocks {
 		if usedSizes[number] < current.getPackLength(number) {
@@ -121,7 +123,9 @@ func (s *Store) retirePack(ctx context.Context, number uint32) error {
 	}); err != nil {
 		return err
 	}
-	slices.SortFunc(entries, func(a, b [entrySize]byte) int { return cmp.Compare(decodeLocation(a[:]).offset, decodeLocation(b[:]).offset) })
+	slices.SortFunc(entries, func(a, b [entrySize]byte) int {
+		return cmp.Compare(decodeLocation(a[:]).offset, decodeLocation(b[:]).offset)
+	})
 	var record []byte
 	// The first pass copies nothing, so that a pack with a corrupt record is not stored twice.
 	for _, isCopying := range []bool{false, true} {

@@ -2,8 +2,8 @@ package download
 
 import (
 	"context"
-	"iter"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 
