@@ -1,10 +1,9 @@
 package heal
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io/fs"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -25,6 +25,9 @@ const (
 	maxRecordGroupSize = 128 << 10
 	maxListedLostCount = 1 << 14
 )
+
+// errHashRejected tells a rejected request for a slice from the rejections that read-only credentials cause, which a step ignores.
+var errHashRejected = errors.New("the scrub cannot continue")
 
 // hashPass is the stored position of a pass that hashes every slice which the moves on one server reach. The scrub and repair share it.
 type hashPass struct {
@@ -69,8 +72,12 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 			err = named.queueMoves(ctx, records)
 		}
 	}
-	if err == nil && t.request.Mode == backend.RepairFull && !isStale(m) {
-		err = checkEveryWitness(ctx, m)
+	if isAtStart := progress.Ref == (commitlog.RefID{}) && progress.Sequence > 0; err == nil && !isStale(m) {
+		if t.request.Mode == backend.RepairFull {
+			err = checkEveryWitness(ctx, m, math.MaxInt64, m.CheckPosition)
+		} else if isAtStart {
+			err = t.scrubEarlierEntries(ctx, m)
+		}
 	}
 	byteCount := int64(len(refs)) * listedFileSize
 	for continues, batchSize := true, int64(minHashBatchSize); err == nil && continues && progress.IsHashing; batchSize = min(2*batchSize, maxHashBatchSize) {
@@ -89,7 +96,9 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 		}
 		batch := slices.Compact(slices.SortedFunc(slices.Values(progress.Pending[start:]), catchup.CompareLocations))
 		headers, visitErr := visit(ctx, batch)
-		if visitErr != nil {
+		if errors.Is(visitErr, transport.ErrRejected) {
+			return fmt.Errorf("%w: %w", errHashRejected, visitErr)
+		} else if visitErr != nil {
 			return visitErr
 		}
 		var links []slice.Link
@@ -171,26 +180,4 @@ func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, absent *cat
 		p.Ref, p.Sequence = refs[end], math.MaxInt64
 	}
 	return err
-}
-
-// checkEveryWitness reports a loss unless m has the position of each recent witness in its own file, also of those that a later one
-// of the same ref follows. The author of such a push would otherwise take m out of service after the repair.
-func checkEveryWitness(ctx context.Context, m *replica.Member) error {
-	const maxReadSize = 1 << 20
-	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	extent, err := m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-maxReadSize), maxReadSize)
-	var witnesses []commitlog.Witness
-	for _, witness := range commitlog.IterateWitnesses(extent.Data) {
-		if witness.Epochs[m.GetIndex()] == m.GetMembership().Epoch {
-			witnesses = append(witnesses, witness)
-		}
-	}
-	return cmp.Or(err, replica.RunParallel(ctx, witnesses, func(ctx context.Context, witness commitlog.Witness) error {
-		return m.CheckPosition(ctx, witness.Ref, witness.Positions[m.GetIndex()])
-	}))
 }

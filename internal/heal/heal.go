@@ -38,8 +38,8 @@ type Healer struct {
 	// copiers, by their target, keep the plan of one step for the next. They belong to the snapshot with snapshotID.
 	copiers    map[*replica.Member]*catchup.Copier
 	snapshotID codec.ID
-	// hasDiscardedHeads is set from the move of a ref backwards until the next epochs.
-	hasDiscardedHeads bool
+	// needsNewEpochs is set from the move of a ref backwards, or from the finding of a lost earlier entry, until the next epochs.
+	needsNewEpochs bool
 	// cleanupTime is when a full disk last made heal remove temporary files.
 	cleanupTime time.Time
 }

@@ -69,7 +69,7 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 		} else if isInPlace && hadIntactMember && !t.isRestoredInPlace && request.Mode == backend.RepairFull && t.IsEveryServerUsable() {
 			return replica.ErrChanged // Only one member has shown its loss, and the other has kept its epoch.
 		}
-		if err := t.announceDiscardedHeads(ctx); err != nil {
+		if err := t.startNeededEpochs(ctx); err != nil {
 			return err
 		}
 		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {

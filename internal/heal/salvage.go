@@ -319,7 +319,7 @@ func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.
 		move.Generation = commit.Generation
 	}
 	if ref.isMovedBack {
-		move.Author, s.hasDiscardedHeads = backend.LossAuthor, true
+		move.Author, s.needsNewEpochs = backend.LossAuthor, true
 		m.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", ref.name, last.Head, ref.head)
 	}
 	if move.Slice, err = s.writeSlice(ctx, m, links, nil); err != nil {
@@ -359,10 +359,10 @@ func (t *task) salvageHeads(ctx context.Context, m *replica.Member, heads []back
 	return incomplete, cmp.Or(err, writeDerivedFile(ctx, m, requestedHeadsFileName, sliceutil.RemoveDuplicates(append(requested, incomplete...))))
 }
 
-// announceDiscardedHeads starts new epochs after a ref has moved back. Each clone then compares all of its heads, and pushes back a
+// startNeededEpochs starts new epochs if needsNewEpochs is set. Each clone then compares all of its heads, and pushes back a
 // discarded one whose objects it has. No push is missing from the records, so the snapshot gets no loss.
-func (t *task) announceDiscardedHeads(ctx context.Context) error {
-	if !t.hasDiscardedHeads || !t.IsEveryServerUsable() {
+func (t *task) startNeededEpochs(ctx context.Context) error {
+	if !t.needsNewEpochs || !t.IsEveryServerUsable() {
 		return nil
 	}
 	err := t.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
@@ -371,6 +371,6 @@ func (t *task) announceDiscardedHeads(ctx context.Context) error {
 		}
 		return nil
 	})
-	t.hasDiscardedHeads = err != nil
+	t.needsNewEpochs = err != nil
 	return err
 }

@@ -196,7 +196,7 @@ func (h *Healer) RunStep(ctx context.Context, step backend.Step) (hasMore bool, 
 		return t.runStep(ctx, step)
 	})
 	isRejected := slices.ContainsFunc(t.Members, func(m *replica.Member) bool {
-		return errors.Is(m.GetError(), transport.ErrRejected) && m.GetIndex() >= 0
+		return errors.Is(m.GetError(), transport.ErrRejected) && !errors.Is(m.GetError(), errHashRejected) && m.GetIndex() >= 0
 	})
 	if (isRejected || isDeferred(err)) && ctx.Err() == nil {
 		return t.hasMore.Load(), nil
@@ -262,7 +262,10 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 		err = t.raiseCollectionCount(ctx)
 		t.hasVoidedEvidence = err != nil
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return t.startNeededEpochs(ctx)
 }
 
 // replication is the file on the first server with the refs that may differ: those with notes after Cursors, and Blocked.
@@ -335,6 +338,8 @@ type sweepTimes struct {
 	LocksServerTime time.Time
 	// WitnessCount is the number of saved pushes at the last step.
 	WitnessCount int64
+	// RecordCount is the result of sweepNotes.
+	RecordCount int
 }
 
 const sweepsFileName = "sweeps"
@@ -363,11 +368,11 @@ func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete, mayWai
 	}
 	if err == nil && now.Sub(previous.Notes).Abs() >= previous.NotesPause {
 		count, err = t.sweepNotes(ctx, m)
-		next.Notes, next.NotesPause = now, getPause()
+		next.Notes, next.NotesPause, next.RecordCount = now, getPause(), count
 	}
 	isFull := false
 	if err == nil && next != previous {
-		err = m.RestoreReserve(ctx)
+		err = m.RestoreReserveForRecords(ctx, next.RecordCount)
 		if isFull = errors.Is(err, transport.ErrNoSpace); err == nil || isFull {
 			err = errors.Join(m.RestoreFormat(ctx), writeDerivedFile(ctx, m, sweepsFileName, next))
 		}

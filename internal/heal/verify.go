@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
@@ -30,7 +31,9 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 	defer h.session.ForbidFlags()()
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) (err error) {
 		result = backend.VerifyResult{}
-		if err = t.runOn(ctx, t.ListUsable(), checkWitnesses); isFatal(ctx, err) {
+		if err = t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+			return t.verifyMetadata(ctx, m, request.IsQuick)
+		}); isFatal(ctx, err) {
 			return err
 		} else if request.IsQuick {
 			result.Comparison, err = t.compareQuickly(ctx)
@@ -55,9 +58,23 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 		err = fmt.Errorf("%w, %d in all; `bkv repair` in a clone that has those objects restores them", ErrOnlyAcceptedLosses, count)
 	}
 	if len(t.Members) == 1 && errors.Is(err, failure.ErrPartial) {
-		err = nil // The caller has named only this server.
+		err = t.CheckReadComplete()
 	}
 	return result, err
+}
+
+// verifyMetadata checks the format file of m, and that its records have the entries of the saved pushes.
+func (t *task) verifyMetadata(ctx context.Context, m *replica.Member, isQuick bool) error {
+	isIntact, err := m.HasIntactFormat(ctx)
+	if err != nil {
+		return err
+	} else if !isIntact {
+		t.addProblem(m, replica.FormatPath, object.Hash{}, "the file %q is corrupt or missing; run `bkv repair`", replica.FormatPath)
+	}
+	if err = checkWitnesses(ctx, m); err != nil || isQuick {
+		return err
+	}
+	return checkEveryWitness(ctx, m, math.MaxInt64, m.CheckPosition)
 }
 
 func (t *task) verifyObjects(ctx context.Context, request backend.VerifyRequest, result *backend.VerifyResult) error {

@@ -44,6 +44,9 @@ var storeDirectories = []string{
 // defaultReserveSize is room for a few thousand seals.
 const defaultReserveSize = 256 << 10
 
+// reservedRecordSize is twice the two fences that `remote gc` appends to a record. That leaves half of the reserve for other writes.
+const reservedRecordSize = 4 * (commitlog.WindowSize + commitlog.AnchorSize)
+
 func getRefDirectory(isTag bool) string {
 	if isTag {
 		return TagDirectory
@@ -87,6 +90,23 @@ func (m *Member) readFormat(ctx context.Context) ([]byte, error) {
 	return data, ignoreError(err, fs.ErrNotExist)
 }
 
+// HasIntactFormat reports whether the server has the format file of the snapshot's repository, or the one that a late request of its
+// upgrade has written. A reply can be corrupt too, so two must agree.
+func (m *Member) HasIntactFormat(ctx context.Context) (bool, error) {
+	var previous []byte
+	for readCount := 0; ; readCount++ {
+		data, err := m.readFormat(ctx)
+		var format formatFile
+		isIntact := slices.Equal(data, EncodeFormat(m.session.GetSnapshot().Repository)) || (json.Unmarshal(data, &format) == nil && format.IsUpgrading)
+		if err != nil || isIntact || (readCount > 0 && slices.Equal(data, previous)) || readCount == maxFormatReadCount {
+			return isIntact, err
+		}
+		previous = data
+	}
+}
+
+const maxFormatReadCount = 8
+
 // RestoreFormat writes the format file of the snapshot's repository, unless the server has exactly that.
 func (m *Member) RestoreFormat(ctx context.Context) error {
 	expected := EncodeFormat(m.session.GetSnapshot().Repository)
@@ -119,10 +139,17 @@ func (m *Member) RestoreLayout(ctx context.Context) error {
 }
 
 // RestoreReserve writes the reserve file if a full disk has used it up, or if its writer was interrupted.
-func (m *Member) RestoreReserve(ctx context.Context) error {
+func (m *Member) RestoreReserve(ctx context.Context) error { return m.RestoreReserveForRecords(ctx, 0) }
+
+// RestoreReserveForRecords is RestoreReserve with further room for what `remote gc` appends to each of recordCount records.
+func (m *Member) RestoreReserveForRecords(ctx context.Context, recordCount int) error {
 	reservePath, size := m.GetPath(ReservePath), m.session.Config.Environment.Sizes.Reserve
 	if size == 0 {
 		size = defaultReserveSize
+	}
+	// The reserve doubles, so that it is rarely written.
+	for size < reservedRecordSize*recordCount {
+		size *= 2
 	}
 	if info, err := m.Client.Stat(ctx, reservePath); ignoreError(err, fs.ErrNotExist) != nil || info.Size >= int64(size) {
 		return err

@@ -268,7 +268,50 @@ func (s *Session) CheckLosses(ctx context.Context) error {
 	if err := s.RunOn(ctx, s.ListReachable(), waitFor(func(check *lossCheck) *task { return check.read })); err != nil {
 		return err
 	}
-	return s.RunAll(ctx, waitFor(func(check *lossCheck) *task { return check.verification }))
+	return s.RunAll(ctx, func(ctx context.Context, m *Member) error {
+		if err := waitFor(func(check *lossCheck) *task { return check.verification })(ctx, m); err != nil {
+			return err
+		}
+		return m.checkEarlierEpoch(ctx)
+	})
+}
+
+// checkEarlierEpoch reports a loss if m lacks a push that the other member has saved in an earlier epoch, after the repair that has
+// ended that epoch on m. Both were then rolled back, and m has been restored from a later state, whose newer snapshot proves nothing.
+// It sends no request unless the snapshot of the other member lacks a return to service.
+func (m *Member) checkEarlierEpoch(ctx context.Context) error {
+	peer, losses, index := m.GetPeer(), m.session.GetSnapshot().Losses, m.GetIndex()
+	if peer == nil || peer.HasFailed() || peer.GetIndex() < 0 || index < 0 {
+		return nil
+	}
+	unlock := m.lock()
+	lossCount, isCounting, members := len(peer.snapshot.Losses), peer.hasCountingSnapshot(), peer.snapshot.Members
+	if unlock(); !isCounting || lossCount >= len(losses) || index >= len(members) {
+		return nil
+	}
+	var newest commitlog.Witness
+	var record Record
+	// The other member is out of service, so its failure is no error.
+	if peer.RunMonitored(ctx, func(ctx context.Context, peer *Member) error {
+		offset := max(0, peer.GetWitnessCount()*commitlog.WitnessSize-witnessSearchSize)
+		extent, err := peer.ReadExtent(ctx, peer.GetWitnessPath(), offset, 2*witnessSearchSize)
+		for _, witness := range commitlog.IterateWitnesses(extent.Data) {
+			if witness.Epochs[index] == members[index].Epoch {
+				newest = witness
+			}
+		}
+		if err == nil && !newest.Positions[index].IsZero() {
+			record, err = peer.ReadRecord(ctx, newest.Ref)
+		}
+		return err
+	}) != nil || record.GetMove().Order <= losses[lossCount].Order {
+		return context.Cause(ctx)
+	}
+	hasPosition, err := m.hasPosition(ctx, m.GetRecordPath(newest.Ref), newest.Positions[index])
+	if err == nil && !hasPosition {
+		err = m.ReportLoss(commitlog.StaleLoss, "the record of %q lacks a push that was saved in an earlier epoch", record.Name)
+	}
+	return err
 }
 
 // SendWitness follows CheckLosses in a saved push. records are the results of Commit for one ref, on every member in commit order. It

@@ -78,7 +78,7 @@ func TestAcceptedLossNeedsBothServers(t *testing.T) {
 	}
 }
 
-func TestStatusFailsIfTheOtherServerCannotReadAMissingCommit(t *testing.T) {
+func TestServerStaysOutOfServiceIfTheOtherCannotReadAMissingCommit(t *testing.T) {
 	servers := startRemote(t, 2)
 	visitor := servers.CloneFrom()
 	commitVersions(t, visitor, "lost")
@@ -90,9 +90,8 @@ func TestStatusFailsIfTheOtherServerCannotReadAMissingCommit(t *testing.T) {
 
 	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
 	MustSucceed(RunMaintenanceStep(t.Context(), createEmptyClone(servers)))
-	// No server has a better copy, so `remote status` fails by the count.
-	if status := MustReturn(bkv.GetRemoteStatus(t.Context(), servers.URLs, servers.Options.Remote))[0]; status.Health != bkv.ServerLost && status.MissingCommitCount == 0 {
-		t.Errorf("status = %+v, expected a lost server or a missing commit", status)
+	if health := servers.GetHealth(0); health != bkv.ServerLost {
+		t.Errorf("health = %q, expected %q", health, bkv.ServerLost)
 	}
 }
 

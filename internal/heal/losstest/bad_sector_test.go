@@ -2,9 +2,8 @@ package losstest
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
-	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -59,13 +58,9 @@ func TestFailingScrubDoesNotPreventReplication(t *testing.T) {
 	head := CommitRandomValues(t, author, "partial", 1, 10)
 	ExpectPush(t, author, bkv.PushPartial, bkv.ErrPartial)
 	path := getPackName(servers, "data")
-	failing := withBadSector(servers, 0, path, 512, transport.ErrRejected)
-	var isReported atomic.Bool
-	failing.Options.Remote.OnWarning = func(message string) {
-		isReported.CompareAndSwap(false, strings.Contains(message, "the scrub cannot continue"))
-	}
-	if MustSucceed(RunMaintenanceStep(t.Context(), failing.CloneLazily())); !isReported.Load() {
-		t.Error("no warning reports the error of the read")
+	operator := withBadSector(servers, 0, path, 512, transport.ErrRejected).CloneLazily()
+	if err := RunMaintenanceStep(t.Context(), operator); !errors.Is(err, transport.ErrRejected) {
+		t.Errorf("maintenance = %v, expected the error of the read", err)
 	}
 	ExpectRevision(t, servers.CloneFrom(servers.URLs[1]), "main", head)
 }

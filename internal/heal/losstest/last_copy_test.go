@@ -54,22 +54,29 @@ func TestRollbacksKeepThePushesWhoseEntriesAreLost(t *testing.T) {
 }
 
 func TestEpochOfARehearsedRestoreDoesNotOutrankTheIntactServer(t *testing.T) {
-	servers := startRemote(t, 2)
-	lab := servers.CloneFrom()
-	SaveNewCommit(t, lab, "first")
-	restoreBackups := servers.TakeBackups()
-	expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{Admit: true}, nil) // It starts new epochs.
-	rehearsed := servers.BackUp(0)
-	restoreBackups()
-	SaveNewCommit(t, lab, "second")
-	servers.ReplaceDisk(0, rehearsed)
-	AnnounceReplacements(lab, "") // The documented restore renames the store directory.
+	t.Parallel()
+	for _, isRenamed := range []bool{false, true} {
+		t.Run(fmt.Sprint("renamed ", isRenamed), func(t *testing.T) {
+			servers := startRemote(t, 2)
+			servers.AnnouncesReplacements = false
+			lab := servers.CloneFrom()
+			SaveNewCommit(t, lab, "first")
+			restoreBackups := servers.TakeBackups()
+			expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{Admit: true}, nil) // It starts new epochs.
+			rehearsed := servers.BackUp(0)
+			restoreBackups()
+			SaveNewCommit(t, lab, "second")
+			servers.AnnouncesReplacements = isRenamed
+			servers.ReplaceDisk(0, rehearsed)
+			AnnounceReplacements(lab, "")
 
-	if health := servers.GetHealth(0); health != bkv.ServerLost {
-		t.Errorf("the health of the restored server is %q, expected %q", health, bkv.ServerLost)
+			if health := servers.GetHealth(0); health != bkv.ServerLost {
+				t.Errorf("the health of the restored server is %q, expected %q", health, bkv.ServerLost)
+			}
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: isRenamed}, nil)
+			servers.ExpectIntact(lab)
+		})
 	}
-	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
-	servers.ExpectIntact(lab)
 }
 
 func TestShortMarkerDoesNotHideTheLossOfACompletedPack(t *testing.T) {

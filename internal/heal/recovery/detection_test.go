@@ -161,7 +161,7 @@ func TestRehearsedRestoreThatLacksAFastForwardDoesNotOutrankTheIntactServer(t *t
 	MustSucceed(SwitchTo(ctx, lab, "main"))
 	MustReturn(lab.Merge(ctx, []string{"lab"}, bkv.MergeOptions{}))
 	ExpectPush(t, lab, bkv.PushSaved, nil)
-	restoreDisk(servers, 0, rehearsed)
+	servers.ReplaceDisk(0, rehearsed)
 
 	if health := servers.GetHealth(0); health != bkv.ServerLost {
 		t.Errorf("the health of the restored server is %q, expected %q", health, bkv.ServerLost)

@@ -87,9 +87,14 @@ func forEachServerCount(t *testing.T, test func(*testing.T, *Remote)) {
 }
 
 // advanceClocks moves the clocks of the servers and of all clones past the interval of the scrub.
-func advanceClocks(servers *Remote) {
+func advanceClocks(servers *Remote) { advanceClocksBy(servers, hashPassDelay) }
+
+// The delays after which a step compares the listings again, and hashes again.
+const listingPassDelay, hashPassDelay = 25 * time.Hour, 8 * 24 * time.Hour
+
+func advanceClocksBy(servers *Remote, delay time.Duration) {
 	for _, server := range servers.Servers {
-		server.ClockOffset.Add(int64(8 * 24 * time.Hour))
+		server.ClockOffset.Add(int64(delay))
 	}
 }
 

@@ -344,3 +344,44 @@ func TestRestoreDuringTheCopyOfASnapshotNamesItsCause(t *testing.T) {
 		t.Errorf("push = %v, expected ErrPartial that advises an admission", err)
 	}
 }
+
+func TestReserveHoldsTheFencesOfEveryRef(t *testing.T) {
+	const tagCount = 100
+	servers := startRemote(t, 1)
+	ctx, lab := t.Context(), servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	for index := range tagCount {
+		MustReturn(lab.CreateTag(ctx, fmt.Sprint("v", index), "HEAD"))
+	}
+	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
+	servers.RunMaintenanceStep()
+	abandoned := servers.WithAppendHook(0, func(path string, data []byte) error {
+		if IsEntryAppend(path, data) {
+			return errKilled
+		}
+		return nil
+	}).CloneFrom()
+	CommitRandomValues(t, abandoned, "abandoned", 1, 1000)
+	if _, err := abandoned.Push(ctx, bkv.PushOptions{}); !errors.Is(err, errKilled) {
+		t.Fatalf("push = %v, expected %v", err, errKilled)
+	}
+
+	// The disk has only the space that deletions free.
+	var freeBytes atomic.Int64
+	full := servers.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+		if freeBytes.Add(-int64(len(request.Data))) < 0 && len(request.Data) > 0 {
+			freeBytes.Add(int64(len(request.Data)))
+			return transport.ErrNoSpace
+		}
+		return send(request)
+	})
+	operator := createEmptyClone(withWriteHook(full, 0, func(operation, path string, write func() error) error {
+		if info, err := os.Stat(filepath.Join(servers.Roots[0], path)); operation == "delete" && err == nil {
+			freeBytes.Add(info.Size())
+		}
+		return write()
+	}))
+	if freedBytes, err := operator.CollectRemoteGarbage(ctx, bkv.RemoteGCOptions{}); err != nil || freedBytes < 1000 {
+		t.Errorf("remote gc has freed %d bytes with error %v, expected at least 1000", freedBytes, err)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -119,6 +120,11 @@ func TestMaintenanceRestoresTwoCopies(t *testing.T) {
 			}
 		},
 	}
+	// The next step heals any other loss.
+	delays := map[string]time.Duration{
+		"corrupt format": time.Hour, "old data files": listingPassDelay, "no pack directory": listingPassDelay,
+		"old packs": hashPassDelay, "corrupt objects": hashPassDelay,
+	}
 	for name, lose := range losses {
 		for index := range 2 {
 			t.Run(fmt.Sprintf("%s on server %d", name, index), func(t *testing.T) {
@@ -131,7 +137,8 @@ func TestMaintenanceRestoresTwoCopies(t *testing.T) {
 				}
 				MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 				lose(servers, index, backup)
-				runScrub(servers)
+				advanceClocksBy(servers, delays[name])
+				servers.RunMaintenanceStep()
 				servers.ExpectIntact(lab)
 				CommitRandomValues(t, lab, "after", 2, 100)
 				ExpectPush(t, lab, bkv.PushSaved, nil)
@@ -230,8 +237,8 @@ func TestCorruptionOfOldEntriesOnBothServersStopsNoPush(t *testing.T) {
 			if isRepair {
 				expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
 			} else {
-				servers.RunMaintenanceStep()
-				servers.RunMaintenanceStep()
+				runScrub(servers)
+				SaveNewCommit(t, lab, "after the scrub")
 			}
 			servers.ExpectIntact(lab)
 		})
@@ -368,8 +375,11 @@ func TestShortStepsDoNotRestartAReplicationForEver(t *testing.T) {
 			t.Fatalf("work remains after %d steps", stepCount)
 		}
 		session := MustReturn(OpenBackend(operator, "origin"))
-		hasMore, _ = session.RunStep(t.Context(), backend.Step{Kind: backend.StepBounded, Duration: time.Nanosecond}) // It may report the lost value.
-		session.Close()
+		var err error
+		hasMore, err = session.RunStep(t.Context(), backend.Step{Kind: backend.StepBounded, Duration: time.Nanosecond})
+		if session.Close(); err != nil && (!errors.Is(err, bkv.ErrCorrupt) || !strings.Contains(err.Error(), "no intact copy")) {
+			t.Fatalf("step = %v, expected no error but the report of the lost value", err)
+		}
 	}
 	expectRepair(t, author, bkv.RepairOptions{}, nil)
 	servers.ExpectIntact(author)
@@ -424,6 +434,7 @@ func TestRepairIgnoresCursorsWithImpossibleValues(t *testing.T) {
 					path := filepath.Join(listStoreDirectories(root)[0], "buckets", name)
 					MustSucceed(os.WriteFile(path, append([]byte(codec.ComputeDigest(encoded).String()), encoded...), 0o644))
 				}
+				editFiles(servers, 1, "packs/*.data", ZeroMiddle)
 				servers.HalveDataFiles(0)
 				if _, err := lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}); err != nil {
 					t.Fatalf("maintain: %v", err)
@@ -518,4 +529,16 @@ func TestStepReturnsAMemberWhoseUnsavedMovesExceedTheComparedOnes(t *testing.T) 
 	defer session.Close()
 	MustReturn(session.RunStep(t.Context(), backend.Step{Kind: backend.StepHealing, Duration: time.Minute}))
 	servers.ExpectIntact(lab)
+}
+
+func TestScrubHealsAServerWithZeroedEarlierEntries(t *testing.T) {
+	servers := startRemote(t, 2)
+	lab := servers.CloneFrom()
+	PushCommits(t, lab, "lab", 12, 1)
+	EditFile(servers.GetRecordPath(0, "heads/main"), ZeroMiddle)
+	if _, err := lab.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Fatalf("verify = %v, expected ErrCorrupt", err)
+	}
+	runScrub(servers)
+	servers.ExpectIntact(servers.CloneFrom())
 }

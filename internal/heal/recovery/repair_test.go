@@ -66,10 +66,7 @@ func TestRepairRestoresALostServer(t *testing.T) {
 				}
 				format := MustReturn(os.ReadFile(servers.GlobFiles(0, "format")[0]))
 				lose(servers, backup)
-				// No reader needs the format file, nor an entry that a later one follows.
-				isHarmless := name == "damaged format" || name == "zeroed entries"
-				result, err := lab.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{})
-				if (err != nil || !isHarmless) && (!errors.Is(err, bkv.ErrCorrupt) || len(result.Problems) == 0) {
+				if result, err := lab.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) || len(result.Problems) == 0 {
 					t.Errorf("verify = %v with problems %v, expected ErrCorrupt", err, result.Problems)
 				}
 				expectRepair(t, operator, bkv.RepairOptions{Quick: serverCount == 2 && strings.Contains(name, "disk")}, nil)
@@ -235,7 +232,7 @@ func TestRelayGetsPastDamageOnItsSource(t *testing.T) {
 			editFiles(servers, 0, "packs/*.data", func(data []byte) []byte { damage(data, ends[0], ends[1]); return data })
 			servers.ReplaceDisk(1, "")
 			expectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
-			if result, err := bkv.VerifyRemote(t.Context(), servers.URLs[1:], bkv.VerifyRemoteOptions{}, servers.Options.Remote); err != nil {
+			if result, err := bkv.VerifyRemote(t.Context(), servers.URLs[1:], bkv.VerifyRemoteOptions{}, servers.Options.Remote); !errors.Is(err, bkv.ErrPartial) {
 				t.Errorf("verify = %v with problems %v", err, result.Problems)
 			}
 			if count := countLocalObjects(t, operator) - countBefore; count > 10 {
