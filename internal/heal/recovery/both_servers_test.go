@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -572,70 +573,75 @@ func TestRepairOfGeneratedRacesKeepsSavedHeads(t *testing.T) {
 	t.Parallel()
 	for seed := range *lostRaceSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			ctx, random := t.Context(), rand.New(rand.NewPCG(seed, 0))
-			h := &raceHistory{Remote: startPartialRemote(t, 1+random.IntN(2)), t: t}
-			h.Options.Remote.AllowPartial = false
-			h.savePush(false)
-			for step, stepCount := 0, 1+random.IntN(5); step < stepCount || len(h.refusedKeys) == 0; step++ {
-				switch random.IntN(7) {
-				case 0, 1, 2:
-					h.runRace(1+random.IntN(2), []string{"", "conflict", "tag", "branch"}[random.IntN(4)])
-				case 3, 4:
-					h.savePush(false)
-				case 5:
-					MustReturn(h.saved[0].lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
-				case 6:
-					h.EditFiles(0, "format", func([]byte) []byte { return nil })
-					expectRepair(t, h.saved[0].lab, bkv.RepairOptions{}, nil)
-				}
-			}
-			order := random.Perm(len(h.saved))
-			winnerIndex := order[slices.IndexFunc(order, func(index int) bool { return h.saved[index].hasWonRace })]
-			lostIndexes := []int{winnerIndex}
-			for range random.IntN(3) {
-				lostIndexes = append(lostIndexes, 1+random.IntN(len(h.saved)-1))
-			}
-			ends := h.readOffsets()
-			other := h.CloneFrom()
-			MustSucceed(SwitchTo(ctx, other, "other", h.saved[0].commit.String()))
-			SaveNewCommit(t, other, "first")
-			SaveNewCommit(t, other, "second")
-			deletesBuckets, corruptsWinner, zeroesRandomRange := random.IntN(2) == 0, random.IntN(4) == 0, random.IntN(2) == 0
-			winner := h.saved[winnerIndex]
-			for serverIndex, root := range h.Roots {
-				if corruptsWinner {
-					corruptObject(h.Remote, MustReturn(object.ReadCommit(ctx, GetStore(winner.lab), winner.commit)).Tree, serverIndex)
-				}
-				editFiles(h.Remote, serverIndex, mainRecordPattern, func(data []byte) []byte {
-					for _, index := range lostIndexes {
-						clear(data[h.saved[index].starts[serverIndex]:h.saved[index].ends[serverIndex]])
-					}
-					if zeroesRandomRange { // it can cut an entry from its receipt
-						start := h.saved[0].ends[serverIndex] + random.Int64N(ends[serverIndex]-h.saved[0].ends[serverIndex])
-						clear(data[start:min(start+random.Int64N(512), ends[serverIndex])])
-					}
-					return data
-				})
-				if deletesBuckets {
-					MustSucceed(os.RemoveAll(filepath.Join(listStoreDirectories(root)[0], "buckets")))
-				}
-			}
-
-			if _, err := createEmptyClone(h.Remote).Repair(ctx, bkv.RepairOptions{Admit: true}); err != nil {
-				expectRepair(t, h.saved[len(h.saved)-1].lab, bkv.RepairOptions{}, nil)
-			}
-			recordedCount := len(h.saved)
-			for slices.Contains(lostIndexes, recordedCount-1) {
-				recordedCount--
-			}
-			if zeroesRandomRange {
-				recordedCount = 1
-			}
-			h.checkMain("after the repair", h.saved[:recordedCount])
-			for _, push := range h.saved {
-				MustReturn(push.lab.Fetch(ctx, bkv.FetchOptions{}))
-			}
-			h.checkMain("after the fetches", h.saved)
+			t.Parallel()
+			// On the real clock, the loser would repeat the append that runRace holds, and its status would be unknown.
+			synctest.Test(t, func(t *testing.T) { runGeneratedRaces(t, seed) })
 		})
 	}
+}
+
+func runGeneratedRaces(t *testing.T, seed uint64) {
+	ctx, random := t.Context(), rand.New(rand.NewPCG(seed, 0))
+	h := &raceHistory{Remote: newRemote(t, 1+random.IntN(2)), t: t}
+	h.savePush(false)
+	for step, stepCount := 0, 1+random.IntN(5); step < stepCount || len(h.refusedKeys) == 0; step++ {
+		switch random.IntN(7) {
+		case 0, 1, 2:
+			h.runRace(1+random.IntN(2), []string{"", "conflict", "tag", "branch"}[random.IntN(4)])
+		case 3, 4:
+			h.savePush(false)
+		case 5:
+			MustReturn(h.saved[0].lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+		case 6:
+			h.EditFiles(0, "format", func([]byte) []byte { return nil })
+			expectRepair(t, h.saved[0].lab, bkv.RepairOptions{}, nil)
+		}
+	}
+	order := random.Perm(len(h.saved))
+	winnerIndex := order[slices.IndexFunc(order, func(index int) bool { return h.saved[index].hasWonRace })]
+	lostIndexes := []int{winnerIndex}
+	for range random.IntN(3) {
+		lostIndexes = append(lostIndexes, 1+random.IntN(len(h.saved)-1))
+	}
+	ends := h.readOffsets()
+	other := h.CloneFrom()
+	MustSucceed(SwitchTo(ctx, other, "other", h.saved[0].commit.String()))
+	SaveNewCommit(t, other, "first")
+	SaveNewCommit(t, other, "second")
+	deletesBuckets, corruptsWinner, zeroesRandomRange := random.IntN(2) == 0, random.IntN(4) == 0, random.IntN(2) == 0
+	winner := h.saved[winnerIndex]
+	for serverIndex, root := range h.Roots {
+		if corruptsWinner {
+			corruptObject(h.Remote, MustReturn(object.ReadCommit(ctx, GetStore(winner.lab), winner.commit)).Tree, serverIndex)
+		}
+		editFiles(h.Remote, serverIndex, mainRecordPattern, func(data []byte) []byte {
+			for _, index := range lostIndexes {
+				clear(data[h.saved[index].starts[serverIndex]:h.saved[index].ends[serverIndex]])
+			}
+			if zeroesRandomRange { // it can cut an entry from its receipt
+				start := h.saved[0].ends[serverIndex] + random.Int64N(ends[serverIndex]-h.saved[0].ends[serverIndex])
+				clear(data[start:min(start+random.Int64N(512), ends[serverIndex])])
+			}
+			return data
+		})
+		if deletesBuckets {
+			MustSucceed(os.RemoveAll(filepath.Join(listStoreDirectories(root)[0], "buckets")))
+		}
+	}
+
+	if _, err := createEmptyClone(h.Remote).Repair(ctx, bkv.RepairOptions{Admit: true}); err != nil {
+		expectRepair(t, h.saved[len(h.saved)-1].lab, bkv.RepairOptions{}, nil)
+	}
+	recordedCount := len(h.saved)
+	for slices.Contains(lostIndexes, recordedCount-1) {
+		recordedCount--
+	}
+	if zeroesRandomRange {
+		recordedCount = 1
+	}
+	h.checkMain("after the repair", h.saved[:recordedCount])
+	for _, push := range h.saved {
+		MustReturn(push.lab.Fetch(ctx, bkv.FetchOptions{}))
+	}
+	h.checkMain("after the fetches", h.saved)
 }
