@@ -54,6 +54,8 @@ type task struct {
 	// duration bounds each part of the work, unless it is 0. hasMore is set once that has left work.
 	duration time.Duration
 	hasMore  atomic.Bool
+	// runsOnlyDuePasses makes a task without a duration continue from the stored cursors, and omit the passes that are not due.
+	runsOnlyDuePasses bool
 	// respectsLease leaves a large backlog to the client that is copying it.
 	respectsLease bool
 	// hasVoidedEvidence is set once a move on a member in service has been listed as absent.
@@ -196,6 +198,9 @@ func (t *task) getCopier(ctx context.Context, m *replica.Member) (_ *catchup.Cop
 	}
 	return c, err
 }
+
+// runsEveryPass reports whether t reads every record and lists every pack, due or not.
+func (t *task) runsEveryPass() bool { return t.duration == 0 && !t.runsOnlyDuePasses }
 
 // startTimer returns a function that reports whether t.duration has passed since the call.
 func (t *task) startTimer() (isExpired func() bool) {

@@ -134,7 +134,7 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 		return err
 	}
 	now, isExpired := t.Config.Environment.Now(), t.startTimer()
-	if progress.NextDirectory == "" && (t.duration == 0 || now.Sub(progress.ListingStart).Abs() >= listingPassInterval) {
+	if progress.NextDirectory == "" && (t.runsEveryPass() || now.Sub(progress.ListingStart).Abs() >= listingPassInterval) {
 		progress.ListingStart, progress.NextDirectory = now, "000"
 	}
 	if !progress.IsHashing && now.Sub(progress.HashStart).Abs() >= hashPassInterval {

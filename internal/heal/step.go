@@ -30,6 +30,8 @@ const (
 	largePushSize = 4 << 20
 	// sweptItemsPerTimeout spaces the sweeps, so that their cost over time does not grow with the locks and records.
 	sweptItemsPerTimeout = 100
+	// Up to maxEveryPassRecordCount refs, a complete step also runs the passes that are not due. Each ref adds about 15 KB to those.
+	maxEveryPassRecordCount = 256
 	// maxNoteCount is the number of unread notes beyond which the records are listed instead.
 	maxNoteCount = 1 << 18
 
@@ -224,6 +226,13 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 	} else if release == nil {
 		release = func() {}
 	}
+	if t.duration == 0 {
+		_ = usable[0].RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { // The next request meets any error again.
+			times, err := readDerivedFile[sweepTimes](ctx, m, sweepsFileName)
+			t.runsOnlyDuePasses = times.RecordCount > maxEveryPassRecordCount
+			return err
+		})
+	}
 	var err error
 	if peer := usable[0].GetPeer(); peer != nil && canReturn(peer) {
 		if err = t.heal(ctx, []*replica.Member{peer}); peer.GetError() == nil {
@@ -235,7 +244,7 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 	// The work on one server does not depend on the other.
 	if !isFatal(ctx, err) && step.Kind != backend.StepHealing {
 		err = errors.Join(err, t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
-			return t.tidyUp(ctx, m, t.duration == 0, step.MayWait)
+			return t.tidyUp(ctx, m, t.runsEveryPass(), step.MayWait)
 		}))
 	}
 	// The scrub has its own leases, so that it never delays the work above.
@@ -281,7 +290,7 @@ func (t *task) replicateChanges(ctx context.Context) error {
 	members := t.ListUsable()
 	var previous, next replication
 	if err := t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) (err error) {
-		if t.duration > 0 {
+		if !t.runsEveryPass() {
 			previous, err = readDerivedFile[replication](ctx, m, replicationFileName)
 		}
 		return err
