@@ -16,7 +16,7 @@ func TestMaintainOfManyRefsReadsOnlyWhatHasChanged(t *testing.T) {
 			MustReturn(main.CreateTag(t.Context(), fmt.Sprint("run-", index), "HEAD"))
 		}
 		MustReturn(main.Push(t.Context(), bkv.PushOptions{Tags: true}))
-		maintain := func() { MustReturn(newOperator(f.Remote).Maintain(t.Context(), "origin")) }
+		maintain := func() { MustReturn(newOperator(f.Remote).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) }
 		maintain()
 		_, byteCount := f.CountReads(maintain)
 		expectAtMost(t, "the bytes of an idle maintain", byteCount, 64<<10)
