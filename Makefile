@@ -37,7 +37,7 @@ dist:
 	done
 	cd dist && $(if $(shell command -v sha256sum),sha256sum,shasum -a 256) *.tar.gz > SHA256SUMS
 
-# Runs the tests of PACKAGES in each of PASSES, such as default,format-1,race (CONTRIBUTING.md).
+# Runs the tests of PACKAGES in each of PASSES, such as default,race (CONTRIBUTING.md).
 test:
 	@command -v sshd >/dev/null || test -x /usr/sbin/sshd || test "$$BKV_TEST_REQUIRE_SSHD" = 1 || \
 		echo "sshd is not installed, so the SFTP tests will be skipped. Install openssh-server to run them."

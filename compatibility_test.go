@@ -27,7 +27,7 @@ func getFixtureValues() map[string]string {
 	return values
 }
 
-// TestWriteFixture writes a clone and a pair with a merge, a tag, deltas, a staged change, a checkpoint and an
+// TestWriteFixture writes a clone and a pair with a merge, a tag, deltas, a staged change and an
 // object index, and pushes after those. Each released format version gets one, which never changes.
 func TestWriteFixture(t *testing.T) {
 	if *newFixturePath == "" {
@@ -70,7 +70,9 @@ func TestWriteFixture(t *testing.T) {
 	mustSucceed(r.PutBytes(ctx, "staged", []byte("not committed")))
 	mustSucceed(r.Close())
 	for _, url := range urls {
-		mustSucceed(os.Remove(filepath.Join(url, "reserve"))) // upkeep writes it again
+		for _, path := range mustReturn(filepath.Glob(filepath.Join(url, "store-*", "reserve"))) {
+			mustSucceed(os.Remove(path)) // maintenance writes it again
+		}
 	}
 
 	file := mustReturn(os.OpenFile(*newFixturePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666))
@@ -115,15 +117,16 @@ func checkFixture(t *testing.T, path string) {
 	defer r.Close()
 	mustReturn(r.Verify(ctx))
 	checkValues("the clone", r)
+	mustSucceed(r.SetRemoteURLs(ctx, DefaultRemote, urls...))
+	mustSucceed(r.UpgradeRemote(ctx, DefaultRemote))
 	checkServers()
 
-	// The old clone continues its packs, and its merge is still the one that this version computes.
+	// The merge of the old clone is still the one that this version computes.
 	merged := mustReturn(r.ReadCommit(ctx, "main"))
 	again := mustReturn(r.computeMerge(ctx, merged.Parents[0], []Ref{{Commit: merged.Parents[1]}}, MergeOptions{}))
 	if again.Commit != mustReturn(r.Resolve(ctx, "main")) {
 		t.Errorf("merging the same parents now gives %s", again.Commit)
 	}
-	mustSucceed(r.SetRemoteURLs(ctx, DefaultRemote, urls...))
 	mustReturn(r.Commit(ctx, "Commit the staged change"))
 	if status := mustReturn(r.Push(ctx, PushOptions{})).Status; status != PushSaved {
 		t.Fatalf("push = %q, expected %q", status, PushSaved)

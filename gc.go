@@ -6,12 +6,13 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/gc"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tracking"
+	"github.com/cuvela/bkv/internal/upgrade"
 )
 
 // GCOptions configures CollectGarbage.
@@ -65,7 +66,7 @@ func (r *Repository) readGCRoots(ctx context.Context) (roots gc.Roots, err error
 	}
 	for _, target := range remotes {
 		config := r.getBackendConfig(target)
-		saved, savedErr := selector.GetProtocol(config).ReadSavedState(ctx, config)
+		saved, savedErr := upgrade.ReadSavedState(ctx, config)
 		incomplete, err := tracking.ListIncompleteHeads(r.store, target.Name)
 		if err = errors.Join(savedErr, err); err != nil {
 			return roots, err
@@ -110,7 +111,7 @@ func (r *Repository) lockEveryRemote(ctx context.Context) (unlock func(), _ erro
 func (r *Repository) listUnreadable(ctx context.Context, batches [][]Hash) (unreadable []Hash, _ error) {
 	remotes, err := r.ListRemotes()
 	for index := 0; err == nil && index < len(remotes); index++ {
-		err = r.administer(ctx, remotes[index].Name, func(ctx context.Context, remote backend.Administrator) error {
+		err = r.runSession(ctx, remotes[index].Name, agent.Background, func(ctx context.Context, remote backend.Session) error {
 			expected, err := tracking.ListHeads(r.store, remotes[index].Name)
 			if err != nil {
 				return err

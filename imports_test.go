@@ -77,7 +77,7 @@ func TestNoPackageImportsAnEarlierRowOfThePackageTable(t *testing.T) {
 func TestDeterministicPackagesImportNoSourceOfInput(t *testing.T) {
 	forbidden := regexp.MustCompile(`^(os|net|syscall|(crypto|math)/rand|` + modulePath + `/internal/(vfs|transport))(/|$)`)
 	imports := listImports()
-	for _, name := range []string{"lengthlog", "timeline", "merge", "tree", "object"} {
+	for _, name := range []string{"commitlog", "slice", "merge", "tree", "object"} {
 		importedPaths, found := imports[modulePath+"/internal/"+name]
 		if !found {
 			t.Errorf("package %s does not exist", name)
@@ -85,22 +85,6 @@ func TestDeterministicPackagesImportNoSourceOfInput(t *testing.T) {
 		for _, importedPath := range importedPaths {
 			if forbidden.MatchString(importedPath) {
 				t.Errorf("package %s imports %s", name, importedPath)
-			}
-		}
-	}
-}
-
-// The packages of formats 1 and 2 are replaced as a whole, so the rest of the program reaches them only through package backend.
-// Package upgrade keeps their decoders.
-func TestOnlyTheLegacyBackendImportsItsProtocol(t *testing.T) {
-	const legacyPackages = `backend/legacy|closure|fetch|lease|lengthlog|mergequeue|mirror|push|remote|repair|timeline|verify`
-	isLegacy := regexp.MustCompile(`^` + modulePath + `/internal/(` + legacyPackages + `)(/|$)`)
-	isExempt := regexp.MustCompile(`^` + modulePath + `/internal/(bench|remotetest|upgrade|` + legacyPackages + `)(/|$)`)
-	for importerPath, importedPaths := range listImports() {
-		for _, importedPath := range importedPaths {
-			isSelection := (importerPath == modulePath || importerPath == modulePath+"/internal/backend/selector") && importedPath == modulePath+"/internal/backend/legacy"
-			if isLegacy.MatchString(importedPath) && !isExempt.MatchString(importerPath) && !isSelection {
-				t.Errorf("%s imports %s, expected only package backend", importerPath, importedPath)
 			}
 		}
 	}

@@ -37,7 +37,7 @@ type MaintenanceOptions struct {
 	OnFailure func(error)
 }
 
-// PerformMaintenance writes a remote's checkpoints, completes and merges its object indexes, rolls back abandoned
+// PerformMaintenance completes and merges a remote's object indexes, rolls back abandoned
 // pushes, and copies to each server of a pair what it lacks or has lost. Transfers schedule bounded steps of this
 // work by themselves, so calling it is optional. Only MaintenanceFull returns counters.
 func (r *Repository) PerformMaintenance(ctx context.Context, options MaintenanceOptions) (TransferCounters, error) {
@@ -103,11 +103,7 @@ func (r *Repository) scheduleMaintenance(ctx context.Context, remoteName string,
 	if message := runner.TakeFailure(); message != "" {
 		options.warn("background maintenance has failed, and will be repeated: " + message)
 	}
-	if !need.IsDue || ctx.Err() != nil {
-		return
-	}
-	delay := maintenance.GetDelay(need)
-	if r.scheduler.NotifyLoop(remoteName, delay) {
+	if !need.IsDue || ctx.Err() != nil || r.scheduler.NotifyLoop(remoteName) {
 		return
 	}
 	reportFailure := func(ctx context.Context, err error) {
@@ -120,9 +116,9 @@ func (r *Repository) scheduleMaintenance(ctx context.Context, remoteName string,
 		// A container, a oneshot unit or Close ends a background step together with its command.
 		reportFailure(ctx, runner.RunInline(ctx))
 	case options.StartUpkeep != nil:
-		reportFailure(ctx, options.StartUpkeep(r.directory, remoteName, delay))
+		reportFailure(ctx, options.StartUpkeep(r.directory, remoteName, 0))
 	default:
-		r.scheduler.StartTask(delay, func(ctx context.Context) { reportFailure(ctx, runner.ServeRequest(ctx)) })
+		r.scheduler.StartTask(func(ctx context.Context) { reportFailure(ctx, runner.ServeRequest(ctx)) })
 	}
 }
 
@@ -145,16 +141,13 @@ func (r *Repository) runMaintenanceLoop(ctx context.Context, remoteName string, 
 		return err
 	}
 	runner := r.newMaintenanceRunner(target.Name)
-	withFailureReport := func(run func(context.Context) (bool, error)) func() bool {
-		return func() bool {
-			result, err := run(ctx)
-			if err != nil && ctx.Err() == nil && onFailure != nil {
-				onFailure(err)
-			}
-			return result
+	r.scheduler.RunLoop(ctx, target.Name, func() bool {
+		hasMore, err := runner.RunSteps(ctx)
+		if err != nil && ctx.Err() == nil && onFailure != nil {
+			onFailure(err)
 		}
-	}
-	r.scheduler.RunLoop(ctx, target.Name, withFailureReport(runner.AdmitRequest), withFailureReport(runner.RunSteps))
+		return hasMore
+	})
 	return nil
 }
 

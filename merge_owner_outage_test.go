@@ -459,7 +459,7 @@ func TestExclusionRefusesTheLostHeadOfASplitBranch(t *testing.T) {
 // As above, but the first clone's push has compared both servers, and is killed between them.
 func TestExclusionRefusesTheLostHeadBesideAKilledPush(t *testing.T) {
 	t.Parallel()
-	ctx, servers := t.Context(), NewLocalWithFormat(t, 2, 3)
+	ctx, servers := t.Context(), NewLocal(t, 2)
 	servers.AnnouncesReplacements = true
 	analyst := servers.CloneFrom()
 	SaveNewCommit(t, analyst, "base")

@@ -28,7 +28,7 @@ func (r *Repository) CollectRemoteGarbage(ctx context.Context, options RemoteGCO
 	if options.OlderThan < 0 {
 		return 0, failure.Errorf(ErrInvalid, "OlderThan is %s; it must not be negative", options.OlderThan)
 	}
-	err = r.administer(ctx, options.Remote, func(ctx context.Context, remote backend.Administrator) (err error) {
+	err = r.runSession(ctx, options.Remote, agent.Background, func(ctx context.Context, remote backend.Session) (err error) {
 		freedBytes, err = remote.CollectGarbage(ctx, backend.CollectRequest{IsDryRun: options.DryRun, MinAge: options.OlderThan})
 		return err
 	})
@@ -37,7 +37,7 @@ func (r *Repository) CollectRemoteGarbage(ctx context.Context, options RemoteGCO
 
 // ConfigureRemote returns the settings that a remote stores for all of its clients. Unless value is empty, it first sets the one with name.
 func (r *Repository) ConfigureRemote(ctx context.Context, remoteName, name, value string) (settings map[string]string, err error) {
-	err = r.administer(ctx, remoteName, func(ctx context.Context, remote backend.Administrator) (err error) {
+	err = r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, remote backend.Session) (err error) {
 		settings, err = remote.Configure(ctx, name, value)
 		return err
 	})
@@ -62,43 +62,26 @@ type BranchStatus struct {
 // the statuses with ErrPartial.
 func (r *Repository) ListBranchStatuses(ctx context.Context, remoteName string) (converted []BranchStatus, _ error) {
 	var partialErr error
-	err := r.administer(ctx, remoteName, func(ctx context.Context, remote backend.Administrator) error {
+	err := r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, remote backend.Session) error {
 		statuses, err := remote.ListBranchStatuses(ctx)
 		converted, partialErr = sliceutil.Map(statuses, func(status backend.BranchStatus) BranchStatus {
 			return BranchStatus{
 				Name: strings.TrimPrefix(status.Name, branchNamespace), Commit: status.Commit, Author: status.Author, Time: status.Time.UTC(),
 				HeartbeatTime: status.HeartbeatTime.UTC(), HeartbeatAuthor: status.Heartbeat.Author, Release: status.Heartbeat.Release, Error: status.Heartbeat.Error,
 			}
-		}), remote.(backend.Session).CheckReadComplete()
+		}), remote.CheckReadComplete()
 		return err
 	})
 	return converted, cmp.Or(err, partialErr)
 }
 
-// SendHeartbeat tells the remote that a watcher of branch is running, and the error of its last sync, which may be nil. On a remote
-// of format 1 or 2 it does nothing.
+// SendHeartbeat tells the remote that a watcher of branch is running, and the error of its last sync, which may be nil.
 func (r *Repository) SendHeartbeat(ctx context.Context, remoteName, branch string, syncErr error) error {
 	heartbeat := backend.Heartbeat{Author: r.getAuthor(), Release: build.Describe()}
 	if syncErr != nil {
 		heartbeat.Error = syncErr.Error()
 	}
 	return r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, session backend.Session) error {
-		if remote, isSupported := session.(backend.Administrator); isSupported {
-			return remote.SendHeartbeat(ctx, branchNamespace+branch, heartbeat)
-		}
-		return nil
-	})
-}
-
-func (r *Repository) administer(ctx context.Context, remoteName string, run func(context.Context, backend.Administrator) error) error {
-	return r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, session backend.Session) error {
-		if remote, isSupported := session.(backend.Administrator); isSupported {
-			return run(ctx, remote)
-		}
-		// The clone learns of another format from a request.
-		if _, err := session.ListRefs(ctx, backend.Patterns{backend.BranchPrefix + "main"}); err != nil {
-			return err
-		}
-		return failure.Errorf(ErrInvalid, "this command needs a remote of format 3")
+		return session.SendHeartbeat(ctx, branchNamespace+branch, heartbeat)
 	})
 }

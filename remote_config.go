@@ -10,13 +10,14 @@ import (
 
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/protocol"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport/dial"
+	"github.com/cuvela/bkv/internal/upgrade"
 )
 
 // DefaultRemote is the name that Clone gives its remote.
@@ -98,7 +99,7 @@ func (r *Repository) newLazyStore() *lazy.Store {
 		ListRemotes: func() (sources []lazy.Remote, err error) {
 			remotes, err := r.ListRemotes()
 			for _, source := range remotes {
-				sources = append(sources, lazy.Remote{Name: source.Name, URLs: source.URLs, Format: selector.ReadVersion(r.store, source.Name)})
+				sources = append(sources, lazy.Remote{Name: source.Name, URLs: source.URLs})
 			}
 			return sources, err
 		},
@@ -140,7 +141,7 @@ func normalizeURLs(urls []string, options RemoteOptions) (normalized []string, e
 		}
 		normalized = append(normalized, url)
 	}
-	session, err := selector.Open(backend.Config{URLs: normalized, Environment: options.getEnvironment("", dial.Open)})
+	session, err := protocol.Open(backend.Config{URLs: normalized, Environment: options.getEnvironment("", dial.Open)})
 	if err != nil {
 		return nil, err
 	}
@@ -208,7 +209,7 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 			return nil, err
 		}
 		removed := r.getBackendConfig(config.Remotes[index])
-		_, err = selector.GetProtocol(removed).ChangeURLs(ctx, removed, nil)
+		_, err = upgrade.ChangeURLs(ctx, removed, nil)
 		config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		return updates, err
 	})
@@ -216,13 +217,8 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 
 // changeURLs prepares the change of a remote's URLs from previous to next, and returns the ref updates that go with it.
 func (r *Repository) changeURLs(ctx context.Context, name string, previous, next []string) ([]store.RefUpdate, error) {
-	if len(previous) == 0 {
-		if err := selector.ForgetVersion(r.store, name); err != nil {
-			return nil, err
-		}
-	}
 	config := r.getBackendConfig(Remote{Name: name, URLs: previous})
-	change, err := selector.GetProtocol(config).ChangeURLs(ctx, config, next)
+	change, err := upgrade.ChangeURLs(ctx, config, next)
 	isRemoved := func(url string) bool { return !slices.Contains(next, url) }
 	if err != nil || !slices.ContainsFunc(previous, isRemoved) {
 		return nil, err
@@ -232,7 +228,7 @@ func (r *Repository) changeURLs(ctx context.Context, name string, previous, next
 
 func (r *Repository) readSeenState(target Remote) (backend.SeenState, error) {
 	config := r.getBackendConfig(target)
-	return selector.GetProtocol(config).ReadSeenState(config)
+	return upgrade.ReadSeenState(config)
 }
 
 // changeRemote is updateConfig for an existing remote, once its transfers have ended.

@@ -38,9 +38,9 @@ type PushOptions struct {
 	Branches []string
 	// Tags also pushes every tag.
 	Tags bool
-	// AllowLarge pushes more than the max-push-size of a remote of format 3, which is otherwise ErrInvalid.
+	// AllowLarge pushes more than the max-push-size of a remote, which is otherwise ErrInvalid.
 	AllowLarge bool
-	// Atomic makes a push of several refs ErrInvalid on a remote of format 3, which moves each ref separately.
+	// Atomic makes a push of several refs ErrInvalid, since a remote moves each ref separately.
 	Atomic bool
 }
 
@@ -61,7 +61,7 @@ type PushedRef struct {
 	Status PushStatus `json:"status"`
 }
 
-// Push saves branches on every server of a remote. Formats 1 and 2 move all of them or none on each server. A branch moves only to a
+// Push saves branches on every server of a remote. It checks all of them, and then moves each separately. A branch moves only to a
 // descendant of its head. The result is filled in with an error too.
 func (r *Repository) Push(ctx context.Context, options PushOptions) (result PushResult, err error) {
 	mapped, err := r.resolveMappedHeads(ctx, options.Branches)

@@ -12,11 +12,12 @@ import (
 
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/protocol"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
+	"github.com/cuvela/bkv/internal/upgrade"
 )
 
 // RemoteOptions configures the methods that contact servers. The zero value is ready for use.
@@ -51,7 +52,7 @@ type RemoteOptions struct {
 	// OnWarning, if not nil, is called concurrently for problems that do not make an operation fail.
 	OnWarning func(message string)
 	// StartUpkeep, if not nil, is called when a transfer has made a maintenance step due. It must not block,
-	// and schedules PerformMaintenance with MaintenanceStep after delay. The default is a
+	// and schedules PerformMaintenance with MaintenanceStep after delay, which is 0 today. The default is a
 	// goroutine, which Close cancels. If steps keep failing to run, a transfer ends with a short one itself.
 	StartUpkeep func(directory, remoteName string, delay time.Duration) error
 
@@ -104,9 +105,21 @@ func (o RemoteOptions) getEnvironment(author string, open dial.Opener) backend.E
 	return environment
 }
 
-// sessionFunc is an operation on a remote. It is called a second time if the remote turns out to have another format, and the first
-// call has then changed nothing.
+// sessionFunc is an operation on a remote.
 type sessionFunc = func(context.Context, backend.Session) error
+
+// runInSession calls run with a new session, and closes that.
+func runInSession(ctx context.Context, config backend.Config, run sessionFunc) (backend.Counters, error) {
+	session, err := protocol.Open(config)
+	if err != nil {
+		return backend.Counters{}, err
+	}
+	defer session.Close()
+	if err = upgrade.ConvertClone(ctx, session.Session); err == nil {
+		err = run(ctx, session)
+	}
+	return session.GetCounters(), err
+}
 
 // getURLConfig returns the configuration of a session that belongs to no repository.
 func getURLConfig(urls []string, options RemoteOptions) (backend.Config, error) {
@@ -118,12 +131,12 @@ func getURLConfig(urls []string, options RemoteOptions) (backend.Config, error) 
 func runOnURLs(ctx context.Context, urls []string, options RemoteOptions, run sessionFunc) error {
 	config, err := getURLConfig(urls, options)
 	if err == nil {
-		_, err = selector.Run(ctx, config, run)
+		_, err = runInSession(ctx, config, run)
 	}
 	return err
 }
 
-// getBackendConfig returns the part of the configuration of a session that the offline methods of backend.Protocol need.
+// getBackendConfig returns the part of the configuration of a session that a read of its stored state needs.
 func (r *Repository) getBackendConfig(target Remote) backend.Config {
 	return backend.Config{
 		Name: target.Name, URLs: target.URLs, Files: r.store, AllowPartial: r.options.Remote.AllowPartial,
@@ -143,20 +156,20 @@ func (r *Repository) getSessionConfig(remoteName string, class agent.Class) (bac
 	return config, nil
 }
 
-// openSession returns a session that waits for no other, in the format that the named remote was last seen to have.
+// openSession returns a session that waits for no other.
 func (r *Repository) openSession(remoteName string, class agent.Class) (backend.Session, error) {
 	config, err := r.getSessionConfig(remoteName, class)
 	if err != nil {
 		return nil, err
 	}
-	return selector.Open(config)
+	return protocol.Open(config)
 }
 
 // runSession calls run with a session that waits for no other, and stores only the evidence of a data loss.
 func (r *Repository) runSession(ctx context.Context, remoteName string, class agent.Class, run sessionFunc) error {
 	config, err := r.getSessionConfig(remoteName, class)
 	if err == nil {
-		_, err = selector.Run(ctx, config, run)
+		_, err = runInSession(ctx, config, run)
 	}
 	return err
 }
@@ -196,7 +209,7 @@ func (r *Repository) lockRemote(ctx context.Context, remoteName string) (unlock 
 }
 
 // runTransfer calls run once the remote's other transfers have ended, and returns what it moved,
-// including what a lazy clone downloaded on demand meanwhile. Like a sessionFunc, run may be called twice.
+// including what a lazy clone downloaded on demand meanwhile.
 func (r *Repository) runTransfer(ctx context.Context, remoteName string, run func(context.Context, *transfer) error) (TransferCounters, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
@@ -217,9 +230,9 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	if err != nil {
 		return TransferCounters{}, err
 	}
-	config.IsExclusive, config.RunStep = true, r.newMaintenanceRunner(target.Name).RunForTransfer
+	config.IsExclusive = true
 	before := r.objects.GetCounters()
-	counters, err := selector.Run(ctx, config, func(ctx context.Context, session backend.Session) error {
+	counters, err := runInSession(ctx, config, func(ctx context.Context, session backend.Session) error {
 		err := run(ctx, &transfer{Session: session, repository: r, remote: target, tracker: r.newTracker(session, target.Name)})
 		need = session.FinishTransfer(ctx)
 		return err
@@ -231,31 +244,25 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 // InitRemote creates an empty remote in one directory, or a mirrored pair in two. Each must be absent
 // or empty, and on storage that is safe for appends.
 func InitRemote(ctx context.Context, urls []string, options RemoteOptions) error {
-	return InitRemoteWithFormat(ctx, urls, selector.DefaultVersion, options)
+	return runOnURLs(ctx, urls, options, func(ctx context.Context, session backend.Session) error {
+		for _, url := range urls {
+			if dial.IsPath(url) {
+				_ = os.MkdirAll(filepath.Dir(filepath.Clean(url)), 0o777) // Create reports a missing parent
+			}
+		}
+		err := session.Create(ctx)
+		if errors.Is(err, fs.ErrNotExist) {
+			return failure.Errorf(ErrInvalid, "%w; create the parent directory on the server", err)
+		}
+		return err
+	})
 }
 
-// InitRemoteWithFormat is InitRemote with a format version from 1 to LatestFormat. Every release can use format 1.
+// InitRemoteWithFormat is InitRemote if version is LatestFormat, and returns ErrInvalid otherwise.
 func InitRemoteWithFormat(ctx context.Context, urls []string, version int, options RemoteOptions) error {
-	protocol, err := selector.GetProtocolByVersion(version)
-	if err != nil {
-		return err
+	if version != LatestFormat {
+		return failure.Errorf(ErrInvalid, "the format version is %d, but this release creates only version %d; "+
+			"to create a remote for an earlier release, use that release", version, LatestFormat)
 	}
-	config, err := getURLConfig(urls, options)
-	if err != nil {
-		return err
-	}
-	session, err := protocol.Open(config)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	for _, url := range urls {
-		if dial.IsPath(url) {
-			_ = os.MkdirAll(filepath.Dir(filepath.Clean(url)), 0o777) // Create reports a missing parent
-		}
-	}
-	if err = session.Create(ctx, version); errors.Is(err, fs.ErrNotExist) {
-		return failure.Errorf(ErrInvalid, "%w; create the parent directory on the server", err)
-	}
-	return err
+	return InitRemote(ctx, urls, options)
 }

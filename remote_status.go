@@ -43,10 +43,12 @@ type Usage struct {
 	// LockCount includes StaleLockCount, the locks without progress for the lock timeout.
 	LockCount      int `json:"lock_count"`
 	StaleLockCount int `json:"stale_lock_count"`
-	// CheckpointLagBytes and IndexLagBytes are the bytes of the length record after the latest checkpoint,
-	// and after the end of the object index. Maintenance keeps both at a few KiB.
+	// CheckpointLagBytes is always 0.
+	//
+	// Deprecated: A remote has no checkpoint.
 	CheckpointLagBytes int64 `json:"checkpoint_lag_bytes"`
-	IndexLagBytes      int64 `json:"index_lag_bytes"`
+	// IndexLagBytes measures the pushes that the object index does not cover yet. Maintenance keeps it at a few KiB.
+	IndexLagBytes int64 `json:"index_lag_bytes"`
 	// FreeBytes is the space that the server's file system has left of TotalBytes. It is nil for an HTTP server.
 	FreeBytes  *int64 `json:"free_bytes,omitempty"`
 	TotalBytes int64  `json:"total_bytes,omitempty"`
@@ -54,7 +56,7 @@ type Usage struct {
 
 // RepairProgress is the progress of replication and scrubbing on one server.
 type RepairProgress struct {
-	// ReplicatedPercent is the part of the other server's length record that has been copied. It is 100
+	// ReplicatedPercent is the part of the other server that has been copied. It is 100
 	// if the server lacks no head.
 	ReplicatedPercent int `json:"replicated_percent"`
 	// RemainingSeconds estimates how long the rest of that copy takes, or is 0.

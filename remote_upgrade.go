@@ -1,36 +1,21 @@
 package bkv
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
-	"github.com/cuvela/bkv/internal/agent"
-	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport/dial"
 	"github.com/cuvela/bkv/internal/upgrade"
 )
 
 // LatestFormat is the format version of a new remote, and of one after UpgradeRemote.
-const LatestFormat = legacy.LatestVersion
+const LatestFormat = replica.FormatVersion
 
-// UpgradeRemote converts a remote to LatestFormat, after which releases that lack that format cannot use it. The
-// empty name selects the default remote. No stored object is rewritten, and other clients continue meanwhile.
-//
-// Every server must be reachable and in service. After an interruption, another call or any client's maintenance
-// finishes the upgrade.
+// UpgradeRemote is ConvertRemote with default options. The empty name selects the default remote.
 func (r *Repository) UpgradeRemote(ctx context.Context, remoteName string) error {
-	return r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, session backend.Session) error {
-		upgradable, isUpgradable := session.(*legacy.Session)
-		if !isUpgradable {
-			return failure.Errorf(ErrInvalid, "the remote has a newer format than %d", LatestFormat)
-		}
-		upgradeErr := upgradable.Upgrade(ctx)
-		_, stateErr := r.runTransfer(ctx, remoteName, func(ctx context.Context, t *transfer) error { return t.AdoptRepair(ctx, session) })
-		return cmp.Or(upgradeErr, stateErr)
-	})
+	return r.ConvertRemote(ctx, ConvertOptions{Remote: remoteName})
 }
 
 // ConvertOptions are the parameters of ConvertRemote.
@@ -47,7 +32,7 @@ type ConvertOptions struct {
 	OnPhase func(description string)
 }
 
-// ConvertRemote converts a remote of format 1 or 2 to the unreleased format 3. It copies all data on each server, while other clients
+// ConvertRemote converts a remote of format 1 or 2 to LatestFormat. It copies all data on each server, while other clients
 // continue, and then fences out every earlier release. After an interruption, another call in any clone finishes the work.
 func (r *Repository) ConvertRemote(ctx context.Context, request ConvertOptions) error {
 	if request.DeleteOldFiles && (request.Prepare || request.SurvivorURL != "") {

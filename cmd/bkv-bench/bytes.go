@@ -19,7 +19,7 @@ func newBytesCommand() *cobra.Command {
 	})
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Cases, "cases", []string{"small", "stored", "scattered"}, "the measurements to run")
-	flags.StringVar(&options.Format, "format", "2", "format version of the remotes")
+	flags.StringVar(&options.Format, "format", "", "format version of the remotes (default: that of \"bkv remote init\")")
 	flags.IntVar(&options.PushCount, "pushes", 1000, "pushes of the case small")
 	flags.IntVar(&options.StoredValueCount, "values", 500, "values of the case stored")
 	flags.IntVar(&options.StoredValueSize, "value-size", 37_000, "bytes in each value of the case stored")

@@ -29,7 +29,7 @@ func TestCodecMeasuresCorpus(t *testing.T) {
 		}
 	}
 	args := "codec --cpu-time 10ms --repeats 1 --corpus " + corpus
-	mustRunBench(t, args, "tables", " 2/2 ", "format_2/git", "pieces of 2000 bytes", "geometric mean")
+	mustRunBench(t, args, "tables", " 2/2 ", "bkv/git", "pieces of 2000 bytes", "geometric mean")
 	if output, err := runBench(t, args+" --sets absent"); err == nil || !strings.Contains(output, "absent") {
 		t.Errorf("a pattern that matches no set gave %v", err)
 	}

@@ -80,9 +80,9 @@ func TestHistoryHealsWithoutRepair(t *testing.T) {
 		"violations=0", "\nempty-disk ", "\nmaintain ")
 }
 
-func TestHistoryOfFormat3WithDiskLossAndBitRot(t *testing.T) {
+func TestHistoryWithDiskLossAndBitRot(t *testing.T) {
 	t.Parallel()
-	mustRunBench(t, shortHistory+"--duration 8s --format 3 --disk-loss --bit-rot", "violations=0", "\nbit-rot ")
+	mustRunBench(t, shortHistory+"--duration 8s --disk-loss --bit-rot", "violations=0", "\nbit-rot ")
 }
 
 func TestDemo(t *testing.T) {

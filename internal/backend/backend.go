@@ -1,7 +1,7 @@
-// Package backend is the interface between a repository and a whole remote: one server, or a mirrored pair. Each storage
-// format implements it, and no other package knows the files, records or requests of a format.
+// Package backend is the interface between a repository and a whole remote: one server, or a mirrored pair. Package
+// protocol implements it, so that the packages of a repository know nothing of the files, records or requests of a remote.
 //
-// A Protocol opens a Session, whose methods are grouped by job in the small interfaces that it embeds. The terms are:
+// The methods of a Session are grouped by job in the small interfaces that it embeds. The terms are:
 //
 //   - A head is seen once a server has shown it, with its whole closure. It is provisional until it is saved.
 //   - A head is saved once it is durable on every server of the remote.
@@ -19,20 +19,6 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// Protocol is the client of one storage format. None of its methods contacts a server.
-type Protocol interface {
-	// Open fails with failure.ErrInvalid if config is invalid, or if a URL is malformed.
-	Open(config Config) (Session, error)
-	// ReadSeenState returns what the sessions with config.Name have stored about config.URLs. It reads no commit.
-	ReadSeenState(config Config) (SeenState, error)
-	// ReadSavedState returns what is known to be saved, from the stored state and config.Local. It downloads nothing.
-	ReadSavedState(ctx context.Context, config Config) (SavedState, error)
-	// ChangeURLs durably prepares the stored state for a change from config.URLs to next. Either list is empty for a remote
-	// that is added or removed. The state stays valid for config.URLs, in case of a crash. A new URL must hold a server of the
-	// same remote, but may hold an older copy of it.
-	ChangeURLs(ctx context.Context, config Config, next []string) (URLChange, error)
-}
-
 // Session runs operations on one remote, one at a time. Each operation tries every server again, unless its comment says
 // that it follows another. An exclusive session stores its state before an operation returns.
 type Session interface {
@@ -44,10 +30,11 @@ type Session interface {
 	Inspector
 	Repairer
 	Maintainer
+	Administrator
 
-	// Create makes an empty remote of the format version in directories that are absent or empty. It fails with
+	// Create makes an empty remote in directories that are absent or empty. It fails with
 	// failure.ErrInvalid for any other directory, or if both URLs lead to one. A missing parent is fs.ErrNotExist.
-	Create(ctx context.Context, version int) error
+	Create(ctx context.Context) error
 	// GetURLs returns Config.URLs.
 	GetURLs() []string
 	// IsEveryServerUsable follows an operation, and reports whether that has used every server of the remote.
@@ -55,7 +42,7 @@ type Session interface {
 	// CheckReadComplete follows a successful read of heads. It returns a *failure.PartialError unless that read has
 	// compared every server of the remote, or Config.AllowPartial is set. Otherwise it warns of each server that has failed.
 	CheckReadComplete() error
-	// GetSeenState is Protocol.ReadSeenState, including what this session has seen. It sends no request.
+	// GetSeenState returns the stored state, including what this session has seen. It sends no request.
 	GetSeenState() SeenState
 	// GetCounters returns the totals of all servers. It is safe for concurrent use, and valid after Close.
 	GetCounters() Counters
@@ -63,7 +50,7 @@ type Session interface {
 	Close()
 }
 
-// FormatError reports a server whose format file has a version that the Protocol does not implement. It matches
+// FormatError reports a server whose format file has a version other than that of this release. It matches
 // transport.ErrRejected.
 type FormatError struct {
 	Version int

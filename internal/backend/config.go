@@ -28,9 +28,6 @@ type Config struct {
 	IsExclusive bool
 	// AllowPartial makes Session.CheckReadComplete accept a read of one server of a pair.
 	AllowPartial bool
-	// RunStep, if not nil, runs a maintenance step in another session, for a push that needs a lagging server to catch up.
-	// With ignoresLease that is a StepHealing.
-	RunStep func(ctx context.Context, ignoresLease bool) (hasMore bool, err error)
 }
 
 // Validate returns failure.ErrInvalid unless c has one URL or two different ones, and no negative timeout.
@@ -44,7 +41,7 @@ func (c Config) Validate() error {
 	return nil
 }
 
-// Files holds a repository's small state files, under flat names that all remotes and formats share.
+// Files holds a repository's small state files, under flat names that all remotes share.
 type Files interface {
 	// ReadFile returns fs.ErrNotExist for a missing file, and failure.ErrCorrupt for a corrupt one.
 	ReadFile(name string) ([]byte, error)
@@ -83,8 +80,6 @@ type Store interface {
 
 // DeferredHistory is implemented by the Local.Reader of a clone that may have deferred the history of some commits.
 type DeferredHistory interface {
-	// EnsureHistory fetches all deferred ancestors of commits.
-	EnsureHistory(ctx context.Context, commits ...object.Hash) error
 	// LacksHistoryUntil reports whether the ancestors of commits lead into deferred history, other than through known.
 	// Graph.ListNew would then return commits that known have, up to the whole history.
 	LacksHistoryUntil(ctx context.Context, commits, known []object.Hash) (bool, error)
@@ -98,7 +93,7 @@ const (
 	DefaultRetryTimeout = 30 * time.Second
 )
 
-// Environment is everything that a protocol takes from outside, so that the simulation can replace it. Only Dial is required.
+// Environment is everything that a session takes from outside, so that the simulation can replace it. Only Dial is required.
 type Environment struct {
 	// Dial opens the transport for a URL, which must call onReceive as transport.Options describes.
 	Dial func(url string, onReceive func(byteCount int)) (transport.Transport, error)
@@ -125,14 +120,12 @@ type Environment struct {
 	NeedsEarlyTotal bool
 	// OnWarning, if not nil, is called concurrently with problems that did not make an operation fail.
 	OnWarning func(message string)
-	// OnOtherFormat, if not nil, is called concurrently with the version of each *FormatError, before the operation fails.
-	OnOtherFormat func(version int)
 }
 
 // Probe checks that a server's storage has the semantics of package transport. Unsafe storage is transport.ErrRejected.
 type Probe func(ctx context.Context, client *reliable.Client) error
 
-// Sizes are thresholds in bytes. A zero field selects the default of the format; tests choose small ones.
+// Sizes are thresholds in bytes. A zero field selects the default; tests choose small ones.
 type Sizes struct {
 	// Part is the size at which an upload is split into another slice.
 	Part int
@@ -144,15 +137,8 @@ type Sizes struct {
 	ReadBack int
 	// Reserve is the length of the reserve file.
 	Reserve int
-
-	// The other fields apply to formats 1 and 2.
-
-	// CheckpointInterval is the growth of the length record after which maintenance is due.
-	CheckpointInterval int64
-	// RollbackReplay is the longest part of the length record that a push or a step reads to confirm a truncation.
+	// RollbackReplay is the total size of the records up to which a bounded step walks all moves before a rollback.
 	RollbackReplay int64
-	// CopyPlan bounds the slices that a repair plans at once. It must exceed those of one window of the length record.
-	CopyPlan int
 }
 
 // WithDefaults returns e with its timeouts, Random, Now, OnProgress and OnWarning set.

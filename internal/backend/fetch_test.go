@@ -8,13 +8,13 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/upgrade"
 )
 
 func TestFetchStoresTheClosuresOfTheSelectedRefs(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		lab, reader := f.newClient(), f.newClient()
 		first, second := rename(lab.commit("first"), "heads/lab/1"), lab.commit("second")
 		lab.expectPush(backend.Saved, nil, first, second)
@@ -40,10 +40,10 @@ func TestFetchStoresTheClosuresOfTheSelectedRefs(t *testing.T) {
 }
 
 func TestOnlyAnExclusiveSessionStoresWhatItHasSeen(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		head, reader := f.newClient().saveCommit("first"), f.newClient()
 		readState := func() backend.SeenState {
-			return MustReturn(selector.GetProtocol(reader.config).ReadSeenState(reader.config))
+			return MustReturn(upgrade.ReadSeenState(reader.config))
 		}
 		MustReturn(reader.openSession(false).ListRefs(t.Context(), allRefs))
 		expectEqual(t, "HasSeenHead after ListRefs", readState().HasSeenHead(head), false)
@@ -58,7 +58,7 @@ func TestOnlyAnExclusiveSessionStoresWhatItHasSeen(t *testing.T) {
 }
 
 func TestReadOfOneServerIsPartial(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		head := f.newClient().saveCommit("first")
 		for _, server := range f.Servers {
 			server.IsDown.Store(true)
@@ -76,7 +76,7 @@ func TestReadOfOneServerIsPartial(t *testing.T) {
 }
 
 func TestReadCombinesTheHeadsOfAPair(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		lab.saveCommit("base")
 		rival := f.newLazyClient()
@@ -96,7 +96,7 @@ func TestReadCombinesTheHeadsOfAPair(t *testing.T) {
 }
 
 func TestFetchReportsHeadsThatEveryServerHasLost(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		lab, operator := f.newClient(), f.newClient()
 		old := lab.saveCommit("old")
 		restoreBackups := f.TakeBackups()
@@ -139,7 +139,7 @@ func TestFetchReportsHeadsThatEveryServerHasLost(t *testing.T) {
 }
 
 func TestFetchNamesTheCorruptRefs(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		intact := rename(lab.commit("intact"), "heads/intact")
 		lab.expectPush(backend.Saved, nil, intact)
@@ -159,7 +159,7 @@ func TestFetchNamesTheCorruptRefs(t *testing.T) {
 }
 
 func TestDownloaderTellsAbsenceFromAnOutage(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		prefetch := func(reader *client, hashes ...object.Hash) error {
 			return reader.openSession(false).NewDownloader(reader.config.Local.Store).Prefetch(t.Context(), hashes)
@@ -181,7 +181,7 @@ func TestDownloaderTellsAbsenceFromAnOutage(t *testing.T) {
 }
 
 func TestLazyFetchDefersValuesAndLongHistories(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		oldest := lab.saveCommit("oldest")
 		for index := range 40 {
@@ -197,7 +197,7 @@ func TestLazyFetchDefersValuesAndLongHistories(t *testing.T) {
 }
 
 func TestCommitLocatorCountsTheServersThatHaveACommit(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		saved, partial := lab.saveCommit("saved"), lab.commit("partial")
 		f.pushWithout(1, lab, partial)

@@ -11,16 +11,13 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/leaktest"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/protocol"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
 func TestMain(m *testing.M) { leaktest.RunTests(m) }
-
-// The tests of this package are the conformance suite. Each checks contracts of the interface on every one of testedVersions.
-var testedVersions = []int{2, 3}
 
 const mainRef, tagRef = "heads/main", "tags/v1"
 
@@ -31,23 +28,19 @@ var absentHash = object.ComputeHash(object.KindBlob, []byte("absent"))
 // fixture is a remote in local directories.
 type fixture struct {
 	*Remote
-	version int
 }
 
-// forEachFormat runs test on a new remote of each format and each of serverCounts.
-func forEachFormat(t *testing.T, serverCounts []int, test func(*testing.T, *fixture)) {
+// forEachServerCount runs test on a new remote of each of serverCounts.
+func forEachServerCount(t *testing.T, serverCounts []int, test func(*testing.T, *fixture)) {
 	t.Parallel()
-	for _, version := range testedVersions {
-		for _, serverCount := range serverCounts {
-			t.Run(fmt.Sprintf("format %d, %d servers", version, serverCount), func(t *testing.T) {
-				t.Parallel()
-				f := &fixture{NewLocalWithFormat(t, serverCount, version), version}
-				f.Options.Remote.AllowPartial, f.Options.Remote.RetryTimeout = false, 2*time.Second
-				f.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
-				f.AnnouncesReplacements = version == 3
-				test(t, f)
-			})
-		}
+	for _, serverCount := range serverCounts {
+		t.Run(fmt.Sprintf("%d servers", serverCount), func(t *testing.T) {
+			t.Parallel()
+			f := &fixture{NewLocal(t, serverCount)}
+			f.Options.Remote.AllowPartial, f.Options.Remote.RetryTimeout = false, 2*time.Second
+			f.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+			test(t, f)
+		})
 	}
 }
 
@@ -65,7 +58,6 @@ func (f *fixture) newClient() *client {
 	f.T.Cleanup(func() { MustSucceed(repository.Close()) })
 	MustSucceed(repository.AddRemote(f.T.Context(), bkv.DefaultRemote, f.URLs...))
 	config := GetBackendConfig(repository, bkv.DefaultRemote)
-	MustSucceed(selector.WriteVersion(config.Files, config.Name, f.version))
 	return &client{repository, f.T, config}
 }
 
@@ -79,7 +71,7 @@ func (f *fixture) newLazyClient() *client {
 func (c *client) openSession(isExclusive bool) backend.Session {
 	config := c.config
 	config.IsExclusive = isExclusive
-	session := MustReturn(selector.Open(config))
+	session := MustReturn(protocol.Open(config))
 	c.t.Cleanup(session.Close)
 	return session
 }

@@ -61,9 +61,10 @@ type Usage struct {
 	// LockCount includes StaleLockCount, the locks without progress for the lock timeout.
 	LockCount      int
 	StaleLockCount int
-	// CheckpointLagBytes and IndexLagBytes are the bytes of the log of pushes that no checkpoint, and no object index, covers yet.
+	// CheckpointLagBytes is always 0. It makes Usage convertible to the public type.
 	CheckpointLagBytes int64
-	IndexLagBytes      int64
+	// IndexLagBytes measures the pushes that the object index does not cover yet.
+	IndexLagBytes int64
 	// FreeBytes is the space that the server's file system has left of TotalBytes, or nil if the server does not say.
 	FreeBytes  *int64
 	TotalBytes int64

@@ -12,9 +12,6 @@ type Maintainer interface {
 	// FinishTransfer follows the last operation of an exclusive session. It deletes the stored evidence of losses that have been
 	// repaired, and reports whether the operations call for a step. Only a session that has pushed or synced does that.
 	FinishTransfer(ctx context.Context) MaintenanceNeed
-	// SelectWork decides whether this client serves a MaintenanceNeed with a StepUrgent, and with a StepBounded. On a busy remote
-	// it samples, so that the work of all clients does not grow with the rate of pushes.
-	SelectWork(ctx context.Context) (runsUrgentStep, runsBoundedStep bool)
 	// RunStep reports whether another step should follow at once. Without write access it does nothing, and succeeds.
 	RunStep(ctx context.Context, step Step) (hasMore bool, err error)
 }
@@ -24,8 +21,6 @@ type MaintenanceNeed struct {
 	IsDue bool
 	// MissedCount is the number of steps that were due earlier, for any client, and have not run.
 	MissedCount int64
-	// IsContended is set if other clients pushed at the same time.
-	IsContended bool
 }
 
 // StepKind selects the work of a step.
@@ -36,8 +31,6 @@ const (
 	// StepBounded does some of all the work, unless another client holds the remote's lease. It does not fail because one
 	// server of a pair is unreachable, since every transfer reports that.
 	StepBounded StepKind = iota
-	// StepUrgent does only the short work whose delay slows every transfer. It ignores the lease.
-	StepUrgent
 	// StepHealing only copies what a server lacks. It ignores the lease.
 	StepHealing
 	// StepComplete does all the work without a time limit, and ignores the lease. It fails with failure.ErrPartial unless it has

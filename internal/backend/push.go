@@ -26,9 +26,9 @@ type PushRequest struct {
 	Tracked []Head
 	// IsRecovery is set if Heads were on the remote before, and are pushed back after their loss. Their moves date nothing.
 	IsRecovery bool
-	// AllowsLarge lifts the remote's limit on the size of a push. Only format 3 has one, which refuses with failure.ErrInvalid.
+	// AllowsLarge lifts the remote's limit on the size of a push, beyond which Push fails with failure.ErrInvalid.
 	AllowsLarge bool
-	// IsAtomic makes Push fail with failure.ErrInvalid unless each server moves all of Heads or none.
+	// IsAtomic makes Push fail with failure.ErrInvalid if Heads has several refs, which would move separately.
 	IsAtomic bool
 	// MayOffer, which only BranchSync.Push accepts, lets another client merge the commit.
 	MayOffer bool
@@ -88,8 +88,8 @@ type Syncer interface {
 	BeginSync(name string, mergeRules rules.Set) BranchSync
 }
 
-// BranchSync is the part of one sync that depends on the format. Package branchsync repeats rounds of Fetch, a local merge,
-// PrepareOffer, Push and WaitForMerge until a push is not refused.
+// BranchSync is the part of one sync that uses the remote. Package branchsync repeats rounds of Fetch, a local merge,
+// Push and WaitForMerge until a push is not refused.
 type BranchSync interface {
 	// IsOnlyWriter reports, without a request, whether commit is new and no other client seems to write the branch. The sync then
 	// pushes before its first Fetch.
@@ -100,8 +100,6 @@ type BranchSync interface {
 	// Fetch calls fetch, which fetches the branch through the session. If a server lags, it may wait for a client that copies
 	// the missing commits, and call fetch again.
 	Fetch(ctx context.Context, fetch func(context.Context) error) error
-	// PrepareOffer follows each merge whose result another client may merge.
-	PrepareOffer(ctx context.Context)
 	// ConfirmSaved follows the first merge, and reports whether commit is the saved head, as a Push would find. That push is then
 	// omitted. False is always correct.
 	ConfirmSaved(ctx context.Context, commit object.Hash) bool
@@ -111,9 +109,9 @@ type BranchSync interface {
 	// WaitForMerge waits until the branch contains the offered commit, and merges the offers itself if it becomes the leader. It
 	// moves no local ref. After true, a Push without MayOffer shows whether the merge is saved. After false, the sync fetches again.
 	WaitForMerge(ctx context.Context, commit object.Hash) (isMerged bool, err error)
-	// CancelOffers follows a Fetch whose merge has failed, and withdraws the offers of commits, which may be none, and those
+	// CancelOffers follows a Fetch whose merge has failed, and withdraws the offers of this sync, and those
 	// that the clone's interrupted syncs have left.
-	CancelOffers(ctx context.Context, commits []object.Hash) Cancellation
+	CancelOffers(ctx context.Context) Cancellation
 	// HasServerReturned follows a Partial push, and reports whether a server that it has skipped answers again. The sync then
 	// makes another round. It returns true at most once.
 	HasServerReturned() bool

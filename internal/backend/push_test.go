@@ -11,25 +11,24 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/selector"
-	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/upgrade"
 )
 
 func TestCreateRefusesAUsedDirectoryAndTwoURLsOfOne(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		directory, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 		MustSucceed(os.Symlink(directory, link))
 		for _, urls := range [][]string{f.URLs, {t.TempDir(), f.URLs[1]}, {directory, link}} {
-			expectError(t, fmt.Sprint("Create of ", urls), bkv.InitRemoteWithFormat(t.Context(), urls, f.version, bkv.RemoteOptions{}), bkv.ErrInvalid)
+			expectError(t, fmt.Sprint("Create of ", urls), bkv.InitRemote(t.Context(), urls, bkv.RemoteOptions{}), bkv.ErrInvalid)
 		}
-		MustSucceed(bkv.InitRemoteWithFormat(t.Context(), []string{directory}, f.version, bkv.RemoteOptions{}))
+		MustSucceed(bkv.InitRemote(t.Context(), []string{directory}, bkv.RemoteOptions{}))
 		f.expectRefs()
 	})
 }
 
 func TestPushMovesABranchOnlyToADescendant(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		lab, rival := f.newClient(), f.newClient()
 		first, second := lab.saveCommit("first"), lab.saveCommit("second")
 		lab.expectPush(backend.UpToDate, nil, second)
@@ -40,7 +39,7 @@ func TestPushMovesABranchOnlyToADescendant(t *testing.T) {
 }
 
 func TestPushNeverMovesATag(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		tag := rename(lab.commit("first"), tagRef)
 		lab.expectPush(backend.Saved, nil, tag)
@@ -51,7 +50,7 @@ func TestPushNeverMovesATag(t *testing.T) {
 }
 
 func TestPushChecksEveryHeadBeforeItMovesARef(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		saved, rival := f.newClient().saveCommit("saved"), f.newClient()
 		head := rival.commit("rival")
 		result := rival.expectPush(backend.Refused, bkv.ErrRefused, rename(head, "heads/a"), head)
@@ -61,21 +60,18 @@ func TestPushChecksEveryHeadBeforeItMovesARef(t *testing.T) {
 }
 
 func TestAtomicPushIsRefusedByAFormatThatMovesRefsSeparately(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		head := lab.commit("first")
 		request := backend.PushRequest{Heads: []backend.Head{head, rename(head, tagRef)}, IsAtomic: true}
-		if _, err := lab.openSession(true).Push(t.Context(), request); f.version < 3 {
-			expectError(t, "Push", err, nil)
-		} else {
-			expectError(t, "Push", err, bkv.ErrInvalid)
-			f.expectRefs()
-		}
+		_, err := lab.openSession(true).Push(t.Context(), request)
+		expectError(t, "Push", err, bkv.ErrInvalid)
+		f.expectRefs()
 	})
 }
 
 func TestRacingPushesHaveOneWinner(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		var group sync.WaitGroup
 		winners := make(chan backend.Head, 6)
 		for index := range cap(winners) {
@@ -97,17 +93,17 @@ func TestRacingPushesHaveOneWinner(t *testing.T) {
 }
 
 func TestPushIsPartialUntilEveryServerHasIt(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		saved := lab.saveCommit("saved")
 		for index := range f.Servers {
 			head := lab.commit(fmt.Sprint("partial", index))
 			f.pushWithout(index, lab, head)
-			state := MustReturn(selector.GetProtocol(lab.config).ReadSavedState(t.Context(), lab.config))
+			state := MustReturn(upgrade.ReadSavedState(t.Context(), lab.config))
 			expectEqual(t, "the saved head after a partial push", state.Heads["main"], saved.Commit)
 
 			saved = lab.saveCommit(fmt.Sprint("later", index))
-			state = MustReturn(selector.GetProtocol(lab.config).ReadSavedState(t.Context(), lab.config))
+			state = MustReturn(upgrade.ReadSavedState(t.Context(), lab.config))
 			expectEqual(t, "the saved head", state.Heads["main"], saved.Commit)
 			expectEqual(t, "SavedAt.IsZero()", state.SavedAt.IsZero(), false)
 			f.ExpectOnEachServer(lab.Repository, "main")
@@ -116,7 +112,7 @@ func TestPushIsPartialUntilEveryServerHasIt(t *testing.T) {
 }
 
 func TestPushWithoutAServerIsUnknown(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		for _, server := range f.Servers {
 			server.IsDown.Store(true)
@@ -126,7 +122,7 @@ func TestPushWithoutAServerIsUnknown(t *testing.T) {
 }
 
 func TestConcurrentSyncsSaveEveryCommit(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		const labCount, roundCount = 6, 3
 		f.newClient().saveCommit("base")
 		var group sync.WaitGroup
@@ -149,7 +145,7 @@ func TestConcurrentSyncsSaveEveryCommit(t *testing.T) {
 }
 
 func TestCancelledOfferIsNeverMerged(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		ctx := t.Context()
 		f.newClient().saveCommit("base")
 		rival, lab := f.OpenClone(false), f.newLazyClient()
@@ -161,13 +157,12 @@ func TestCancelledOfferIsNeverMerged(t *testing.T) {
 			return err
 		}
 		MustSucceed(branchSync.Fetch(ctx, fetch))
-		branchSync.PrepareOffer(ctx)
 		SaveNewCommit(t, rival, "rival")
 		result, _ := branchSync.Push(ctx, backend.PushRequest{Heads: []backend.Head{head}, MayOffer: true})
 		expectEqual(t, "WasRefused", result.WasRefused, true)
 
 		MustSucceed(branchSync.Fetch(ctx, fetch))
-		expectEqual(t, "the cancellation", branchSync.CancelOffers(ctx, []object.Hash{head.Commit}), backend.CancellationConfirmed)
+		expectEqual(t, "the cancellation", branchSync.CancelOffers(ctx), backend.CancellationConfirmed)
 		later := CommitKey(t, rival, "later", "value")
 		MustReturn(rival.Sync(ctx, bkv.SyncOptions{}))
 		f.expectRefs(backend.Ref{Name: mainRef, Head: later})

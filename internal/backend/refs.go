@@ -44,9 +44,6 @@ type Ref struct {
 // Patterns select refs by full name, or by glob as refname.Match defines it. "*" selects every ref.
 type Patterns []string
 
-// HasGlob reports whether p can select refs that it does not name.
-func (p Patterns) HasGlob() bool { return slices.ContainsFunc(p, refname.IsPattern) }
-
 // NewMatcher returns a function that reports whether p selects the ref name. Its cost grows only with the number
 // of globs, since p may name each ref of a remote.
 func (p Patterns) NewMatcher() func(name string) bool {

@@ -18,9 +18,9 @@ type Repairer interface {
 	// pushes. It runs in a session that is not exclusive, and continues where an interrupted one stopped. The error matches
 	// failure.ErrCorrupt if problems remain, and otherwise failure.ErrPartial if a server of a pair was unreachable.
 	Repair(ctx context.Context, request RepairRequest) (RepairResult, error)
-	// AdoptRepair stores, in an exclusive session, what the last Repair of the session repaired has learned, even if that failed.
-	// After a successful one without RepairStart, it is an operation that RestoreLostHeads can follow. It ignores a session of another protocol.
-	AdoptRepair(ctx context.Context, repaired Session) error
+	// AdoptRepair follows a Repair in another session, even a failed one, and stores the new epochs in an exclusive session.
+	// After a successful one without RepairStart, it is an operation that RestoreLostHeads can follow.
+	AdoptRepair(ctx context.Context) error
 	// IsEmpty reports whether every server answers that its directory holds no remote.
 	IsEmpty(ctx context.Context) bool
 	// ReadLosses follows an operation, and returns the losses that an operator has accepted.
@@ -29,7 +29,7 @@ type Repairer interface {
 	DownloadRestored(ctx context.Context) error
 }
 
-// Administrator is implemented by the sessions of format 3.
+// Administrator configures a remote, frees its space, and reports on its watchers.
 type Administrator interface {
 	// Configure returns every setting of the remote. Unless value is empty, it first sets the one with name. An unknown name or a
 	// malformed value is failure.ErrInvalid.

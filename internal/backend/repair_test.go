@@ -9,8 +9,8 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/selector"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/upgrade"
 )
 
 func (f *fixture) repair(operator *client, request backend.RepairRequest, expectedErr error) backend.RepairResult {
@@ -19,7 +19,7 @@ func (f *fixture) repair(operator *client, request backend.RepairRequest, expect
 	session := operator.openSession(false)
 	result, err := session.Repair(f.T.Context(), request)
 	expectError(f.T, "Repair", err, expectedErr)
-	MustSucceed(operator.openSession(true).AdoptRepair(f.T.Context(), session))
+	MustSucceed(operator.openSession(true).AdoptRepair(f.T.Context()))
 	return result
 }
 
@@ -44,7 +44,7 @@ func (f *fixture) verify(request backend.VerifyRequest, expectedErr error) backe
 }
 
 func TestEachKindOfStepCopiesWhatAServerHasMissed(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		lab.saveCommit("base")
 		for index, kind := range []backend.StepKind{backend.StepBounded, backend.StepHealing, backend.StepComplete} {
@@ -57,7 +57,7 @@ func TestEachKindOfStepCopiesWhatAServerHasMissed(t *testing.T) {
 }
 
 func TestSyncThatFindsALagRequestsAStep(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		lab.saveCommit("base")
 		f.pushWithout(1, lab, lab.commit("partial"))
@@ -73,10 +73,10 @@ func TestSyncThatFindsALagRequestsAStep(t *testing.T) {
 }
 
 func TestStatusDescribesEachServer(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		f.newClient().saveCommit("first")
 		for index, status := range f.expectHealth(backend.Healthy, backend.Healthy) {
-			if status.URL != f.URLs[index] || status.Format != f.version || status.RefCount != 1 || status.CommittedBytes < 2*UnsavedValueSize {
+			if status.URL != f.URLs[index] || status.Format != bkv.LatestFormat || status.RefCount != 1 || status.CommittedBytes < 2*UnsavedValueSize {
 				t.Errorf("the status of server %d is %+v, expected one ref and its values", index, status)
 			}
 		}
@@ -87,7 +87,7 @@ func TestStatusDescribesEachServer(t *testing.T) {
 }
 
 func TestVerifyFindsBitRotAndRepairRemovesIt(t *testing.T) {
-	forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		lab.saveCommit("first")
 		lab.saveCommit("second")
@@ -108,7 +108,7 @@ func TestVerifyFindsBitRotAndRepairRemovesIt(t *testing.T) {
 func TestServerWithAnOldOrEmptyDiskIsUnusableUntilItIsRepaired(t *testing.T) {
 	for name, isEmpty := range map[string]bool{"old": false, "empty": true} {
 		t.Run(name, func(t *testing.T) {
-			forEachFormat(t, onPair, func(t *testing.T, f *fixture) {
+			forEachServerCount(t, onPair, func(t *testing.T, f *fixture) {
 				lab := f.newClient()
 				lab.saveCommit("first")
 				for index := range f.Servers {
@@ -119,7 +119,7 @@ func TestServerWithAnOldOrEmptyDiskIsUnusableUntilItIsRepaired(t *testing.T) {
 					lab.saveCommit(fmt.Sprint("lost", index))
 					f.ReplaceDisk(index, backup)
 					lab.expectPush(backend.Partial, bkv.ErrPartial, lab.commit(fmt.Sprint("partial", index)))
-					saved := MustReturn(selector.GetProtocol(lab.config).ReadSavedState(t.Context(), lab.config))
+					saved := MustReturn(upgrade.ReadSavedState(t.Context(), lab.config))
 					if !slices.Equal(saved.LostServers, f.URLs[index:index+1]) {
 						t.Errorf("LostServers is %q, expected only %s", saved.LostServers, f.URLs[index])
 					}
@@ -138,7 +138,7 @@ func TestServerWithAnOldOrEmptyDiskIsUnusableUntilItIsRepaired(t *testing.T) {
 }
 
 func TestRepairRestoresEmptyServersFromAClone(t *testing.T) {
-	forEachFormat(t, onOneOrTwo, func(t *testing.T, f *fixture) {
+	forEachServerCount(t, onOneOrTwo, func(t *testing.T, f *fixture) {
 		lab := f.newClient()
 		head := lab.saveCommit("first")
 		for index := range f.Servers {

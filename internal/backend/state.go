@@ -18,7 +18,7 @@ type SeenState struct {
 	HasSeenLoss bool
 	// SentCommits are the heads of this clone's unsaved pushes, which a server may have accepted.
 	SentCommits []object.Hash
-	// AtomicTags are unsaved tags that one atomic push has sent together with a tracked branch. Only formats 1 and 2 have such pushes.
+	// AtomicTags are unsaved tags that one atomic push has sent together with a tracked branch. Only a clone from before the upgrade has them.
 	AtomicTags []Head
 }
 
@@ -41,7 +41,7 @@ type SavedState struct {
 	LostServers []string
 }
 
-// URLChange is the result of Protocol.ChangeURLs.
+// URLChange is the result of a change of the URLs of a remote.
 type URLChange struct {
 	// Previous and Next are the states of the two lists of URLs.
 	Previous, Next SeenState

@@ -29,7 +29,7 @@ func saveBaseCommit(t *testing.T, r *Remote) (writer *bkv.Repository, isDown *at
 
 // The times are those of a simulated clock. The slow lab needs 200 s to copy the commit of the outage.
 func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
-	RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		writer, isDown := saveBaseCommit(t, r)
 		isDown.Store(true)
 		CommitBytes(t, writer, 10_000_000)
@@ -93,7 +93,7 @@ func countBacklogCopies(t *testing.T, r *Remote, bytesPerSecond int, startInterv
 }
 
 func TestSimultaneousSyncsCopyTheBacklogOnceToASlowServer(t *testing.T) {
-	RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		if copyCount := countBacklogCopies(t, r, 200_000, 0); copyCount != 1 {
 			t.Errorf("the second server has received %d copies of the backlog, expected 1", copyCount)
 		}
@@ -101,7 +101,7 @@ func TestSimultaneousSyncsCopyTheBacklogOnceToASlowServer(t *testing.T) {
 }
 
 func TestSyncThatStartsDuringACatchUpWaitsForIt(t *testing.T) {
-	RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		if copyCount := countBacklogCopies(t, r, 200_000, 4*time.Second); copyCount > 1 {
 			t.Errorf("the second server has received %d copies of the backlog", copyCount)
 		}
@@ -111,7 +111,7 @@ func TestSyncThatStartsDuringACatchUpWaitsForIt(t *testing.T) {
 func TestWaitingSyncsDoNotTakeOverOnALinkThatTheyShareWithTheHolder(t *testing.T) {
 	for _, bytesPerSecond := range []int{60_000, 400_000} {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
-			RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
 				if copyCount := countBacklogCopies(t, r, bytesPerSecond, time.Second); copyCount != 1 {
 					t.Errorf("the second server has received %d copies of the backlog, expected 1", copyCount)
 				}

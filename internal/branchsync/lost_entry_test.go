@@ -36,11 +36,7 @@ func TestConflictedSyncReportsAnEntryThatAReaderHasSeen(t *testing.T) {
 			defer close(restarted)
 			lengthsPath := filepath.Join(r.Roots[0], path)
 			EditFile(lengthsPath, func(content []byte) []byte { return append(content, data...) })
-			var options bkv.FetchOptions
-			if GetDefaultFormat() > 2 { // a pattern finds only the entries that have a note
-				options.Branches = []string{"main"}
-			}
-			MustReturn(reader.Fetch(t.Context(), options))
+			MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"main"}}))            // a pattern finds only the entries that have a note
 			EditFile(lengthsPath, func(content []byte) []byte { return content[:len(content)-len(data)] }) // the power loss
 			ExpectPush(t, rival, bkv.PushSaved, nil)
 			return io.ErrUnexpectedEOF

@@ -49,10 +49,10 @@ type Result struct {
 // syncRun is one call of Run.
 type syncRun struct {
 	Request
-	tracker *tracking.Session
-	result  Result
-	remote  backend.BranchSync
-	offered []object.Hash
+	tracker    *tracking.Session
+	result     Result
+	remote     backend.BranchSync
+	hasOffered bool
 	// uncertainErr is the error of a refused push whose entry another client may have seen accepted.
 	uncertainErr error
 	// partialErr is the error of the last push that has saved its commit on one server.
@@ -97,11 +97,8 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 		if err == nil {
 			mayOffer, err = s.Merge(ctx)
 		}
-		if mayOffer && err == nil {
-			s.remote.PrepareOffer(ctx)
-		}
-		if errors.Is(err, failure.ErrConflict) || (len(s.offered) > 0 && errors.Is(err, failure.ErrInvalid)) {
-			cancellation := s.remote.CancelOffers(ctx, s.offered)
+		if errors.Is(err, failure.ErrConflict) || (s.hasOffered && errors.Is(err, failure.ErrInvalid)) {
+			cancellation := s.remote.CancelOffers(ctx)
 			if cancelCount++; cancellation == backend.CancellationOvertaken && cancelCount < maxCancelCount {
 				continue
 			} else if cancellation != backend.CancellationConfirmed {
@@ -124,7 +121,7 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 		}
 		wasRefused, err := s.pushCommit(ctx, commit, mayOffer)
 		if wasRefused && mayOffer {
-			s.offered = append(s.offered, commit)
+			s.hasOffered = true
 			if isMerged, mergeErr := s.remote.WaitForMerge(ctx, commit); mergeErr != nil {
 				s.result.Status = backend.Unknown // the offer may still be merged
 				return mergeErr
@@ -170,7 +167,7 @@ func (s *syncRun) pushBeforePull(ctx context.Context) (isDone bool, err error) {
 func (s *syncRun) pushCommit(ctx context.Context, commit object.Hash, mayOffer bool) (wasRefused bool, err error) {
 	request := backend.PushRequest{Heads: []backend.Head{{Name: s.Name, Commit: commit}}, MayOffer: mayOffer}
 	pushed, err := s.tracker.PushThrough(ctx, s.remote, request)
-	if s.result.Status = pushed.Status; pushed.Status == backend.UpToDate && len(s.offered) > 0 {
+	if s.result.Status = pushed.Status; pushed.Status == backend.UpToDate && s.hasOffered {
 		s.result.Status = backend.Saved
 	}
 	if pushed.WasRefused && pushed.Status == backend.Unknown {

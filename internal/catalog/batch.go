@@ -1,4 +1,4 @@
-// Package catalog orders the slices of one server of remote format 3 for its object index.
+// Package catalog orders the slices of one server of a remote for its object index.
 //
 // Refs have separate records, so pushes have no common order. Maintenance gives them one in a derived file, the catalog.
 // Each batch of it lists slices, and the offset that follows a batch is a cursor of package objectindex. A batch counts only if it

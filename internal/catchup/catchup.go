@@ -1,4 +1,4 @@
-// Package catchup brings the refs of one server of remote format 3, the target, up to those of the other, the source.
+// Package catchup brings the refs of one server of a remote, the target, up to those of the other, the source.
 //
 // A Copier copies slices verbatim, after verifying every byte, into files whose names determine their content. It deletes nothing,
 // so any number of clients may run it at once, and may be killed or paused at any point. The files on the target are its progress.

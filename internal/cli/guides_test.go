@@ -106,7 +106,6 @@ func TestOpenSSHGuides(t *testing.T) {
 		shell.runScript(fmt.Sprintf("cat %q %q >> known_hosts", first.KnownHostsPath, second.KnownHostsPath))
 	}
 	shell.environment = []string{
-		"BKV_TEST_FORMAT=3",
 		"STORE1=" + first.GetURL(filepath.Join(shell.directory, "store1")),
 		"BKV_SSH_KEY=" + first.KeyPath, "BKV_KNOWN_HOSTS=" + filepath.Join(shell.directory, "known_hosts"),
 	}

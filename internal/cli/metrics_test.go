@@ -33,7 +33,7 @@ func (s *testShell) readMetrics(arguments string, expected ...string) string {
 func TestMetricsDescribeCloneAndRemoteAndHaveEveryNameOfTheAlertRules(t *testing.T) {
 	t.Parallel()
 	shell := newTestShell(t)
-	shell.runScript(`bkv remote init --format 3 first second; bkv clone first lab --mirror second; mkdir runs; cd lab
+	shell.runScript(`bkv remote init first second; bkv clone first lab --mirror second; mkdir runs; cd lab
 		printf '[[import]]\ndirectory = "%s/../runs"\nprefix = "a\\"b\\\\/"\n' "$PWD" > .bkv/watch.toml; bkv put key 1; bkv commit -m 1`)
 	output := shell.readMetrics("-C lab metrics", `bkv_saved\{branch="main",repository=".*/lab"\} 0`, `bkv_unsaved_commits\{.*\} 1`,
 		`bkv_watch_healthy\{.*\} 0`, `bkv_job_stale\{.*kind="import",prefix="a\\"b\\\\/",.*\} 1`, `bkv_metrics_exit_code\{.*\} 0`)

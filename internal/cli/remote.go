@@ -13,9 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/backend/format3"
-	"github.com/cuvela/bkv/internal/backend/selector"
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport/dial"
 )
 
@@ -152,7 +149,7 @@ func newRemoteCommand(a *app) *cobra.Command {
 func newRemoteInitCommand(a *app) *cobra.Command {
 	var version int
 	command := &cobra.Command{
-		Use:     "init URL [URL] [--format N]",
+		Use:     "init URL [URL]",
 		Short:   "Create an empty remote, or a mirrored pair",
 		Long:    "Create an empty remote, or a mirrored pair. Each directory must be absent or empty.\n\n" + urlHelp,
 		Example: "  bkv remote init sftp://lab@store1/srv/results sftp://lab@store2/srv/results",
@@ -170,26 +167,18 @@ func newRemoteInitCommand(a *app) *cobra.Command {
 			})
 		}),
 	}
-	command.Flags().IntVar(&version, "format", selector.DefaultVersion, "use format version `N`; releases 0.1 and 0.2 need 1")
+	command.Flags().IntVar(&version, "format", bkv.LatestFormat, "fail unless this release creates format version `N`")
 	return command
 }
 
 func newRemoteUpgradeCommand(a *app) *cobra.Command {
-	var version int
 	var options bkv.ConvertOptions
-	upgrade := func(ctx context.Context, repository *bkv.Repository, args []string) (err error) {
-		switch options.Remote = getArgument(args, 0, ""); {
-		case version == format3.Version:
-			if !a.quiet {
-				options.OnPhase = func(description string) { a.printDiagnostic("phase", description) }
-			}
-			err = repository.ConvertRemote(ctx, options)
-		case version == bkv.LatestFormat && options.SurvivorURL == "" && !options.Prepare && !options.DeleteOldFiles:
-			err = repository.UpgradeRemote(ctx, options.Remote)
-		default:
-			err = failure.Errorf(bkv.ErrInvalid, "--format is %d; expected %d, or %d without another flag", version, format3.Version, bkv.LatestFormat)
+	upgrade := func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		options.Remote = getArgument(args, 0, "")
+		if !a.quiet {
+			options.OnPhase = func(description string) { a.printDiagnostic("phase", description) }
 		}
-		if err != nil {
+		if err := repository.ConvertRemote(ctx, options); err != nil {
 			return err
 		}
 		if options.Prepare {
@@ -197,34 +186,31 @@ func newRemoteUpgradeCommand(a *app) *cobra.Command {
 				a.printSummary("The data is copied; run the command without --prepare to switch the remote")
 			})
 		}
-		return a.printResult(map[string]int{"format": version}, nil, func() {
-			if a.printSummary("The remote has format %d", version); options.DeleteOldFiles {
+		return a.printResult(map[string]int{"format": bkv.LatestFormat}, nil, func() {
+			if a.printSummary("The remote has format %d", bkv.LatestFormat); options.DeleteOldFiles {
 				a.printSummary("The files of the old format are deleted")
 			}
 		})
 	}
 	command := &cobra.Command{
-		Use:   "upgrade [REMOTE]",
+		Use:   "upgrade [REMOTE] [--prepare] [--survivor URL] [--delete-old-files]",
 		Short: "Convert a remote to the newest format",
-		Long: `Convert a remote to the newest format, in which numeric data takes fewer bytes. Earlier releases of bkv
-cannot use the remote afterwards, so install this one on every machine first. There is no downgrade.
+		Long: `Convert a remote of releases 0.1 to 0.4 to the format of this release. The command copies all data on each
+server, so each needs as much free space as the remote takes. Earlier releases cannot use the remote
+afterwards: their commits stay in their clones until the machine has this release. There is no downgrade.
 
-Every server must be reachable and in service. Other clients continue meanwhile, and no stored object is
-rewritten. After an interruption, run the command again.`,
-		Example:           "  bkv remote upgrade origin",
+Run it with --prepare first, which copies the data while earlier releases keep working. Every server must be
+reachable and in service. After an interruption, run the command again.`,
+		Example: `  bkv remote upgrade origin --prepare
+  bkv remote upgrade origin`,
 		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
 		RunE:              a.withTransfer("Converting", a.withRepository(upgrade)),
 	}
-	// Format 3 is unreleased.
-	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = version == format3.Version }
-	command.Flags().IntVar(&version, "format", bkv.LatestFormat, "convert to format version `N`")
+	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = true }
 	command.Flags().StringVar(&options.SurvivorURL, "survivor", "", "convert only the server at `URL`, since the other one is gone for good")
 	command.Flags().BoolVar(&options.Prepare, "prepare", false, "only copy the data; earlier releases keep working")
 	command.Flags().BoolVar(&options.DeleteOldFiles, "delete-old-files", false, "verify a converted remote, and free the space of the old format")
-	for _, name := range []string{"format", "survivor", "prepare", "delete-old-files"} {
-		command.Flags().Lookup(name).Hidden = true
-	}
 	return command
 }
 
@@ -305,9 +291,9 @@ func newMaintainCommand(a *app) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "maintain [REMOTE]",
 		Short: "Do all maintenance now, locally and on the remotes",
-		Long: `Merge the local object index, and rebuild it if it is corrupt. On REMOTE, or on every remote, write a
-checkpoint, complete the object index and roll back abandoned pushes. Pushes do this in small steps
-by themselves, so it is rarely needed.`,
+		Long: `Merge the local object index, and rebuild it if it is corrupt. On REMOTE, or on every remote, copy what
+one server lacks, complete the object index and roll back abandoned pushes. Pushes do this in small
+steps by themselves, so it is rarely needed.`,
 		Example:           "  bkv maintain origin",
 		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeRemotes),

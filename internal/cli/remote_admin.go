@@ -31,7 +31,7 @@ func newRemoteGCCommand(a *app) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "gc [REMOTE] [--dry-run] [--older-than DURATION]",
 		Short: "Free the uploads that were never saved",
-		Long: `Free the uploads of refused and abandoned pushes, on a remote of format 3. No saved object is removed.
+		Long: `Free the uploads of refused and abandoned pushes, on a remote. No saved object is removed.
 
 Every server must be reachable and in service. Other clients continue meanwhile. If there is anything to
 free, the pushes in progress send their data again.`,
@@ -62,7 +62,7 @@ func newRemoteConfigCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "config REMOTE [NAME [VALUE]]",
 		Short: "Show or change the settings that a remote stores for all clients",
-		Long: `Show or change the settings that a remote of format 3 stores for all clients. Each is a size, such as 500M.
+		Long: `Show or change the settings that a remote stores for all clients. Each is a size, such as 500M.
 
   max-push-size        the largest push without --allow-large; 0 is no limit
   min-free-space       what a push above 1M must leave free on each server; it may be a percentage

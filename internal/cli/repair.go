@@ -113,7 +113,7 @@ The exit code is 8 if a server has lost data, 6 if no server is reachable, and 5
 or was not named.
 
 With --branches, show instead each branch's last push, and the last heartbeat, release and error of its
-watcher. That needs a named remote of format 3.`,
+watcher. That needs a named remote.`,
 		Example:           "  bkv remote status origin\n  bkv remote status origin --branches --older-than 48h",
 		Args:              acceptArguments(0, 2),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
@@ -180,8 +180,7 @@ func (a *app) printServerStatus(server bkv.ServerStatus) {
 		a.printf("  %s free\n", formatBytes(*server.FreeBytes))
 	}
 	a.printRepairProgress(server)
-	a.printf("  the checkpoint is %s behind the length record, and the object index %s\n",
-		formatBytes(server.CheckpointLagBytes), formatBytes(server.IndexLagBytes))
+	a.printf("  the object index is %s behind\n", formatBytes(server.IndexLagBytes))
 	if len(server.BehindRefs) > 0 {
 		a.printf("  behind on %s; the clients copy that, or run `bkv maintain`\n", formatRefNames(server.BehindRefs))
 	}

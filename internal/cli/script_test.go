@@ -4,7 +4,6 @@ import (
 	"archive/zip"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,8 +29,6 @@ func TestMain(m *testing.M) {
 //	start-server NAME          serve the directory NAME over HTTP, on its earlier port if any; set $NAME to its URL
 //	stop-server NAME
 //	wait-until TEXT PROGRAM ARG...  repeat PROGRAM until its stdout contains TEXT
-//
-// The condition [format3] holds if BKV_TEST_FORMAT makes that the format of new remotes.
 func TestScripts(t *testing.T) {
 	repositoryRoot, err := filepath.Abs("../..")
 	if err != nil {
@@ -42,16 +39,9 @@ func TestScripts(t *testing.T) {
 		Setup: func(environment *testscript.Env) error {
 			environment.Setenv("BKV_AUTHOR", "tester")
 			environment.Setenv("BKV_NO_DETACH", "1") // a detached process would race with the script
-			environment.Setenv("BKV_TEST_FORMAT", os.Getenv("BKV_TEST_FORMAT"))
 			environment.Setenv("EXAMPLES", filepath.Join(repositoryRoot, "examples"))
 			environment.Values[serversKey{}] = map[string]*fileserver.Server{}
 			return nil
-		},
-		Condition: func(name string) (bool, error) {
-			if name != "format3" {
-				return false, fmt.Errorf("unknown condition %q", name)
-			}
-			return remotetest.GetDefaultFormat() == 3, nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits":        expectExitCode,

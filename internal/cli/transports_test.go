@@ -3,7 +3,6 @@
 package cli
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,7 +19,7 @@ expect() { expected=$1; shift; actual=$("$@"); case $actual in $expected) ;; *) 
 exits() { expected=$1; shift; code=0; "$@" || code=$?; test $code = $expected; }
 commit() { bkv -C $1 put $2 $3; bkv -C $1 commit -m $2; }
 
-bkv remote init "$FIRST" "$SECOND" --format $FORMAT
+bkv remote init "$FIRST" "$SECOND"
 bkv clone "$FIRST" lab --mirror "$SECOND"
 mkdir data; head -c 6000000 /dev/urandom > data/large; echo 1 > data/small
 bkv -C lab import "$PWD/data"; bkv -C lab commit -m data; bkv -C lab tag v1
@@ -45,7 +44,7 @@ exits 7 bkv -C full get gain --at 'main@{2001-01-01}'
 
 bkv -C lab maintain
 bkv -C lab verify origin
-expect '*"health":"ok"*"format":'$FORMAT'*"health":"ok"*' bkv -C lab remote status --json
+expect '*"health":"ok"*"format":3*"health":"ok"*' bkv -C lab remote status --json
 rm -r second/*
 commit lab own 5; exits 5 bkv -C lab push
 bkv -C full repair --admit
@@ -75,15 +74,12 @@ func TestEveryRemoteCommandOnEachTransport(t *testing.T) {
 		},
 	}
 	for name, start := range startServers {
-		for _, version := range []int{2, 3} {
-			t.Run(fmt.Sprintf("%s, format %d", name, version), func(t *testing.T) {
-				t.Parallel()
-				shell := newTestShell(t)
-				getURL := start(shell)
-				shell.environment = append(shell.environment, fmt.Sprint("FORMAT=", version),
-					"FIRST="+getURL(shell.directory+"/first"), "SECOND="+getURL(shell.directory+"/second"))
-				shell.runScript(everyRemoteCommand)
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shell := newTestShell(t)
+			getURL := start(shell)
+			shell.environment = append(shell.environment, "FIRST="+getURL(shell.directory+"/first"), "SECOND="+getURL(shell.directory+"/second"))
+			shell.runScript(everyRemoteCommand)
+		})
 	}
 }

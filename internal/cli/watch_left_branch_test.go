@@ -18,7 +18,7 @@ func TestWatcherPushesALeftBranchWhileTheCurrentOneFails(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isFailing atomic.Bool
-		servers := remotetest.NewLocalWithFormat(t, 2, 3)
+		servers := remotetest.NewLocal(t, 2)
 		ctx, log := t.Context(), &strings.Builder{}
 		lab := servers.WithAppendHook(1, func(path string, _ []byte) error {
 			if isFailing.Load() && strings.HasSuffix(path, commitlog.GetRefID("heads/main").Digest.String()) {

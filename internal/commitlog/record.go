@@ -1,4 +1,4 @@
-// Package commitlog encodes the append-only files of remote format 3, and decides which entries count. It does no I/O.
+// Package commitlog encodes the append-only files of a remote, and decides which entries count. It does no I/O.
 //
 // A record is a sequence of appends, each of which ends with an anchor. An entry names its base: the end of an
 // acknowledged append of its author, who has read the record up to there. By the window rule, an entry is accepted

@@ -25,7 +25,7 @@ const valueSize = 20_000
 
 func startPair(t *testing.T) *Remote {
 	t.Parallel()
-	remote := StartWithFormat(t, 2, 3)
+	remote := StartOnHTTP(t, 2)
 	remote.Options.Remote.RetryTimeout = time.Second
 	return remote
 }

@@ -33,7 +33,7 @@ type benchmarkPair struct {
 func newBenchmarkPair(b *testing.B, pushCount, valueCount, valueSize int, isSecondDown bool) benchmarkPair {
 	p := benchmarkPair{sshtest.MustStart(b, sshtest.Config{}), []string{b.TempDir(), b.TempDir()}}
 	options := bkv.Options{Author: "lab", Remote: bkv.RemoteOptions{StartUpkeep: func(string, string, time.Duration) error { return nil }}}
-	MustSucceed(bkv.InitRemoteWithFormat(b.Context(), p.roots, 3, options.Remote))
+	MustSucceed(bkv.InitRemote(b.Context(), p.roots, options.Remote))
 	if hidden := p.roots[1] + "-down"; isSecondDown {
 		MustSucceed(os.Rename(p.roots[1], hidden))
 		defer func() { MustSucceed(os.Rename(hidden, p.roots[1])) }()

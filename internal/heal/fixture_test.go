@@ -26,7 +26,7 @@ func TestMain(m *testing.M) { leaktest.RunTests(m) }
 
 const valueSize = 3000
 
-// fixture is a remote of format 3 in local directories, under a simulated clock.
+// fixture is a remote in local directories, under a simulated clock.
 type fixture struct {
 	*Remote
 	// expected has the values of each branch that every server must have after healing.
@@ -37,7 +37,7 @@ type fixture struct {
 func runOnRemote(t *testing.T, serverCount int, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Remote: NewLocalWithFormat(t, serverCount, 3), expected: map[string]map[string]string{}}
+		f := &fixture{Remote: NewLocal(t, serverCount), expected: map[string]map[string]string{}}
 		f.Options.Remote.AllowPartial = false
 		f.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 		f.Options.Remote.OnWarning = func(message string) { t.Log("warning:", message) }

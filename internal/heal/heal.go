@@ -1,4 +1,4 @@
-// Package heal keeps two intact copies of a remote of format 3: the maintenance step, repair, verification and `remote gc`.
+// Package heal keeps two intact copies of a remote: the maintenance step, repair, verification and `remote gc`.
 //
 // A slice has one address on both servers, so all healing is the copying of package catchup. Three searches find what to copy, each
 // at a cost that follows its kind of damage: the change feeds name the refs that a server has missed (replicate.go), the listings

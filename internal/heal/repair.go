@@ -402,7 +402,7 @@ func (t *task) checkMembers(ctx context.Context, members []*replica.Member, chec
 }
 
 // AdoptRepair implements backend.Repairer. The new epochs end what the clone knew of the repaired servers.
-func (h *Healer) AdoptRepair(ctx context.Context, _ backend.Session) error {
+func (h *Healer) AdoptRepair(ctx context.Context) error {
 	_, _ = h.runTask(ctx, func(context.Context, *task) error { return nil }) // The repair has reported a server that fails.
 	return context.Cause(ctx)
 }

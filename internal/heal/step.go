@@ -107,11 +107,6 @@ func (h *Healer) recordLag() (isNew bool) {
 	return true
 }
 
-// SelectWork implements backend.Maintainer. Format 3 has no urgent work, and the lease admits one step at a time.
-func (h *Healer) SelectWork(context.Context) (runsUrgentStep, runsBoundedStep bool) {
-	return false, true
-}
-
 // canReturn reports whether maintenance may return m to service. A failed fsync needs a remount.
 func canReturn(m *replica.Member) bool {
 	peer := m.GetPeer()
@@ -187,9 +182,6 @@ const checkedLossesFileName = "checked-losses"
 
 // RunStep implements backend.Maintainer.
 func (h *Healer) RunStep(ctx context.Context, step backend.Step) (hasMore bool, _ error) {
-	if step.Kind == backend.StepUrgent {
-		return false, nil
-	}
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
 		t.request, t.respectsLease = backend.RepairRequest{Mode: backend.RepairQuick}, step.Kind == backend.StepBounded
 		if step.Kind != backend.StepComplete {

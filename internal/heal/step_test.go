@@ -14,9 +14,9 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/format3"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/heal"
+	"github.com/cuvela/bkv/internal/protocol"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
@@ -439,7 +439,7 @@ func TestStatusShowsTheProgressAndTheTimeLeftOfAFill(t *testing.T) {
 		f.ReplaceDisk(1, "")
 		f.repair(bkv.RepairOptions{Start: true}, nil)
 		var progress backend.RepairProgress
-		session := MustReturn(format3.Protocol{}.Open(GetBackendConfig(newOperator(f.withWriteHook(func(_ int, path string, _ []byte) error {
+		session := MustReturn(protocol.Open(GetBackendConfig(newOperator(f.withWriteHook(func(_ int, path string, _ []byte) error {
 			if strings.Contains(path, "/packs/") {
 				time.Sleep(10 * time.Second)
 			}

@@ -48,6 +48,7 @@ var Promises = []struct {
 const (
 	exitKilled      = -1
 	exitOK          = 0
+	exitFailure     = 1
 	exitInvalid     = 2
 	exitRefused     = 3
 	exitConflict    = 4

@@ -39,6 +39,8 @@ const (
 	KindLocal Kind = "local"
 	// KindLocks lists the locks of a server that should have none.
 	KindLocks Kind = "locks"
+	// KindUpgrade spans all attempts of "bkv remote upgrade".
+	KindUpgrade Kind = "upgrade"
 	// KindOutage is a server that was killed or paused.
 	KindOutage Kind = "outage"
 	// KindConnection is a fault of one connection to a server.
@@ -132,6 +134,9 @@ const (
 	FirstRelease  = "0.1"
 	SecondRelease = "0.2"
 )
+
+// OldReleases are all values of Operation.OldRelease.
+var OldReleases = []string{FirstRelease, SecondRelease, "0.3", "0.4"}
 
 // Values of Operation.Fault. A pause lasts longer than the lock timeout.
 const (

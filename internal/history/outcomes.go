@@ -27,6 +27,12 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 	case KindFetch, KindClone:
 		codes = append(codes, exitNotFound)
 	}
+	// The fence of an upgrade refuses every earlier release.
+	if operation.OldRelease != "" && slices.ContainsFunc(c.operations, func(upgrade *Operation) bool {
+		return upgrade.Kind == KindUpgrade && upgrade.Start.Before(operation.End)
+	}) {
+		codes = append(codes, exitFailure)
+	}
 	// A lazy clone may read from any server, and the first release also refuses the intact one during a repair.
 	lossServers := operation.Servers
 	if operation.Lazy || operation.isFirstRelease() && len(operation.Servers) > 0 {

@@ -47,9 +47,9 @@ func (set *downloaderSet) getDownloader(ctx context.Context, index int) backend.
 	return set.downloaders[index]
 }
 
-func isSameSource(a, b Remote) bool { return slices.Equal(a.URLs, b.URLs) && a.Format == b.Format }
+func isSameSource(a, b Remote) bool { return slices.Equal(a.URLs, b.URLs) }
 
-// retryAfterRemoteChange calls read, and once more if it fails while the URLs or the format of a remote change.
+// retryAfterRemoteChange calls read, and once more if it fails while the URLs of a remote change.
 func (s *Store) retryAfterRemoteChange(read func() error) error {
 	before, _ := s.config.ListRemotes() // read reports the error
 	err := read()

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/format3"
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/protocol"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/local"
@@ -44,12 +44,12 @@ func TestChangeOfURLsClosesTheDownloadSessions(t *testing.T) {
 		IsLazy:      func() bool { return true },
 		ListRemotes: func() ([]lazy.Remote, error) { return []lazy.Remote{{Name: "origin", URLs: urls}}, nil },
 		OpenSession: func(string) (backend.Session, error) {
-			return format3.Protocol{}.Open(backend.Config{URLs: urls, Environment: environment})
+			return protocol.Open(backend.Config{URLs: urls, Environment: environment})
 		},
 	})
 	for range 5 {
 		urls = []string{t.TempDir()}
-		transporttest.MustSucceed(t, bkv.InitRemoteWithFormat(t.Context(), urls, format3.Version, bkv.RemoteOptions{}))
+		transporttest.MustSucceed(t, bkv.InitRemote(t.Context(), urls, bkv.RemoteOptions{}))
 		if _, _, err := objects.Read(t.Context(), object.Hash{1}); !errors.Is(err, object.ErrMissing) {
 			t.Fatalf("Read from an empty remote = %v, expected %v", err, object.ErrMissing)
 		}

@@ -22,8 +22,6 @@ const downloadFlushSize = 64 << 20
 type Remote struct {
 	Name string
 	URLs []string
-	// Format selects the protocol of the sessions. A session that meets another format fails, and changes this.
-	Format int
 }
 
 // Config is what a Store needs from its repository. Another process can change the result of each function.
@@ -127,8 +125,9 @@ func (s *Store) downloadFromAnyRemote(ctx context.Context, absent []object.Hash)
 			set.firstIndex.Store(int64(index))
 			return nil
 		}
-		// While one remote is unreachable, its absence from another proves nothing.
-		if firstErr == nil || errors.Is(firstErr, object.ErrMissing) {
+		// While one remote is unreachable, its absence from another proves nothing. A URL that holds no remote has no object.
+		isEmpty := errors.Is(err, failure.ErrInvalid)
+		if firstErr == nil || errors.Is(firstErr, failure.ErrInvalid) || (errors.Is(firstErr, object.ErrMissing) && !isEmpty) {
 			firstErr = err
 		}
 	}

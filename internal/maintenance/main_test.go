@@ -1,13 +1,9 @@
 package maintenance
 
 import (
-	"os"
 	"testing"
 
 	"github.com/cuvela/bkv/internal/leaktest"
 )
 
-func TestMain(m *testing.M) {
-	_ = os.Setenv("BKV_TEST_FORMAT", "3") // for the remotes of package remotetest
-	leaktest.RunTests(m)
-}
+func TestMain(m *testing.M) { leaktest.RunTests(m) }

@@ -39,7 +39,7 @@ type Runner struct {
 	Store Store
 	// TransferLock names the lock of Store that the remote's pushes and fetches hold.
 	TransferLock string
-	// RunSession calls run with a session that needs no lock, and again if the remote turns out to have another format.
+	// RunSession calls run with a session that needs no lock.
 	RunSession func(ctx context.Context, run func(context.Context, backend.Session) error) error
 	// ListTracked returns the heads that the repository has seen on the remote. It fails unless that still has urls.
 	ListTracked func(urls []string) ([]backend.Head, error)
@@ -48,34 +48,17 @@ type Runner struct {
 // getName returns the name of the Runner's lock and of its file.
 func (r *Runner) getName() string { return "maintenance-" + r.TransferLock }
 
-// ServeRequest is AdmitRequest, followed by RunSteps if the request is admitted.
+// ServeRequest is RunSteps for a request that RecordRequest has counted.
 func (r *Runner) ServeRequest(ctx context.Context) error {
 	defer r.recordServed(ctx)
-	isAdmitted, err := r.AdmitRequest(ctx)
-	if isAdmitted {
-		_, err = r.RunSteps(ctx)
-	}
+	_, err := r.RunSteps(ctx)
 	return err
-}
-
-// AdmitRequest runs the urgent step, and reports whether a bounded one should follow. Its delay would slow every transfer, so the
-// urgent step runs beside a step that is waiting for an idle link, and yields only after maxOverlap.
-func (r *Runner) AdmitRequest(ctx context.Context) (isAdmitted bool, err error) {
-	err = r.runExclusively(ctx, "checkpoint-"+r.TransferLock, func(ctx context.Context, session backend.Session) error {
-		var runsUrgentStep bool
-		if runsUrgentStep, isAdmitted = session.SelectWork(ctx); runsUrgentStep {
-			// The next step reports any lasting error.
-			_, _ = r.runYielding(ctx, maxOverlap, r.bindStep(ctx, session, backend.Step{Kind: backend.StepUrgent}))
-		}
-		return nil
-	})
-	return isAdmitted && err == nil, err
 }
 
 // RunSteps runs a step, and further ones for up to maxSeriesDuration while work remains. It yields to
 // transfers, and reports whether work still remains.
 func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
-	err = r.runExclusively(ctx, r.getName(), func(ctx context.Context, session backend.Session) error {
+	err = r.runExclusively(ctx, func(ctx context.Context, session backend.Session) error {
 		hasMore, err = r.repeatStep(ctx, r.bindStep(ctx, session, backend.Step{Duration: backgroundDuration, MayWait: true}))
 		return err
 	})
@@ -85,27 +68,13 @@ func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 // RunInline runs one short step, for a caller that waits for it.
 func (r *Runner) RunInline(ctx context.Context) error {
 	defer r.recordServed(ctx)
-	return r.runExclusively(ctx, r.getName(), func(ctx context.Context, session backend.Session) error {
+	return r.runExclusively(ctx, func(ctx context.Context, session backend.Session) error {
 		_, err := r.runYielding(ctx, minOverlap, r.bindStep(ctx, session, backend.Step{Duration: inlineDuration}))
 		if errors.Is(err, errYielded) {
 			return nil
 		}
 		return err
 	})
-}
-
-// RunForTransfer is RunInline for a transfer that cannot continue without the step, which therefore does not yield to it.
-// With ignoresLease it runs a longer healing step instead, since the holder of the lease may be paused or slow.
-func (r *Runner) RunForTransfer(ctx context.Context, ignoresLease bool) (hasMore bool, err error) {
-	step := backend.Step{Duration: inlineDuration}
-	if ignoresLease {
-		step = backend.Step{Kind: backend.StepHealing, Duration: 10 * inlineDuration}
-	}
-	err = r.RunSession(ctx, func(ctx context.Context, session backend.Session) (err error) {
-		hasMore, err = r.bindStep(ctx, session, step)(ctx)
-		return err
-	})
-	return hasMore, err
 }
 
 // RunComplete does all the work in session, without a time limit.
@@ -121,9 +90,9 @@ func (r *Runner) bindStep(leaseContext context.Context, session backend.Session,
 	return func(ctx context.Context) (bool, error) { return session.RunStep(ctx, step) }
 }
 
-// runExclusively calls run with a new session, unless the repository's lock lockName is held.
-func (r *Runner) runExclusively(ctx context.Context, lockName string, run func(context.Context, backend.Session) error) error {
-	unlock, err := r.Store.TryLock(lockName)
+// runExclusively calls run with a new session, unless the Runner's lock is held.
+func (r *Runner) runExclusively(ctx context.Context, run func(context.Context, backend.Session) error) error {
+	unlock, err := r.Store.TryLock(r.getName())
 	if errors.Is(err, vfs.ErrLocked) {
 		return nil
 	} else if err != nil {

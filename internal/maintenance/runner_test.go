@@ -83,7 +83,7 @@ func TestLoopRunsPeriodicallyOnRequestAndWhileWorkRemains(t *testing.T) {
 		scheduler := NewScheduler()
 		defer scheduler.Close()
 		var callCount atomic.Int64
-		go scheduler.RunLoop(t.Context(), "origin", func() bool { return true }, func() bool { return callCount.Add(1) < 3 })
+		go scheduler.RunLoop(t.Context(), "origin", func() bool { return callCount.Add(1) < 3 })
 		expectCallCount := func(delay time.Duration, expected int64) {
 			t.Helper()
 			time.Sleep(delay)
@@ -93,7 +93,7 @@ func TestLoopRunsPeriodicallyOnRequestAndWhileWorkRemains(t *testing.T) {
 		}
 		expectCallCount(2*firstDelay, 3)
 		expectCallCount(idlePeriod/2, 3)
-		if !scheduler.NotifyLoop("origin", 0) || scheduler.NotifyLoop("other", 0) {
+		if !scheduler.NotifyLoop("origin") || scheduler.NotifyLoop("other") {
 			t.Error("NotifyLoop does not report which remote has a loop")
 		}
 		expectCallCount(time.Second, 4)

@@ -104,7 +104,7 @@ func Open(ctx context.Context, server transport.Transport, directory string, ver
 	return open(ctx, server, directory, packFormat, verifyCursor)
 }
 
-// OpenWithSlices is Open for an index of remote format 3, whose entries include Location.Slice. Its cursors are positions in a
+// OpenWithSlices is Open for an index of a remote, whose entries include Location.Slice. Its cursors are positions in a
 // catalog of slices instead of a length record.
 func OpenWithSlices(ctx context.Context, server transport.Transport, directory string, verifyCursor VerifyFunc) (*Index, error) {
 	return open(ctx, server, directory, sliceFormat, verifyCursor)

@@ -1,4 +1,4 @@
-// Package packstore writes, reads and rolls back the packs of one server of remote format 3.
+// Package packstore writes, reads and rolls back the packs of one server of a remote.
 //
 // A slice has one address on both servers. Its bytes are in the pack's data file, in a side file if that append has
 // failed, or in a range file that healing has written. Only the pack's owner appends to the data file, and only a

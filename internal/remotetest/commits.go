@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -108,22 +107,13 @@ func (r *Remote) PushUnsavedTag(t *testing.T, repository *bkv.Repository, prefix
 	original := *options
 	defer func() { *options = original }()
 	*options = r.WithAppendHook(1, func(path string, data []byte) error {
-		if r.IsSecondCopyOfATag(path, data) {
+		if IsEntryAppend(path, data) {
 			return transport.ErrNoSpace
 		}
 		return nil
 	}).Options.Remote
 	options.StartUpkeep = skipUpkeep // a full disk makes a step due, which would copy the tag once the hook has gone
 	return PushTag(t, repository, prefix, bkv.ErrPartial)
-}
-
-// IsSecondCopyOfATag reports whether the failure of this append on the second server leaves a new tag on only the first. In formats
-// 1 and 2 that is the upload. Format 3 sends no entry of a new tag unless both servers have its upload.
-func (r *Remote) IsSecondCopyOfATag(path string, data []byte) bool {
-	if r.version == replica.FormatVersion {
-		return IsEntryAppend(path, data)
-	}
-	return strings.HasSuffix(path, ".data")
 }
 
 // UnsavedValueSize makes a push of a few values exceed the sizes that a lazy clone downloads as a precaution.

@@ -3,12 +3,9 @@ package remotetest
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/remote"
 )
 
 // GetRevision returns size incompressible bytes that do not depend on revision, followed by revision.
@@ -32,25 +29,10 @@ func (s StoredRecord) EditBytes(edit func(record []byte)) {
 	})
 }
 
-// ListRecords returns the records of the slices of ListSlices that lie within their pack's committed lengths, or in
-// format 3 those of ListStoredSlices.
+// ListRecords returns the records of ListStoredSlices.
 func (r *Remote) ListRecords(index int) (records []StoredRecord) {
-	if r.isFormat3(index) {
-		for _, stored := range r.ListStoredSlices(index) {
-			records = append(records, stored.records...)
-		}
-		return records
-	}
-	tables, _ := r.ReplayRecord(index)
-	for _, slice := range r.ListDistinctSlices(index) {
-		if !tables.Packs[slice.Pack].Covers(slice.GetLengths()) {
-			continue
-		}
-		data := MustReturn(os.ReadFile(filepath.Join(r.Roots[index], remote.GetIndexPath(slice.Pack))))
-		for _, entry := range MustReturn(pack.DecodeTable(data[slice.GetTableOffset():][:slice.TableLength])) {
-			entry.Offset += slice.DataOffset
-			records = append(records, StoredRecord{entry, filepath.Join(r.Roots[index], remote.GetDataPath(slice.Pack))})
-		}
+	for _, stored := range r.ListStoredSlices(index) {
+		records = append(records, stored.records...)
 	}
 	return records
 }

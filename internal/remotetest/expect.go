@@ -40,7 +40,7 @@ func ExpectPush(t *testing.T, repository *bkv.Repository, expectedStatus bkv.Pus
 	return result
 }
 
-// ExpectRepair runs a repair, and checks its error.
+// ExpectRepair runs AnnounceReplacements and a repair, and checks its error.
 func ExpectRepair(t *testing.T, repository *bkv.Repository, options bkv.RepairOptions, expectedErr error) bkv.RepairResult {
 	t.Helper()
 	options.Admit = AnnounceReplacements(repository, options.Remote) || options.Admit

@@ -11,10 +11,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/replica"
-	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // ListFiles returns the entries of a directory of the server at index.
@@ -38,7 +35,9 @@ func (r *Remote) ReplaceDisk(index int, backup string) {
 	// A recursive deletion would race with a write that the server has not finished.
 	oldDisk := r.T.TempDir()
 	for _, entry := range r.ListFiles(index, ".") {
-		MustSucceed(remote.IgnoreAbsence(os.Rename(filepath.Join(r.Roots[index], entry.Name()), filepath.Join(oldDisk, entry.Name()))))
+		if err := os.Rename(filepath.Join(r.Roots[index], entry.Name()), filepath.Join(oldDisk, entry.Name())); !errors.Is(err, fs.ErrNotExist) {
+			MustSucceed(err)
+		}
 	}
 	if backup == "" {
 		return
@@ -50,10 +49,10 @@ func (r *Remote) ReplaceDisk(index int, backup string) {
 	}
 }
 
-// replacedRoots maps the URL of each server of a Remote with AnnouncesReplacements to its directory, from ReplaceDisk until AnnounceReplacements.
+// replacedRoots maps the URL of each server to its directory, from ReplaceDisk until AnnounceReplacements.
 var replacedRoots sync.Map
 
-// AnnounceReplacements does what the operator of a remote of format 3 must do before the repair that follows ReplaceDisk: it gives a
+// AnnounceReplacements does what the operator must do before the repair that follows ReplaceDisk: it gives a
 // restored store directory a new name. It reports whether the repair of the named remote then needs an admission.
 func AnnounceReplacements(repository *bkv.Repository, remoteName string) (needsAdmission bool) {
 	target, _ := repository.GetRemote(remoteName) // the repair reports an unknown name
@@ -65,7 +64,7 @@ func AnnounceReplacements(repository *bkv.Repository, remoteName string) (needsA
 			}
 		}
 	}
-	return needsAdmission || GetDefaultFormat() == replica.FormatVersion
+	return needsAdmission
 }
 
 // TakeBackups copies every server, and returns the function that restores the servers at indexes, or all.
@@ -145,40 +144,4 @@ func (r *Remote) HalveDataFiles(index int) {
 	for _, path := range r.GlobFiles(index, "packs/*.data") {
 		MustSucceed(os.Truncate(path, MustReturn(os.Stat(path)).Size()/2))
 	}
-}
-
-// ListSlices returns the slices that the length record of the server at index names, in order.
-func (r *Remote) ListSlices(index int) (named []lengthlog.Slice) {
-	var replay lengthlog.Replay
-	replay.Feed(MustReturn(os.ReadFile(filepath.Join(r.Roots[index], "lengths"))))
-	for _, record := range replay.Records {
-		named = append(named, record.Slices...)
-	}
-	return named
-}
-
-// ListDistinctSlices is ListSlices without repetitions: each attempt of a hedged entry names its slices.
-func (r *Remote) ListDistinctSlices(index int) []lengthlog.Slice {
-	return sliceutil.RemoveDuplicates(r.ListSlices(index))
-}
-
-// ReplayRecord returns the refs and packs that a server's length record gives, and its summary.
-func (r *Remote) ReplayRecord(index int) (lengthlog.Tables, lengthlog.Summary) {
-	var replay lengthlog.Replay
-	replay.Feed(MustReturn(os.ReadFile(filepath.Join(r.Roots[index], "lengths"))))
-	tables := lengthlog.NewTables()
-	for index := range replay.Records {
-		tables.Apply(&replay.Records[index])
-	}
-	return tables, replay.GetSummary()
-}
-
-// AppendUpdate moves a ref on one server, without any check.
-func (r *Remote) AppendUpdate(index int, name string, head bkv.Hash, slice lengthlog.Slice) {
-	tables, summary := r.ReplayRecord(index)
-	entry := lengthlog.Entry{
-		Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}, Epoch: summary.Position.Epoch,
-		Updates: []lengthlog.Update{{Name: name, Expected: tables.Refs[name].Token, Head: head, Slice: slice}},
-	}
-	EditFile(filepath.Join(r.Roots[index], "lengths"), func(data []byte) []byte { return append(data, MustReturn(entry.Encode())...) })
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
 // WrapTransport makes the sessions of options reach the server at url through the result of wrap.
 func WrapTransport(options *bkv.RemoteOptions, url string, wrap func(transport.Transport) transport.Transport) {
-	AdjustEnvironment(options, func(environment *remote.Environment) {
+	AdjustEnvironment(options, func(environment *backend.Environment) {
 		dial := environment.Dial
 		environment.Dial = func(dialedURL string, onReceive func(int)) (transport.Transport, error) {
 			opened, err := dial(dialedURL, onReceive)

@@ -6,11 +6,8 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/lazy"
-	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
@@ -21,10 +18,10 @@ func getField[T any](structPointer any, name string) *T {
 }
 
 // AdjustEnvironment makes the sessions of options apply adjust to their environment, after any earlier adjustments.
-func AdjustEnvironment(options *bkv.RemoteOptions, adjust func(*remote.Environment)) {
-	field := getField[func(*remote.Environment)](options, "adjustEnvironment")
+func AdjustEnvironment(options *bkv.RemoteOptions, adjust func(*backend.Environment)) {
+	field := getField[func(*backend.Environment)](options, "adjustEnvironment")
 	earlier := *field
-	*field = func(environment *remote.Environment) {
+	*field = func(environment *backend.Environment) {
 		if earlier != nil {
 			earlier(environment)
 		}
@@ -51,15 +48,6 @@ func GetOptions(repository *bkv.Repository) *bkv.Options {
 // GetStore returns the store of repository, with its commit graph.
 func GetStore(repository *bkv.Repository) *lazy.Store {
 	return *getField[*lazy.Store](repository, "objects")
-}
-
-// OpenSession is OpenBackend for a remote of format 1 or 2.
-func OpenSession(repository *bkv.Repository, remoteName string) (*mirror.Session, error) {
-	session, err := OpenBackend(repository, remoteName)
-	if err != nil {
-		return nil, err
-	}
-	return session.(*legacy.Session).Servers, nil
 }
 
 // OpenBackend returns a session with the named remote of repository, which takes no lock and stores no state.

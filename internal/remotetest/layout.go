@@ -10,45 +10,33 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
-	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// These functions read a server's files in either layout, independently of the product's readers.
+// These functions read a server's files independently of the product's readers.
 
-func (r *Remote) isFormat3(index int) bool {
-	return len(MustReturn(filepath.Glob(filepath.Join(r.Roots[index], replica.StorePrefix+"*")))) > 0
-}
-
-// GlobFiles returns the matching paths on the server at index. In format 3, a pattern below packs/ or buckets/ is relative to the store
+// GlobFiles returns the matching paths on the server at index. A pattern below packs/ or buckets/ is relative to the store
 // directory, and one below packs/ applies to each directory of packs.
 func (r *Remote) GlobFiles(index int, pattern string) []string {
-	if name, isPack := strings.CutPrefix(pattern, "packs/"); isPack && r.isFormat3(index) {
+	if name, isPack := strings.CutPrefix(pattern, "packs/"); isPack {
 		pattern = replica.StorePrefix + "*/packs/*/" + name
-	} else if strings.HasPrefix(pattern, "buckets/") && r.isFormat3(index) {
+	} else if strings.HasPrefix(pattern, "buckets/") {
 		pattern = replica.StorePrefix + "*/" + pattern
 	}
 	return MustReturn(filepath.Glob(filepath.Join(r.Roots[index], pattern)))
 }
 
-// IsEntryAppend reports whether an append of data to path may move a ref: it goes to a length record, and is no barrier of format 3.
+// IsEntryAppend reports whether an append of data to path may move a ref: it goes to a length record, and is no barrier.
 func IsEntryAppend(path string, data []byte) bool {
 	isRefRecord := strings.Contains(path, "/"+replica.BranchDirectory+"/") || strings.Contains(path, "/"+replica.TagDirectory+"/")
-	return path == "lengths" || (isRefRecord && len(data) > 2*commitlog.WindowSize)
+	return isRefRecord && len(data) > 2*commitlog.WindowSize
 }
 
 // ReadHeads returns the head of each ref in the length records of the server at index, by full name.
 func (r *Remote) ReadHeads(index int) map[string]bkv.Hash {
 	heads := map[string]bkv.Hash{}
-	if !r.isFormat3(index) {
-		tables, _ := r.ReplayRecord(index)
-		for name, ref := range tables.Refs {
-			heads[name] = ref.Head
-		}
-	}
 	for _, directory := range []string{replica.BranchDirectory, replica.TagDirectory} {
 		for _, path := range r.GlobFiles(index, replica.StorePrefix+"*/"+directory+"/*/*") {
 			for _, entry := range (commitlog.Extent{Data: MustReturn(os.ReadFile(path))}).Decode().Accepted {
@@ -63,18 +51,11 @@ func (r *Remote) ReadHeads(index int) map[string]bkv.Hash {
 // StoredSlice is one upload, or one part of it, on a server.
 type StoredSlice struct {
 	Size, HeaderLength int64
-	// records is set in format 3.
-	records []StoredRecord
+	records            []StoredRecord
 }
 
-// ListStoredSlices returns the slices that the length record names, or in format 3 the whole ones in the files of the packs. The
-// older files come first.
+// ListStoredSlices returns the whole slices in the files of the packs. The older files come first.
 func (r *Remote) ListStoredSlices(index int) (stored []StoredSlice) {
-	if !r.isFormat3(index) {
-		return sliceutil.Map(r.ListSlices(index), func(named lengthlog.Slice) StoredSlice {
-			return StoredSlice{Size: named.GetSize(), HeaderLength: named.HeaderLength}
-		})
-	}
 	paths := slices.DeleteFunc(r.GlobFiles(index, "packs/*"), func(path string) bool { return strings.HasSuffix(path, packstore.IndexSuffix) })
 	slices.SortStableFunc(paths, func(a, b string) int {
 		return MustReturn(os.Stat(a)).ModTime().Compare(MustReturn(os.Stat(b)).ModTime())
@@ -100,18 +81,11 @@ func (r *Remote) ListStoredSlices(index int) (stored []StoredSlice) {
 
 // GetRecordPath returns the path of the length record that has the existing ref name on the server at index.
 func (r *Remote) GetRecordPath(index int, name string) string {
-	if !r.isFormat3(index) {
-		return filepath.Join(r.Roots[index], "lengths")
-	}
 	return r.GlobFiles(index, replica.StorePrefix+"*/*/*/"+commitlog.GetRefID(name).Digest.String())[0]
 }
 
 // HideAcknowledgement removes what shows that the single server of r has acknowledged its last push, which has moved the ref name.
 func (r *Remote) HideAcknowledgement(name string) {
-	if !r.isFormat3(0) {
-		MustSucceed(os.Remove(filepath.Join(r.Roots[0], "buckets/witness")))
-		return
-	}
 	r.EditFiles(0, replica.StorePrefix+"*/feeds/witness-*", func([]byte) []byte { return nil })
 	EditFile(r.GetRecordPath(0, name), func(data []byte) []byte {
 		record := commitlog.Extent{Data: data}
@@ -122,11 +96,6 @@ func (r *Remote) HideAcknowledgement(name string) {
 
 // AppendDanglingHead moves the existing ref name of the server at index to a commit that does not exist.
 func (r *Remote) AppendDanglingHead(index int, name string) {
-	if !r.isFormat3(index) {
-		tables, _ := r.ReplayRecord(index)
-		r.AppendUpdate(index, name, bkv.Hash{1}, tables.Refs[name].Slice)
-		return
-	}
 	ref := commitlog.GetRefID(name)
 	r.EditFiles(index, fmt.Sprintf("%s*/%s/%x-*", replica.StorePrefix, replica.FeedDirectory, ref.GetFeed()), func(data []byte) []byte {
 		return append(data, commitlog.Note{Ref: ref, Nonce: codec.ID{3}}.Encode()...)

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/local"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -30,16 +30,11 @@ func init() {
 
 // RunOnLinks calls t.Parallel, and then test under a simulated clock, with a new pair for CloneThrough.
 func RunOnLinks(t *testing.T, test func(*testing.T, *Remote)) {
-	RunOnLinksWithFormat(t, GetDefaultFormat(), test)
-}
-
-// RunOnLinksWithFormat is RunOnLinks with a format version.
-func RunOnLinksWithFormat(t *testing.T, version int, test func(*testing.T, *Remote)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := newRemote(t, 2)
 		r.Options = bkv.Options{Author: "lab@machine", Remote: bkv.RemoteOptions{StartUpkeep: skipUpkeep}}
-		r.WithLinks(NewFastLink()).initServers(version)
+		r.WithLinks(NewFastLink()).initServers()
 		test(t, r)
 	})
 }
@@ -48,7 +43,7 @@ func RunOnLinksWithFormat(t *testing.T, version int, test func(*testing.T, *Remo
 func (r *Remote) WithLinks(links ...*Link) *Remote {
 	linked := *r
 	linked.Options = WithFileSystem(r.Options, vfs.NewMemory())
-	AdjustEnvironment(&linked.Options.Remote, func(environment *remote.Environment) {
+	AdjustEnvironment(&linked.Options.Remote, func(environment *backend.Environment) {
 		environment.GetProbe = nil
 		environment.Dial = func(root string, onReceive func(int)) (transport.Transport, error) {
 			link := links[slices.Index(r.Roots, root)%len(links)]

@@ -10,14 +10,13 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/local"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-// localPartSize is remote.Sizes.Part on a local remote.
+// localPartSize is backend.Sizes.Part on a local remote.
 const localPartSize = 256 << 10
 
 // StartLocal is NewLocal, and calls t.Parallel.
@@ -28,20 +27,15 @@ func StartLocal(t *testing.T, serverCount int) *Remote {
 
 // NewLocal returns a local remote whose clones accept a read of one server.
 func NewLocal(t *testing.T, serverCount int) *Remote {
-	return NewLocalWithFormat(t, serverCount, GetDefaultFormat())
-}
-
-// NewLocalWithFormat is NewLocal with a format version.
-func NewLocalWithFormat(t *testing.T, serverCount, version int) *Remote {
-	r := newLocalRemote(t, serverCount, version, remote.Sizes{Part: localPartSize, Reserve: 1 << 10})
+	r := newLocalRemote(t, serverCount, backend.Sizes{Part: localPartSize, Reserve: 1 << 10})
 	r.Options.Remote.AllowPartial = true
 	return r
 }
 
-func newLocalRemote(t *testing.T, serverCount, version int, sizes remote.Sizes) *Remote {
+func newLocalRemote(t *testing.T, serverCount int, sizes backend.Sizes) *Remote {
 	r, startTime := newRemote(t, serverCount), time.Now()
 	r.Options = WithFileSystem(bkv.Options{Author: "lab@machine"}, vfs.NewMemory())
-	AdjustEnvironment(&r.Options.Remote, func(environment *remote.Environment) {
+	AdjustEnvironment(&r.Options.Remote, func(environment *backend.Environment) {
 		environment.GetProbe, environment.Sizes = nil, sizes
 		environment.Dial = func(root string, onReceive func(int)) (transport.Transport, error) {
 			return localTransport{
@@ -50,7 +44,7 @@ func newLocalRemote(t *testing.T, serverCount, version int, sizes remote.Sizes) 
 			}, nil
 		}
 	})
-	r.SetReadBackSize(1).initServers(version)
+	r.SetReadBackSize(1).initServers()
 	return r
 }
 
@@ -135,14 +129,6 @@ func (l localTransport) Replace(ctx context.Context, path string, data []byte) e
 }
 
 func (l localTransport) Append(ctx context.Context, path string, data []byte) error {
-	if path == "lengths" && l.remote.StripsAnnotations.Load() {
-		var replay lengthlog.Replay
-		replay.Feed(data)
-		if entry := replay.Records[0].Entry; entry.Kind == lengthlog.KindCommit {
-			entry.Push = lengthlog.ID{entry.Push[0], entry.Push[1], entry.Push[2], 1, 1, 1, 1, 1}
-			data = MustReturn(entry.Encode())
-		}
-	}
 	return l.runWrite(path, func() error { return l.Transport.Append(ctx, path, data) })
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/maintenance"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/tracking"
 )
 
@@ -23,7 +22,7 @@ type readMeter struct {
 // StartMetered returns a local pair on which a maintenance step ends before its push returns, so that it adds nothing
 // to a later CountReads.
 func StartMetered(t *testing.T) *Remote {
-	r := newLocalRemote(t, 2, GetDefaultFormat(), remote.Sizes{Part: localPartSize})
+	r := newLocalRemote(t, 2, backend.Sizes{Part: localPartSize})
 	r.Options.Remote.RetryTimeout = 10 * time.Second
 	r.Options.Remote.StartUpkeep = func(directory, remoteName string, _ time.Duration) error {
 		repository := MustReturn(bkv.Open(directory, r.Options))
@@ -37,7 +36,7 @@ func StartMetered(t *testing.T) *Remote {
 				defer session.Close()
 				return run(ctx, session)
 			},
-			ListTracked: func([]string) ([]remote.Head, error) { return tracking.ListHeads(store, remoteName) },
+			ListTracked: func([]string) ([]backend.Head, error) { return tracking.ListHeads(store, remoteName) },
 		}
 		return runner.RunInline(t.Context())
 	}

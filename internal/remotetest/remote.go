@@ -6,19 +6,15 @@
 package remotetest
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/backend/selector"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/fileserver"
-	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/replica"
 )
 
 // Remote is a remote for one test.
@@ -29,14 +25,10 @@ type Remote struct {
 	Roots, URLs []string
 	// Options are those of the next clone.
 	Options bkv.Options
-	// StripsAnnotations makes the clones of a local remote append commit entries as the first release does.
-	StripsAnnotations *atomic.Bool
-
-	// AnnouncesReplacements is set for a test that is written for every format, and runs on format 3. See AnnounceReplacements.
+	// AnnouncesReplacements makes AnnounceReplacements handle the next calls of ReplaceDisk. It is set initially.
 	AnnouncesReplacements bool
 
-	version int
-	meter   *readMeter
+	meter *readMeter
 	// claimTimes maps the path of each claim of a catch-up lease to the simulated time of its last renewal through a Link.
 	claimTimes *sync.Map
 }
@@ -61,7 +53,7 @@ type Server struct {
 func (s *Server) Close() { s.fileServer.Close() }
 
 func newRemote(t *testing.T, serverCount int) *Remote {
-	r := &Remote{T: t, version: GetDefaultFormat(), AnnouncesReplacements: GetDefaultFormat() == replica.FormatVersion, StripsAnnotations: &atomic.Bool{}, meter: &readMeter{}, claimTimes: &sync.Map{}}
+	r := &Remote{T: t, AnnouncesReplacements: true, meter: &readMeter{}, claimTimes: &sync.Map{}}
 	for range serverCount {
 		r.Roots = append(r.Roots, t.TempDir())
 		r.Servers = append(r.Servers, &Server{})
@@ -70,32 +62,13 @@ func newRemote(t *testing.T, serverCount int) *Remote {
 	return r
 }
 
-// GetDefaultFormat returns the format of the remotes of tests that name none: BKV_TEST_FORMAT, or else the latest.
-func GetDefaultFormat() int {
-	if version := os.Getenv("BKV_TEST_FORMAT"); version != "" {
-		return MustReturn(strconv.Atoi(version))
-	}
-	return bkv.LatestFormat
-}
-
-// With a format that is not the default yet, the remotes that a test creates through bkv.InitRemote or the command line have it too.
-func init() { selector.DefaultVersion = max(selector.DefaultVersion, GetDefaultFormat()) }
-
-func (r *Remote) initServers(version int) {
-	r.version = version
-	MustSucceed(bkv.InitRemoteWithFormat(r.T.Context(), r.URLs, version, r.Options.Remote))
-}
+func (r *Remote) initServers() { MustSucceed(bkv.InitRemote(r.T.Context(), r.URLs, r.Options.Remote)) }
 
 // skipUpkeep makes maintenance run only inline, so that it does not race with a test's changes to the servers' files.
 func skipUpkeep(string, string, time.Duration) error { return nil }
 
 // StartOnHTTP returns a remote on in-process file servers, whose clones are on disk.
 func StartOnHTTP(t *testing.T, serverCount int) *Remote {
-	return StartWithFormat(t, serverCount, GetDefaultFormat())
-}
-
-// StartWithFormat is StartOnHTTP with a format version.
-func StartWithFormat(t *testing.T, serverCount, version int) *Remote {
 	r := newRemote(t, serverCount)
 	r.Options.Remote = bkv.RemoteOptions{
 		RetryTimeout: 10 * time.Second,
@@ -110,7 +83,7 @@ func StartWithFormat(t *testing.T, serverCount, version int) *Remote {
 		r.URLs[index] = server.fileServer.URL
 		t.Cleanup(server.Close)
 	}
-	r.initServers(version)
+	r.initServers()
 	return r
 }
 
@@ -122,16 +95,16 @@ func StartWithSmallPacks(t *testing.T, serverCount int) *Remote {
 
 // UseSmallPacks makes the next clones write small parts and packs, and returns r.
 func (r *Remote) UseSmallPacks() *Remote {
-	AdjustEnvironment(&r.Options.Remote, func(environment *remote.Environment) {
-		environment.Sizes = remote.Sizes{Part: 16 << 10, Pack: 256 << 10, ReadBack: 1, Reserve: 1 << 10}
+	AdjustEnvironment(&r.Options.Remote, func(environment *backend.Environment) {
+		environment.Sizes = backend.Sizes{Part: 16 << 10, Pack: 256 << 10, ReadBack: 1, Reserve: 1 << 10}
 	})
 	return r
 }
 
-// SetReadBackSize sets remote.Sizes.ReadBack for the next clones, and returns r. A Remote starts with 1, so that small
+// SetReadBackSize sets backend.Sizes.ReadBack for the next clones, and returns r. A Remote starts with 1, so that small
 // values have deltas and reuse paths too. 0 selects the product's default.
 func (r *Remote) SetReadBackSize(size int) *Remote {
-	AdjustEnvironment(&r.Options.Remote, func(environment *remote.Environment) { environment.Sizes.ReadBack = size })
+	AdjustEnvironment(&r.Options.Remote, func(environment *backend.Environment) { environment.Sizes.ReadBack = size })
 	return r
 }
 

@@ -255,12 +255,6 @@ func writeState(config backend.Config, encoded []byte, isDurable bool) (err erro
 	return nil
 }
 
-// HasState reports whether an earlier session with config.Name has found a remote of format 3.
-func HasState(config backend.Config) bool {
-	s, err := loadSession(config)
-	return err == nil && s.snapshot.Generation > 0
-}
-
 // GetSeenState implements backend.Session.
 func (s *Session) GetSeenState() backend.SeenState {
 	s.mutex.Lock()
@@ -277,7 +271,7 @@ func (s *Session) GetSeenState() backend.SeenState {
 	return seen
 }
 
-// ReadSeenState implements backend.Protocol.
+// ReadSeenState returns what the sessions with config.Name have stored about config.URLs. It reads no commit.
 func ReadSeenState(config backend.Config) (backend.SeenState, error) {
 	s, err := loadSession(config)
 	if err != nil {
@@ -286,7 +280,7 @@ func ReadSeenState(config backend.Config) (backend.SeenState, error) {
 	return s.GetSeenState(), nil
 }
 
-// ReadSavedState implements backend.Protocol.
+// ReadSavedState returns what is known to be saved, from the stored state and config.Local. It downloads nothing.
 func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedState, error) {
 	s, err := loadSession(config)
 	if err != nil {
@@ -327,7 +321,10 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 	return saved, nil
 }
 
-// ChangeURLs implements backend.Protocol. A new URL may hold a file copy of a server, with the same identity and other pushes. So it
+// ChangeURLs durably prepares the stored state for a change from config.URLs to next. Either list is empty for a remote that is added
+// or removed. The state stays valid for config.URLs, in case of a crash.
+//
+// A new URL may hold a file copy of a server, with the same identity and other pushes. So it
 // inherits no position, and heads stay saved only through a server that stays and that the clone has contacted.
 func ChangeURLs(_ context.Context, config backend.Config, next []string) (change backend.URLChange, _ error) {
 	s, err := loadSession(config)

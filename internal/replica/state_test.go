@@ -28,7 +28,7 @@ func TestStateIsReadOfflineAndSurvivesATornFile(t *testing.T) {
 		MustSucceed(t, lab.Store.WriteFile(stateFileName, []byte("torn"), false))
 		seen, err := replica.ReadSeenState(lab.Config)
 		expectedSeen := backend.SeenState{Servers: []map[string]object.Hash{{}, {"tags/v1": newHead(1)}}, ServerCount: 2, SentCommits: s.State.SentCommits}
-		if err != nil || !reflect.DeepEqual(seen, expectedSeen) || !replica.HasState(lab.Config) {
+		if err != nil || !reflect.DeepEqual(seen, expectedSeen) {
 			t.Errorf("the seen state is %+v, with error %v", seen, err)
 		}
 		saved, err := replica.ReadSavedState(t.Context(), lab.Config)
@@ -37,7 +37,8 @@ func TestStateIsReadOfflineAndSurvivesATornFile(t *testing.T) {
 		}) {
 			t.Errorf("the saved state is %+v, with error %v", saved, err)
 		}
-		if _, err = replica.ChangeURLs(t.Context(), lab.Config, nil); err != nil || replica.HasState(lab.Config) {
+		_, err = replica.ChangeURLs(t.Context(), lab.Config, nil)
+		if seen, readErr := replica.ReadSeenState(lab.Config); err != nil || readErr != nil || seen.ServerCount != 0 || len(seen.SentCommits) > 0 {
 			t.Errorf("a removed remote keeps its state; the error is %v", err)
 		}
 	})

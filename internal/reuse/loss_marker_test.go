@@ -62,7 +62,7 @@ func TestRefilledServerHasTheMarkerOfAnAcceptedLoss(t *testing.T) {
 			for _, path := range servers.GlobFiles(1, pattern) {
 				MustSucceed(os.RemoveAll(path))
 			}
-			ExpectRepair(t, administrator, bkv.RepairOptions{}, nil)
+			ExpectRepair(t, administrator, bkv.RepairOptions{Admit: name == "disk"}, nil)
 
 			sizeBefore := sumSliceSizes(servers, 1)
 			pushLostValue(t, lab)

@@ -11,9 +11,6 @@ import (
 )
 
 func startRemote(t *testing.T, serverCount int) *Remote {
-	if GetDefaultFormat() == 1 {
-		t.Skip("needs format 2")
-	}
 	servers := NewLocal(t, serverCount)
 	servers.Options.Remote.AllowPartial = false
 	return servers

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/backend"
 )
 
 // groupPrefix begins the names of the branches of a branchGroup.
@@ -16,8 +14,6 @@ type branchGroup struct {
 	names [2]string
 	// hasTwoCommits is set if the heads differ. After a loss, a clone may be able to restore only the first.
 	hasTwoCommits bool
-	// isExposedToLoss is set if a server has lost data while no intact server had both branches.
-	isExposedToLoss bool
 	// isCreated stays unset if the author was killed before it had created both branches.
 	isCreated atomic.Bool
 }
@@ -43,30 +39,4 @@ func (w *world) pushBranchGroup() step {
 		group.isCreated.Store(true)
 		return pushRefs(p, r, bkv.PushOptions{Branches: group.names[:]})
 	}
-}
-
-// findHalfGroup returns a branch for which hasRef is true while it is false for the other one of its group, or "".
-func (w *world) findHalfGroup(hasRef func(name string) bool) string {
-	if w.initialFormat >= format3 {
-		return "" // its refs move separately
-	}
-	for _, group := range w.history.groups {
-		if !group.isCreated.Load() || (group.hasTwoCommits && group.isExposedToLoss) {
-			continue
-		}
-		for index, name := range group.names {
-			if hasRef(backend.BranchPrefix+name) && !hasRef(backend.BranchPrefix+group.names[1-index]) {
-				return name
-			}
-		}
-	}
-	return ""
-}
-
-// checkAtomicRead checks that heads, which p has read, include no half of a push.
-func (w *world) checkAtomicRead(p *process, heads []savedHead) {
-	half := w.findHalfGroup(func(name string) bool {
-		return slices.ContainsFunc(heads, func(head savedHead) bool { return head.name == name })
-	})
-	w.require(half == "", "promise 2: %s read %s without the other branch of its push", p.name, half)
 }

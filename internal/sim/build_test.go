@@ -136,7 +136,6 @@ func mustBuildSimulator(t *testing.T, executable string, sources overlay) {
 		report("the go command accepts no overlay for the downloaded toolchain %s; install that version of Go", root)
 	}
 	sources[mustGetAbsolutePath(t, "seed_hook_test.go")] = seedHookSource
-	mustAddFirstRelease(t, sources)
 	for _, edit := range []struct{ fileName, anchor, replacement string }{
 		{"context/context.go", "children map[canceler]struct{}", "childCount int; children map[canceler]int"},
 		{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},

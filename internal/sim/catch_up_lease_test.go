@@ -32,7 +32,7 @@ func (w *world) holdLargeCopy(lagging *server) (upload *request, others []*clien
 // The test renews the claim of a killed holder, as a holder on a slow link would.
 func TestSyncsUseTheOtherServerDuringALongCatchUp(t *testing.T) {
 	for downIndex := range 2 {
-		runOnFormat3(t, 2, func(w *world, _ *client) {
+		runDirected(t, 2, func(w *world, _ *client) {
 			lagging := w.servers[downIndex]
 			upload, others := w.holdLargeCopy(lagging)
 			w.killProcess(upload.process)
@@ -57,7 +57,7 @@ func TestSyncsUseTheOtherServerDuringALongCatchUp(t *testing.T) {
 
 func TestCatchUpDoesNotWaitForAHungLeaseServer(t *testing.T) {
 	for hungRequestIndex := range 4 { // the read of the lease, and the first polls
-		runOnFormat3(t, 2, func(w *world, _ *client) {
+		runDirected(t, 2, func(w *world, _ *client) {
 			upload, others := w.holdLargeCopy(w.servers[0])
 			w.killProcess(upload.process)
 			w.expireLocks()

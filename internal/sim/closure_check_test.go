@@ -8,7 +8,7 @@ import (
 
 // The intact server has the only evidence of the restore, and is unreachable during the diverging push.
 func TestSavedCommitStaysOnItsBranchAfterADivergingPushToARestoredServer(t *testing.T) {
-	runDirectedOnEachFormat(t, 2, func(w *world, writer *client) {
+	runDirected(t, 2, func(w *world, writer *client) {
 		author, operator := w.addClone(false), w.addClone(false)
 		backup := w.servers[0].disk.copyFiles()
 		w.requireStatus(w.startPush(writer, 1), bkv.PushSaved)

@@ -27,9 +27,6 @@ type raceHistory struct {
 // and of other pushes, so that the entry of a refused push follows the one on which it is based.
 func runCorruptRecordSchedule(w *world) {
 	w.setUpSchedule()
-	for _, c := range w.clients {
-		c.isFirstRelease = false // earlier releases append no receipts
-	}
 	if w.drawBool(0.5) {
 		w.runWorkload(slices.Clone(w.clients))
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/remotetest"
 )
 
 var directedSeedFlag = flag.Uint64("directed-seed", 0, "the seed of the latencies and of the recovery in directed tests")
@@ -17,14 +16,9 @@ var directedSeedFlag = flag.Uint64("directed-seed", 0, "the seed of the latencie
 // check. The remote has one commit on the shared branch, which the client passed to script has pushed.
 func runDirected(t *testing.T, serverCount int, script func(w *world, first *client)) {
 	t.Helper()
-	runDirectedWithFormat(t, serverCount, remotetest.GetDefaultFormat(), script)
-}
-
-func runDirectedWithFormat(t *testing.T, serverCount, version int, script func(w *world, first *client)) {
-	t.Helper()
 	var trace strings.Builder
 	run := func(w *world) {
-		w.initialFormat, w.admitsEachRestore = version, version >= format3
+		w.admitsEachRestore = true
 		w.createRemote(serverCount)
 		first := w.addClient()
 		w.runCommand(first, "first push", w.commitKeys(2), pushBranch)
@@ -86,7 +80,7 @@ func isCommitAppend(r *request) bool { return r.server.layout.isCommitAppend(r) 
 
 // isServiceAppend matches an append to the record that says whether a server is in service.
 func isServiceAppend(r *request) bool {
-	return r.operation == operationAppend && (r.path == lengthsPath || trimStore(r.path) == "state")
+	return r.operation == operationAppend && trimStore(r.path) == "state"
 }
 
 // tryHoldRequest runs the world until p sends a matching request, and returns that undelivered. It

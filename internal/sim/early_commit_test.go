@@ -9,8 +9,6 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-const earlyCommitEvent = "protocol: early commit"
-
 // runBeforeEarlyCommit runs script on a pair with a checkpoint, on which the next push of author commits early.
 func runBeforeEarlyCommit(t *testing.T, isSerial bool, script func(w *world, author *client)) {
 	t.Helper()
@@ -21,7 +19,6 @@ func runBeforeEarlyCommit(t *testing.T, isSerial bool, script func(w *world, aut
 		}
 		w.runCommand(author, "maintain", runCompleteUpkeep)
 		w.requireStatus(w.startPush(author, 1), bkv.PushSaved)
-		w.require(w.coverage[earlyCommitEvent] == 1 || w.initialFormat >= format3, "the second push of a clone did not commit early")
 		w.runUntilIdle()
 		script(w, author)
 	})
@@ -125,11 +122,12 @@ func TestRestoreOfTheFirstServerOverAnEarlyCommitIsNoticed(t *testing.T) {
 
 // Each fault is injected before each request of a push, on the server of that request.
 func TestFaultBeforeEachRequestOfAnEarlyCommit(t *testing.T) {
+	const recordsPrefix = "records" // stands for every file of isRecordPath
 	restorePrefix := func(prefix string) func(*server, disk) delivery {
 		return func(s *server, backup disk) delivery {
 			contents := s.disk.copyFiles()
 			for name, f := range backup {
-				if strings.HasPrefix(trimStore(name), prefix) || (prefix == lengthsPath && isRecordPath(name)) {
+				if strings.HasPrefix(trimStore(name), prefix) || (prefix == recordsPrefix && isRecordPath(name)) {
 					contents[name] = f
 				}
 			}
@@ -142,7 +140,7 @@ func TestFaultBeforeEachRequestOfAnEarlyCommit(t *testing.T) {
 		"torn append":        func(*server, disk) delivery { return delivery{isTorn: true} },
 		"unsynced append":    func(*server, disk) delivery { return delivery{isUnsynced: true} },
 		"error reply":        func(*server, disk) delivery { return delivery{isReplyError: true} },
-		"restore of lengths": restorePrefix(lengthsPath),
+		"restore of lengths": restorePrefix(recordsPrefix),
 		"restore of packs":   restorePrefix("packs/"),
 		"full restore":       func(s *server, backup disk) delivery { s.replaceDisk(backup, 0); return delivery{} },
 	}

@@ -26,7 +26,7 @@ type pushShape struct {
 // drawPushShape returns the shape of a push of one slice, or of one with a part for each value. Only the
 // first release gives equal parts equal headers.
 func (w *world) drawPushShape() *pushShape {
-	if w.hasFirstRelease || w.drawBool(0.15) {
+	if w.drawBool(0.15) {
 		return &pushShape{keyCount: 4 + w.random.IntN(4), valueSize: w.sizes.Part, hasParts: true}
 	}
 	return &pushShape{keyCount: 1 + w.random.IntN(2), valueSize: 100}

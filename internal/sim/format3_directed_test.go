@@ -10,17 +10,10 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-// forEachRequestOfFormat3 is forEachRequest on format 3, whatever the default is.
-func forEachRequestOfFormat3(t *testing.T, serverCount int, matches matcher, script func(w *world, first *client, hold func(*process) *request)) {
-	t.Helper()
-	t.Setenv("BKV_TEST_FORMAT", "3")
-	forEachRequest(t, serverCount, matches, script)
-}
-
 // A collection may delete the upload of a paused push. That is no loss, also if the push then sends no entry, as its tag needs both servers.
 func TestCollectionDuringAPushFlagsNoServer(t *testing.T) {
 	for _, isTagPush := range []bool{false, true} {
-		forEachRequestOfFormat3(t, 2, isAnyRequest, func(w *world, operator *client, hold func(*process) *request) {
+		forEachRequest(t, 2, isAnyRequest, func(w *world, operator *client, hold func(*process) *request) {
 			lab, push := w.addClone(false), step(pushBranch)
 			if w.retryTimeout = 10 * time.Second; isTagPush {
 				defer w.refuseConnections(lab, w.servers[1])()
@@ -42,7 +35,7 @@ func TestCollectionDuringAPushFlagsNoServer(t *testing.T) {
 // The auditor requires that the repeated push has made the entry and a note durable, although a fetch has seen the head.
 func TestPushAfterAFetchOfItsProvisionalHeadIsDurable(t *testing.T) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
-		forEachRequestOfFormat3(t, serverCount, matchRequest(operationAppend, ""), func(w *world, lab *client, hold func(*process) *request) {
+		forEachRequest(t, serverCount, matchRequest(operationAppend, ""), func(w *world, lab *client, hold func(*process) *request) {
 			p := w.startPush(lab, 1)
 			held := hold(p)
 			if held == nil {
@@ -65,7 +58,7 @@ func TestFailedSyncOfAnyAppendLosesNoSavedPush(t *testing.T) {
 		return r.operation == operationAppend && !r.isUnsynced && strings.HasPrefix(r.path, storePrefix)
 	}
 	for _, isReplyLost := range []bool{false, true} {
-		forEachRequestOfFormat3(t, 2, isSynced, func(w *world, lab *client, hold func(*process) *request) {
+		forEachRequest(t, 2, isSynced, func(w *world, lab *client, hold func(*process) *request) {
 			other := w.addClone(false)
 			w.servers[0].isSerial, w.servers[1].isSerial = true, true
 			p := w.startPush(lab, 1)
@@ -83,7 +76,7 @@ func TestFailedSyncOfAnyAppendLosesNoSavedPush(t *testing.T) {
 }
 
 func TestMaintenanceEndsAfterALostReplyToAnyWrite(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
 		p := w.startCommand(lab, "maintain", runCompleteUpkeep)
 		if held := hold(p); held != nil {
 			w.deliverRequest(held, delivery{isReplyLost: true})
@@ -94,7 +87,6 @@ func TestMaintenanceEndsAfterALostReplyToAnyWrite(t *testing.T) {
 
 // A leader appends heartbeats to the file of its claim, which must not pass for the progress of that claim.
 func TestSyncsEndAfterALostReplyToAnyItemOfTheOffers(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	for skippedCount := range 12 {
 		runDirected(t, 2, func(w *world, _ *client) {
 			clients := w.addClones(4)
@@ -116,7 +108,6 @@ func TestSyncsEndAfterALostReplyToAnyItemOfTheOffers(t *testing.T) {
 }
 
 func TestBitRotInOneByteOfAnEntryLosesNothing(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	for offset := 0; offset < 2*(windowSize+anchorSize); offset += 13 {
 		runDirected(t, 1, func(w *world, _ *client) {
 			s := w.servers[0]
@@ -132,7 +123,6 @@ func TestBitRotInOneByteOfAnEntryLosesNothing(t *testing.T) {
 }
 
 func TestBitRotInBothFramesOfAnEntryStopsEveryWriter(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	runDirected(t, 1, func(w *world, lab *client) {
 		s, outdated := w.servers[0], w.addClone(false)
 		recordPath := s.disk.findStore() + "/" + getRecordPath(sharedRef)
@@ -148,7 +138,6 @@ func TestBitRotInBothFramesOfAnEntryStopsEveryWriter(t *testing.T) {
 
 // The restore removes the seal, and a copy of the clone could append where the late truncate cuts.
 func TestLateTruncateAfterAnAnnouncedRestoreLosesNoSavedPush(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	runDirected(t, 2, func(w *world, lab *client) {
 		w.runUntilIdle()
 		s, copied := w.servers[1], w.copyClient(lab)
@@ -168,7 +157,6 @@ func TestLateTruncateAfterAnAnnouncedRestoreLosesNoSavedPush(t *testing.T) {
 
 // The auditor requires that a server which the repeated push counts has the whole upload.
 func TestRepeatedPushIsNotSavedWithoutAnyPartOfTheInterruptedOne(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	for fileIndex, isDone := 0, false; !isDone; fileIndex++ {
 		for _, hasEntry := range []bool{false, true} {
 			runDirected(t, 1, func(w *world, lab *client) {
@@ -194,7 +182,7 @@ func TestRepeatedPushIsNotSavedWithoutAnyPartOfTheInterruptedOne(t *testing.T) {
 }
 
 func TestVerifyAcceptsAPowerLossThatRemovesAProvisionalEntry(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 		verifier := w.addClone(false)
 		entry := w.abandonUnsyncedEntry(lab, 3)
 		p := w.startCommand(verifier, "verify", verifyRemote)
@@ -207,7 +195,7 @@ func TestVerifyAcceptsAPowerLossThatRemovesAProvisionalEntry(t *testing.T) {
 }
 
 func TestLateWriteOfMaintenanceChangesNoValue(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
 		p := w.startCommand(w.addClone(true), "maintain", runCompleteUpkeep)
 		late := hold(p)
 		if late == nil {
@@ -223,7 +211,6 @@ func TestLateWriteOfMaintenanceChangesNoValue(t *testing.T) {
 
 // The repeated push finds its head on one server, and a descendant on the other. It may not confirm that descendant.
 func TestRepeatedPushConfirmsNoDescendantThatOneServerLacks(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		reader, second := w.addClone(false), w.servers[1]
@@ -245,7 +232,6 @@ func TestRepeatedPushConfirmsNoDescendantThatOneServerLacks(t *testing.T) {
 
 // A push creates the directory of its record without an fsync, so a power loss can remove it between two listings.
 func TestListingAcceptsADirectoryThatAPowerLossRemoves(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	runDirected(t, 1, func(w *world, _ *client) {
 		s := w.servers[0]
 		directory := s.disk.findStore() + "/heads/00"

@@ -17,7 +17,7 @@ func TestSyncEndsIfAServerIsRestoredAtAnyRequest(t *testing.T) {
 	}
 	for serverCount := 1; serverCount <= 2; serverCount++ {
 		for _, isFlagged := range []bool{false, true} {
-			forEachRequestOfFormat3(t, serverCount, isMergeRequest, func(w *world, first *client, hold func(*process) *request) {
+			forEachRequest(t, serverCount, isMergeRequest, func(w *world, first *client, hold func(*process) *request) {
 				s, backup := w.servers[0], w.servers[0].disk.copyFiles()
 				w.requireStatus(w.startPush(first, 1), bkv.PushSaved)
 				lab := w.addClone(false)
@@ -58,7 +58,7 @@ func (d disk) omitFiles(prefix string) disk {
 }
 
 func TestPushIsRefusedIfItsUnacknowledgedEntryIsBehindItsWindow(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, winner *client) {
+	runDirected(t, 2, func(w *world, winner *client) {
 		p := w.startPush(w.addClone(false), 1)
 		held := w.holdRequest(p, isCommitAppend)
 		w.pauseProcess(p, time.Second)
@@ -71,7 +71,7 @@ func TestPushIsRefusedIfItsUnacknowledgedEntryIsBehindItsWindow(t *testing.T) {
 // After the repair only the first move of the branch "base" names the slice with its first commit: its last move has the substitute of
 // a lost slice of the branch "child", and that substitute lacks the lost links.
 func TestCloneFindsAnObjectThatOnlyAnEarlierMoveReaches(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		s := w.servers[0]
 		w.killsBackgroundSteps = true
 		w.runCommand(lab, "commit, push", switchTo("base"), w.commitKeys(1), pushBranch)
@@ -93,7 +93,7 @@ func TestCloneFindsAnObjectThatOnlyAnEarlierMoveReaches(t *testing.T) {
 }
 
 func TestAdmissionAcceptsARetiredDirectoryBesideAStaleMember(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		backup := w.servers[0].disk.copyFiles()
 		for _, s := range w.servers {
 			s.replaceDisk(renameStore(s.disk.copyFiles(), storePrefix+w.drawName()), 0)
@@ -106,7 +106,7 @@ func TestAdmissionAcceptsARetiredDirectoryBesideAStaleMember(t *testing.T) {
 
 // The auditor requires that the intact server is not flagged.
 func TestStepFlagsTheServerThatHasLostTheHistoryOfItsDivergedHead(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		s, rival, operator := w.servers[1], w.addClone(false), w.addClone(false)
 		reconnect := w.refuseConnections(rival, s)
@@ -125,7 +125,7 @@ func TestStepFlagsTheServerThatHasLostTheHistoryOfItsDivergedHead(t *testing.T) 
 }
 
 func TestPushDetectsASliceThatLosesTheEndOfItsTrailer(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		s, p := w.servers[1], w.startPush(lab, 1)
 		held := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) })
 		contents := s.disk.copyFiles()
@@ -139,7 +139,7 @@ func TestPushDetectsASliceThatLosesTheEndOfItsTrailer(t *testing.T) {
 
 // The leader, which is the sync itself, links to the offer and reads only the trailer of its last slice.
 func TestSyncIsNotSavedIfAPartOfItsOfferIsLost(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, winner *client) {
+	runDirected(t, 2, func(w *world, winner *client) {
 		s, lab := w.servers[1], w.addClone(false)
 		w.sizes.Part = 300
 		p := w.startCommand(lab, "commit, sync", w.commitKeys(20), syncBranch)
@@ -153,7 +153,7 @@ func TestSyncIsNotSavedIfAPartOfItsOfferIsLost(t *testing.T) {
 
 // Without the index file, only the markers name the slices of a pack that the stale member lacks. The auditor checks its return to service.
 func TestReturnToServiceCopiesASliceWhoseMarkerIsReadAsZeros(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		source, target := w.servers[0], w.servers[1]
 		stem := trimStore(strings.TrimSuffix(source.layout.locateUpload(sharedRef).path, "data"))
@@ -178,7 +178,7 @@ func TestReturnToServiceCopiesASliceWhoseMarkerIsReadAsZeros(t *testing.T) {
 }
 
 func TestStepCopiesAgainAnEntryThatAPowerLossHasRemovedSinceTheLastStep(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		s, operator := w.servers[1], w.addClone(false)
 		p := w.startPush(lab, 1)
@@ -200,7 +200,7 @@ func TestStepCopiesAgainAnEntryThatAPowerLossHasRemovedSinceTheLastStep(t *testi
 
 func TestRepairFindsAZeroedEntryThatALaterOneFollows(t *testing.T) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
-		runOnFormat3(t, serverCount, func(w *world, lab *client) {
+		runDirected(t, serverCount, func(w *world, lab *client) {
 			w.killsBackgroundSteps = true
 			w.runUntilIdle()
 			length := len(w.servers[0].disk.getData(w.servers[0].layout.getHeadPath(sharedRef)))
@@ -220,7 +220,7 @@ func TestRepairFindsAZeroedEntryThatALaterOneFollows(t *testing.T) {
 }
 
 func TestSyncForgetsACorruptSliceThatNoMoveReachesAnyMore(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		s, backup, operator := w.servers[0], w.servers[0].disk.copyFiles(), w.addClone(false)
 		w.corruptPartialPush(w.addClone(false))
@@ -233,7 +233,7 @@ func TestSyncForgetsACorruptSliceThatNoMoveReachesAnyMore(t *testing.T) {
 
 // The reader's cursor precedes the note of the partial push, so the restored feed shows no change.
 func TestFetchPushesBackAPartialPushThatItHasReadBeforeItsNote(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		s, reader := w.servers[0], w.addClone(false)
 		reader.forbidsPartial = true
@@ -258,7 +258,7 @@ func TestFetchPushesBackAPartialPushThatItHasReadBeforeItsNote(t *testing.T) {
 // Only the clone's state has the address of the slice once a power loss has removed the entry.
 func TestLazyCloneReadsAVanishedProvisionalHeadAfterItsOwnPowerLoss(t *testing.T) {
 	for drawCount := range 8 { // the power loss of a clone keeps a random part of its unsynced writes
-		runOnFormat3(t, 1, func(w *world, lab *client) {
+		runDirected(t, 1, func(w *world, lab *client) {
 			w.killsBackgroundSteps = true
 			reader, p := w.addClone(true), w.startPush(lab, 3)
 			held := w.holdRequest(p, isCommitAppend)
@@ -279,7 +279,7 @@ func TestLazyCloneReadsAVanishedProvisionalHeadAfterItsOwnPowerLoss(t *testing.T
 
 // The offer links to the upload of the branch "side" for its first commit, although the head of that upload is no ancestor of the offer.
 func TestSyncIsNotSavedIfAnEarlierUploadThatItsOfferLinksToIsLost(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, winner *client) {
+	runDirected(t, 2, func(w *world, winner *client) {
 		s, lab := w.servers[1], w.addClone(false)
 		w.sizes.Part = 300
 		earlier := w.startCommand(lab, "commit, push", w.commitKeys(20), switchTo("side"), w.commitKeys(1), pushBranch)
@@ -308,7 +308,7 @@ func (w *world) omitParts(d disk, sender *process) disk {
 
 // Without its table, the records of a slice give its hashes, and a corrupt record that still decodes gives a wrong one.
 func TestCloneFindsEachObjectOfASliceThatWasIndexedWhileItsTableWasCorrupt(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		s, address := w.servers[0], w.servers[0].getHeadAddress(sharedRef)
 		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)

@@ -99,7 +99,7 @@ func TestDirectedTestsCatchTheirMutations(t *testing.T) {
 	executable := mustBuildMutant(t, slices.Collect(maps.Values(mutations)))
 	for testName, m := range mutations {
 		command := exec.Command(executable, "-test.run", "^"+testName+"$")
-		command.Env = append(os.Environ(), "BKV_TEST_FORMAT=3", mutationVariable+"="+m.name)
+		command.Env = append(os.Environ(), mutationVariable+"="+m.name)
 		if output, err := command.CombinedOutput(); err == nil || !regexp.MustCompile(m.expected).Match(output) {
 			t.Errorf("%s ended with %v, expected a failure that matches %q:\n%s", testName, err, m.expected, output)
 		}

@@ -23,7 +23,7 @@ const (
 // listFormat3Schedules returns the kinds of schedule of format 3, by ascending first seed.
 func listFormat3Schedules() []scheduleKind {
 	return []scheduleKind{
-		{firstFormat3Seed, format3Faults{}.wrapScript(runSchedule), []string{
+		{0, format3Faults{}.wrapScript(runSchedule), []string{
 			"entry: void", "entry: repeat", "protocol: move copied", "protocol: pack file rolled back", "protocol: side or range file written",
 			"protocol: index file written", "protocol: split heads fetched", "protocol: offer file appended", "protocol: unsaved upload collected",
 			"command: push (partial)", "command: push (unknown)", "command: read (partial)", "command: clone (lazy: true)",
@@ -51,8 +51,6 @@ func listFormat3Schedules() []scheduleKind {
 // quickSeedCount is the number of seeds from which a run must reach the required coverage of its kind.
 const quickSeedCount = 100
 
-func TestFormat3Schedules(t *testing.T) { runSchedules(t, firstFormat3Seed, firstFormat3Seed+200) }
-
 func TestFormat3FailedSyncSchedules(t *testing.T) {
 	runSchedules(t, firstFormat3FailedSyncSeed, firstFormat3FailedSyncSeed+200)
 }
@@ -78,7 +76,6 @@ func TestFormat3CorruptRecordSchedules(t *testing.T) {
 }
 
 func TestReplayOfFormat3(t *testing.T) {
-	checkReplay(t, firstFormat3Seed, firstFormat3Seed+20)
 	checkReplay(t, firstFormat3LossSeed, firstFormat3LossSeed+20)
 }
 
@@ -90,7 +87,7 @@ type format3Faults struct{ failsSyncs, losesData bool }
 // wrapScript returns script on a remote of format 3.
 func (f format3Faults) wrapScript(script func(*world)) func(*world) {
 	return func(w *world) {
-		w.initialFormat, w.forbidsLosses, w.adjustWorkload = format3, !f.losesData, f.adjustWorkload
+		w.forbidsLosses, w.adjustWorkload = !f.losesData, f.adjustWorkload
 		w.announcementRate = drawElement(w, 0, 0.5, 1)
 		script(w)
 	}

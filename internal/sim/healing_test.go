@@ -34,7 +34,7 @@ func (w *world) checkHealing() {
 	if w.hasLostData() {
 		for _, c := range w.listClones() {
 			w.waitForExit(w.startCommand(c, "fetch", fetchEverything))
-			if w.initialFormat >= format3 && slices.ContainsFunc(w.servers, isLossUnnoticed) {
+			if slices.ContainsFunc(w.servers, isLossUnnoticed) {
 				w.waitForExit(w.startCommand(c, "sync all branches", syncAllBranches)) // only a push of a ref finds the loss of a barrier
 			}
 		}
@@ -58,7 +58,6 @@ func isLossUnnoticed(s *server) bool { return s.hasLostData && !s.layout.wasFlag
 // checkRepairResult runs a full repair in c. If that succeeds, so must verify.
 func (w *world) checkRepairResult(c *client) {
 	w.runUntilIdle() // a late request could cause another loss between the two commands
-	c.isFirstRelease = false
 	if w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err != nil {
 		return
 	}
@@ -91,9 +90,6 @@ func (w *world) healServers(healers []*client) {
 		w.countEvent("recovery: healed by a new clone")
 		return
 	}
-	for _, c := range w.clients {
-		c.isFirstRelease = false
-	}
 	if w.runHealing(w.listClones()) {
 		w.countEvent("recovery: healed with the objects of other clones")
 		return
@@ -116,7 +112,7 @@ func (w *world) runHealing(healers []*client) bool {
 		if w.needsAdmission() {
 			w.countEvent("recovery: empty disk admitted")
 			w.runCommand(healers[0], "repair --start", runRepair(bkv.RepairOptions{Start: true}))
-			w.require(w.initialFormat < format3 || !w.needsAdmission(), "liveness: a server needs a second admission")
+			w.require(!w.needsAdmission(), "liveness: a server needs a second admission")
 		}
 		for _, c := range healers {
 			w.waitForExit(w.startCommand(c, "sync", syncBranch))
@@ -204,7 +200,6 @@ func (w *world) repairManually() {
 func (w *world) repairInClones(clones []*client) (err error) {
 	var failed []*client
 	for _, c := range clones {
-		c.isFirstRelease = false
 		if err = w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err; err != nil {
 			failed = append(failed, c)
 		}

@@ -76,9 +76,6 @@ type uploadLocation struct {
 // getBytes returns the bytes of d from l on, which the caller may corrupt.
 func (l uploadLocation) getBytes(d disk) []byte { return d.getData(l.path)[l.offset:] }
 
-// newLayouts has the constructor of each format's layout.
-var newLayouts = map[int]func(*server) layout{1: newLegacyLayout, 2: newLegacyLayout, format3: newStoreAuditor}
-
 const (
 	format3    = 3
 	formatPath = "format"

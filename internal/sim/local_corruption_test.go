@@ -63,7 +63,6 @@ func (w *world) corruptLocalFile(c *client, mayHoldObjects bool) {
 // repairClone requires that a repair in c, whose objects may be corrupt, restores those that are saved. If
 // others remain corrupt, c had their only copy, so the run continues without c and its unsaved commits.
 func (w *world) repairClone(c *client) {
-	c.isFirstRelease = false
 	var result bkv.RepairResult
 	p := w.waitForExit(w.startCommand(c, "repair the clone", func(p *process, r *bkv.Repository) (err error) {
 		result, err = r.Repair(p.ctx, bkv.RepairOptions{})

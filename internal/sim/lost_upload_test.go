@@ -28,7 +28,7 @@ func (w *world) giveUpLostCommits(operator *client, head savedHead) {
 }
 
 func TestRepeatedPushIsNotUpToDateIfARepairAndARollbackOverlapItsCheck(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, matchRequest(operationRead, ".data"), func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, matchRequest(operationRead, ".data"), func(w *world, lab *client, hold func(*process) *request) {
 		s, operator, other := w.servers[0], w.addClone(false), w.addClone(false)
 		part, head := w.listParts(w.landKilledPush(w.startPushOfParts(lab, 5)))[0], w.getLastCommit()
 		w.runCommand(other, "switch", switchTo(other.branch))
@@ -71,11 +71,11 @@ func (w *world) startPushAcrossRepair(lab *client) (*process, savedHead) {
 
 // The push has read the head before the repair, and then finds its slice listed in "absent".
 func TestPushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhile(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) { w.requireErrorOrServed(w.startPushAcrossRepair(lab)) })
+	runDirected(t, 1, func(w *world, lab *client) { w.requireErrorOrServed(w.startPushAcrossRepair(lab)) })
 }
 
 func TestPushIsNotUpToDateIfItCannotReadTheSnapshotOfARepair(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		p, _ := w.startPushAcrossRepair(lab)
 		held := w.holdRequest(p, matchRequest(operationRead, "/state"))
 		w.refuseConnections(lab, w.servers[0])
@@ -86,7 +86,7 @@ func TestPushIsNotUpToDateIfItCannotReadTheSnapshotOfARepair(t *testing.T) {
 
 // A repair fences every record although nothing is lost.
 func TestRepeatedPushSucceedsIfARepairOverlapsIt(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 		operator := w.addClone(false)
 		w.landKilledPush(w.startPush(lab, 1))
 		p := w.startCommand(lab, "push", pushBranch)
@@ -99,7 +99,7 @@ func TestRepeatedPushSucceedsIfARepairOverlapsIt(t *testing.T) {
 }
 
 func TestNewCommitIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		part := w.listParts(w.landKilledPush(w.startPushOfParts(lab, 5)))[0]
 		w.runCommand(lab, "fetch", fetchEverything)
 		p := w.startContendedPush(lab, func() { w.servers[0].truncateSlice(part) }, w.commitKeys(1), pushBranch)
@@ -109,7 +109,7 @@ func TestNewCommitIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
 
 func TestRepeatedPushDetectsZerosInTheLastSliceOfTheInterruptedPush(t *testing.T) {
 	for _, hasNewEpoch := range []bool{false, true} {
-		runOnFormat3(t, 1, func(w *world, lab *client) {
+		runDirected(t, 1, func(w *world, lab *client) {
 			operator := w.addClone(false)
 			address, head := w.landKilledPush(w.startPushOfParts(lab, 5)), w.getLastCommit()
 			if hasNewEpoch {
@@ -126,7 +126,7 @@ func TestRepeatedPushDetectsZerosInTheLastSliceOfTheInterruptedPush(t *testing.T
 
 // Another sync has merged the offer, and a repair has started a new epoch, before the offer's slice is lost.
 func TestSyncChecksItsMergedOfferAfterAFence(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, first *client) {
+	runDirected(t, 1, func(w *world, first *client) {
 		s, author := w.servers[0], w.addClone(false)
 		w.killsBackgroundSteps = true
 		w.runCommand(author, "commit", w.commitKeys(1))
@@ -150,7 +150,7 @@ func TestSyncChecksItsMergedOfferAfterAFence(t *testing.T) {
 func TestRepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
 	for name, repeatPush := range map[string]step{"push": pushBranch, "sync": syncBranch} {
 		t.Run(name, func(t *testing.T) {
-			runOnFormat3(t, 2, func(w *world, lab *client) {
+			runDirected(t, 2, func(w *world, lab *client) {
 				s, p := w.servers[1], w.startPushOfParts(lab, 5)
 				w.killsBackgroundSteps = true
 				entry := w.holdRequest(p, matchServer(1, isCommitAppend))
@@ -168,7 +168,7 @@ func TestRepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
 }
 
 func TestOnlyTheFirstSyncAfterAnInterruptedPushReadsItsUpload(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.landKilledPush(w.startPush(lab, 1))
 		w.runCommand(lab, "fetch", fetchEverything)
 		isPackRequest := func(r *request) bool { return !r.isWrite() && strings.Contains(r.path, "/packs") }
@@ -181,7 +181,7 @@ func TestOnlyTheFirstSyncAfterAnInterruptedPushReadsItsUpload(t *testing.T) {
 
 // The bit rot is in parts that no head needs, so the server stays in service. The push writes those again.
 func TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		s, p := w.servers[1], w.startPushOfParts(lab, 30)
 		entry := w.holdRequest(p, isCommitAppend)
 		w.killProcess(p)
@@ -198,7 +198,7 @@ func TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart(t *testing.T) 
 // No entry names the upload of a refused push, and the next sync would link to it.
 func TestSyncUploadsAgainARefusedPushWhoseSliceIsLost(t *testing.T) {
 	for lossCount := 1; lossCount <= 2; lossCount++ {
-		runOnFormat3(t, 2, func(w *world, lab *client) {
+		runDirected(t, 2, func(w *world, lab *client) {
 			author := w.addClone(false)
 			p := w.startPush(author, 1)
 			entry, head := w.holdRequest(p, isCommitAppend), w.getLastCommit()
@@ -218,7 +218,7 @@ func TestSyncUploadsAgainARefusedPushWhoseSliceIsLost(t *testing.T) {
 
 // The clone has stored the upload of each refused push, and can build on none of them in the new epoch.
 func TestSyncSucceedsAfterManyRefusedPushesAndAFence(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		other := w.addClone(false)
 		w.requireStatus(w.startPush(other, 1), bkv.PushSaved)
 		for range 60 {
@@ -231,7 +231,7 @@ func TestSyncSucceedsAfterManyRefusedPushesAndAFence(t *testing.T) {
 
 func TestPushChecksThePacksThatItLinksTo(t *testing.T) {
 	for _, keyCount := range []int{0, 1} {
-		runOnFormat3(t, 1, func(w *world, _ *client) {
+		runDirected(t, 1, func(w *world, _ *client) {
 			s, lab := w.servers[0], w.addClone(false)
 			linked, steps := s.getHeadAddress(sharedRef), []step{switchTo(lab.branch), pushBranch}
 			if keyCount > 0 {
@@ -255,7 +255,7 @@ func (w *world) pushBehindCopy(c *client) (*client, slice.Address) {
 // Healing leaves the corrupt bytes in the data file, to which the copy appends.
 func TestPushToAHealedPackIsSaved(t *testing.T) {
 	for _, isMarker := range []bool{false, true} {
-		runOnFormat3(t, 2, func(w *world, lab *client) {
+		runDirected(t, 2, func(w *world, lab *client) {
 			s := w.servers[1]
 			copied, address := w.pushBehindCopy(lab)
 			if s.recordLoss(); isMarker {
@@ -272,7 +272,7 @@ func TestPushToAHealedPackIsSaved(t *testing.T) {
 
 // After a restore of packs/, a slice of equal length can take the range of the one that the push links to.
 func TestPushDetectsAnotherSliceInTheRangeOfItsLastOne(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		copied, address := w.pushBehindCopy(lab)
 		foreign := address

@@ -28,7 +28,7 @@ func (w *world) countIndexWrites(c *client, command step) int {
 }
 
 func TestOneOfSeveralConcurrentStepsWritesTheIndex(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		for range 5 {
 			w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
 			w.addClone(false)
@@ -51,7 +51,7 @@ func TestOneOfSeveralConcurrentStepsWritesTheIndex(t *testing.T) {
 
 func TestLeaseOfAKilledClientExpires(t *testing.T) {
 	for _, hasStoppedTimes := range []bool{false, true} {
-		runOnFormat3(t, 1, func(w *world, lab *client) {
+		runDirected(t, 1, func(w *world, lab *client) {
 			if hasStoppedTimes {
 				w.servers[0].stopFileTimes()
 			}
@@ -65,7 +65,7 @@ func TestLeaseOfAKilledClientExpires(t *testing.T) {
 }
 
 func TestMaintainIgnoresTheLease(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		other := w.addClone(false)
 		w.killProcess(w.holdIndexWrite(lab).process)
 		w.require(w.countIndexWrites(other, runCompleteUpkeep) > 0, "maintain did not write to the index")
@@ -73,7 +73,7 @@ func TestMaintainIgnoresTheLease(t *testing.T) {
 }
 
 func TestLeaseOfAStalledStepExpires(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.retryTimeout = time.Hour
 		other, stalled := w.addClone(false), w.holdIndexWrite(lab).process
 		writeCount := 0
@@ -92,7 +92,7 @@ func TestLeaseOfAStalledStepExpires(t *testing.T) {
 }
 
 func TestStepThatYieldsDuringAnOutageDeletesItsLease(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.retryTimeout, w.lockTimeout = 30*time.Second, time.Minute
 		step, hasYielded := w.holdIndexWrite(lab).process, false
 		w.intercept = func(r *request) bool {
@@ -132,7 +132,7 @@ func TestSyncMakesAStepDueOnlyIfAServerLacksData(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOnFormat3(t, 2, func(w *world, lab *client) {
+			runDirected(t, 2, func(w *world, lab *client) {
 				reader := w.addClone(false)
 				script(w, lab)
 				count := w.countRequests((*request).isWrite, func() { w.startCommand(w.addClient(), "clone") })
@@ -147,7 +147,7 @@ func TestSyncMakesAStepDueOnlyIfAServerLacksData(t *testing.T) {
 
 // Later maintenance deletes the files that the held manifest names.
 func TestLateReplacementOfADerivedFileChangesNoValue(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, matchRequest(operationReplace, "buckets/"), func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, matchRequest(operationReplace, "buckets/"), func(w *world, lab *client, hold func(*process) *request) {
 		p := w.startCommand(lab, "maintain", runCompleteUpkeep)
 		late := hold(p)
 		if late == nil {
@@ -164,7 +164,7 @@ func TestLateReplacementOfADerivedFileChangesNoValue(t *testing.T) {
 }
 
 func TestLazyReadSurvivesTheDeletionOfItsIndexRun(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.runCommand(lab, "maintain", runCompleteUpkeep)
 		w.runCommand(lab, "commit, push, maintain", w.commitKeys(1), pushBranch, runCompleteUpkeep)
 		p := w.startCommand(w.addClone(true), "read", readValues(1))
@@ -183,7 +183,7 @@ func TestLazyReadSurvivesTheDeletionOfItsIndexRun(t *testing.T) {
 }
 
 func TestMaintenanceThatOverlapsARepairReportsNoCorruption(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, matchRequest(operationRead, "buckets/"), func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, matchRequest(operationRead, "buckets/"), func(w *world, lab *client, hold func(*process) *request) {
 		repairer := w.addClone(false)
 		w.runCommand(lab, "maintain", runCompleteUpkeep)
 		w.requireSuccess(w.startPush(lab, 1))
@@ -200,7 +200,7 @@ func TestMaintenanceThatOverlapsARepairReportsNoCorruption(t *testing.T) {
 // The step stores its feed cursors, which must not pass the notes of the push.
 func TestReplicationCopiesAPushThatLandsDuringAStep(t *testing.T) {
 	isRefRequest := func(r *request) bool { return r.server.index == 1 && r.server.layout.showsHeads(r.path) }
-	forEachRequestOfFormat3(t, 2, isRefRequest, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 2, isRefRequest, func(w *world, lab *client, hold func(*process) *request) {
 		w.killsBackgroundSteps = true
 		maintainer := w.addClone(false)
 		w.refuseConnections(lab, w.servers[0])
@@ -221,7 +221,7 @@ func TestReplicationCopiesAPushThatLandsDuringAStep(t *testing.T) {
 }
 
 func TestListingThatOmitsAPackFileIsNoLoss(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		omittedCount := 0
 		w.intercept = func(r *request) bool {
 			if !matchServer(0, matchRequest(operationList, "/packs/"))(r) {
@@ -242,7 +242,7 @@ func TestListingThatOmitsAPackFileIsNoLoss(t *testing.T) {
 }
 
 func TestMissingCommitStaysListedDuringTheNextScrub(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, matchRequest(operationReplace, "buckets/scrub"), func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, matchRequest(operationReplace, "buckets/scrub"), func(w *world, lab *client, hold func(*process) *request) {
 		s, operator := w.servers[0], w.addClone(false)
 		for _, value := range []string{"1", "2", "3"} {
 			w.runCommand(lab, "commit, push", commitValue("key", value), pushBranch)

@@ -32,7 +32,7 @@ func TestPushDoesNotRelyOnItsSliceFromAnEarlierEpoch(t *testing.T) {
 
 func TestCloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt(t *testing.T) {
 	for _, isLazy := range []bool{false, true} {
-		runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
+		runDirected(t, 2, func(w *world, lab *client) {
 			s, expected := w.servers[0], w.servers[1].getDurableHead(sharedRef)
 			reconnect := w.refuseConnections(lab, w.servers[1])
 			w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)

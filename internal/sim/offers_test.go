@@ -27,13 +27,6 @@ func (w *world) holdOffer(p *process) *request {
 	return w.holdRequest(p, matchItem(commitlog.ItemOffer))
 }
 
-// runSyncsOnFormat3 is runSyncWorld on format 3, whatever the default is.
-func runSyncsOnFormat3(t *testing.T, script func(w *world, first *client)) {
-	t.Helper()
-	t.Setenv("BKV_TEST_FORMAT", "3")
-	runSyncWorld(t, 0, script)
-}
-
 // startLeader returns a sync of leader that has lost a race against the push of steps by winner, and has sent its offer.
 func (w *world) startLeader(leader, winner *client, steps ...step) *process {
 	p := w.startSyncs([]*client{leader})[0]
@@ -44,7 +37,7 @@ func (w *world) startLeader(leader, winner *client, steps ...step) *process {
 
 func TestWritersOfOneBranchNeedALinearNumberOfEntries(t *testing.T) {
 	const writerCount = 16
-	runOnFormat3(t, 2, func(w *world, _ *client) {
+	runDirected(t, 2, func(w *world, _ *client) {
 		for range writerCount {
 			w.addClone(false)
 		}
@@ -60,7 +53,7 @@ func TestWritersOfOneBranchNeedALinearNumberOfEntries(t *testing.T) {
 // The next sync of the clone may append to the pack of the killed one, whose request lands before or after its own.
 func TestLateWriteOfAKilledLeaderDamagesNothing(t *testing.T) {
 	for _, landsFirst := range []bool{false, true} {
-		forEachRequestOfFormat3(t, 1, (*request).isWrite, func(w *world, winner *client, hold func(*process) *request) {
+		forEachRequest(t, 1, (*request).isWrite, func(w *world, winner *client, hold func(*process) *request) {
 			leader := w.addClone(false)
 			p := w.startLeader(leader, winner, w.commitKeys(1))
 			late := hold(p)
@@ -84,7 +77,7 @@ func TestLateWriteOfAKilledLeaderDamagesNothing(t *testing.T) {
 func TestLeaderRestoresAMergeThatOnlyOneServerHad(t *testing.T) {
 	for _, serverCount := range []int{1, 2} {
 		for _, isLazy := range []bool{false, true} {
-			runOnFormat3(t, serverCount, func(w *world, winner *client) {
+			runDirected(t, serverCount, func(w *world, winner *client) {
 				leader := w.addClone(isLazy)
 				entry := w.holdRequest(w.startLeader(leader, winner, w.commitKeys(1)), isCommitAppend)
 				w.killProcess(entry.process)
@@ -99,7 +92,7 @@ func TestLeaderRestoresAMergeThatOnlyOneServerHad(t *testing.T) {
 func TestLeadersMergeIsRestoredAfterALossOnEveryServer(t *testing.T) {
 	for _, serverCount := range []int{1, 2} {
 		for _, isLazy := range []bool{false, true} {
-			runOnFormat3(t, serverCount, func(w *world, winner *client) {
+			runDirected(t, serverCount, func(w *world, winner *client) {
 				leader := w.addClone(isLazy)
 				w.requireStatus(w.startLeader(leader, winner, w.commitKeys(1)), bkv.PushSaved)
 				merged := w.servers[0].getDurableHead(sharedRef)
@@ -123,7 +116,7 @@ func TestLeadersMergeIsRestoredAfterALossOnEveryServer(t *testing.T) {
 // the merge without that parent's values, and the parent's author does not know of the merge. Neither was saved, so maintenance
 // returns the server to service without them, and the next sync of each author pushes them again.
 func TestSyncsRestoreAMergeWhoseParentIsInAnotherClone(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, winner *client) {
+	runDirected(t, 2, func(w *world, winner *client) {
 		s, leader := w.servers[0], w.addClone(false)
 		w.runUntilIdle()
 		w.killsBackgroundSteps, w.sizes.Part = true, 4000
@@ -151,7 +144,7 @@ func TestSyncsRestoreAMergeWhoseParentIsInAnotherClone(t *testing.T) {
 
 // The leader's first download is delayed until the other syncs have made their offers.
 func TestLeaderMergesLateOffersAndStartsMaintenance(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, winner *client) {
+	runDirected(t, 2, func(w *world, winner *client) {
 		s, followers := w.servers[0], w.addClones(24)
 		leader := w.startLeader(w.addClone(false), winner, w.commitKeys(1))
 		w.deliverRequest(w.holdRequest(leader, matchRequest(operationRead, getDataFileName(s.getHeadAddress(sharedRef)))), delivery{})
@@ -164,7 +157,7 @@ func TestLeaderMergesLateOffersAndStartsMaintenance(t *testing.T) {
 }
 
 func TestConflictWithAnOfferThatIsAlsoAHeadEndsTheSync(t *testing.T) {
-	runSyncsOnFormat3(t, func(w *world, first *client) {
+	runSyncWorld(t, 0, func(w *world, first *client) {
 		author, leader := w.addClone(false), w.addClone(false)
 		// The author loses a race on the first server, and is killed after its offer.
 		w.refuseConnections(first, w.servers[1])
@@ -188,7 +181,7 @@ func TestConflictWithAnOfferThatIsAlsoAHeadEndsTheSync(t *testing.T) {
 // Only a leader reads the slices of other syncs before its own offer is merged. Its slow reads exceed the takeover delays of all others.
 func TestSlowMergeHasFewLeaders(t *testing.T) {
 	const syncCount, maxLeaderCount = 24, 5
-	runSyncsOnFormat3(t, func(w *world, _ *client) {
+	runSyncWorld(t, 0, func(w *world, _ *client) {
 		for range syncCount {
 			w.addClone(false)
 		}
@@ -214,7 +207,7 @@ func TestSlowMergeHasFewLeaders(t *testing.T) {
 
 // The leader's slow reads of the winner's slice are part of its merge.
 func TestLeaderStopsOnceAnotherHasMergedItsCommit(t *testing.T) {
-	runSyncsOnFormat3(t, func(w *world, winner *client) {
+	runSyncWorld(t, 0, func(w *world, winner *client) {
 		followers, value := w.addClones(2), make([]byte, 100<<10)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 		leader := w.startLeader(w.addClone(false), winner, commitValue("large", string(value)))
@@ -234,7 +227,7 @@ func TestLeaderStopsOnceAnotherHasMergedItsCommit(t *testing.T) {
 
 // The stored rules would merge the author's edit, which is a conflict under its own.
 func TestOfferIsNotMergedUnderOtherRules(t *testing.T) {
-	runSyncsOnFormat3(t, func(w *world, first *client) {
+	runSyncWorld(t, 0, func(w *world, first *client) {
 		w.runCommand(first, "commit, push", commitValue(bkv.RulesKey, logRules), commitValue("shared.log", "start\n"), pushBranch)
 		others := w.addClones(6)
 		author := w.startCommand(w.addClone(false), "commit, sync", commitValue("private", "1"),
@@ -250,7 +243,7 @@ func TestOfferIsNotMergedUnderOtherRules(t *testing.T) {
 
 // The receipt that rejects the offer is lost. The winner then reverts its edit, so that a leader could merge the offer without a conflict.
 func TestSyncThatReportsAConflictHasCancelledItsOffer(t *testing.T) {
-	runSyncsOnFormat3(t, func(w *world, winner *client) {
+	runSyncWorld(t, 0, func(w *world, winner *client) {
 		w.runCommand(winner, "commit, push", commitValue("disputed", "base"), pushBranch)
 		others := w.addClones(3)
 		author := w.startCommand(w.addClone(false), "commit, sync", commitValue("private", "1"), commitValue("disputed", "author"),
@@ -273,7 +266,7 @@ func (w *world) killLeaderAtItsEntry(winner *client) {
 
 // The second sync is killed while it takes over.
 func TestTakeoverWorksAfterTheServerClockHasStopped(t *testing.T) {
-	runSyncsOnFormat3(t, func(w *world, winner *client) {
+	runSyncWorld(t, 0, func(w *world, winner *client) {
 		clients := w.addClones(2)
 		w.killLeaderAtItsEntry(winner)
 		w.servers[0].stopFileTimes()
@@ -286,7 +279,7 @@ func TestTakeoverWorksAfterTheServerClockHasStopped(t *testing.T) {
 
 func TestTakeoverDoesNotWaitForAHungOfferServer(t *testing.T) {
 	for _, kind := range []commitlog.ItemKind{commitlog.ItemOffer, commitlog.ItemHeartbeat, commitlog.ItemClaim} {
-		runSyncsOnFormat3(t, func(w *world, winner *client) {
+		runSyncWorld(t, 0, func(w *world, winner *client) {
 			w.retryTimeout = 30 * time.Second
 			clients := w.addClones(1)
 			w.killLeaderAtItsEntry(winner)

@@ -35,8 +35,6 @@ type client struct {
 	clockOffset      time.Duration
 	// forbidsPartial turns RemoteOptions.AllowPartial off.
 	forbidsPartial bool
-	// isFirstRelease has an effect only in the simulator. See first_release_test.go.
-	isFirstRelease bool
 	// repeatsOwnPush makes the next random command a push that can commit early.
 	repeatsOwnPush bool
 	// hasCorruptFile is set once a local file has been corrupted, and hasCorruptObjects while that may
@@ -78,7 +76,7 @@ func (w *world) copyClient(original *client) *client {
 	c := w.addClient()
 	w.tracef("FAULT %s is a copy of %s", c.name, original.name)
 	c.branch, c.disk, c.urls, c.isLazy, c.isCloned = original.branch, original.disk.Clone(), original.urls, original.isLazy, original.isCloned
-	c.forbidsPartial, c.isFirstRelease = original.forbidsPartial, original.isFirstRelease
+	c.forbidsPartial = original.forbidsPartial
 	c.hasCorruptFile, c.hasCorruptObjects = original.hasCorruptFile, original.hasCorruptObjects
 	c.ownTags = slices.Clone(original.ownTags)
 	return c
@@ -98,8 +96,6 @@ type process struct {
 	options    bkv.Options
 	isKilled   atomic.Bool
 	exited     chan struct{}
-	// isFirstRelease is that of the client when the process started.
-	isFirstRelease bool
 	// onExit, if not nil, is called by the scheduler after the process's checks have run.
 	onExit func()
 
@@ -111,10 +107,6 @@ type process struct {
 	hasReadRecord [2]bool
 	// overlapsFetch is set if a concurrent fetch was running in the clone when the process started.
 	overlapsFetch bool
-	// overlapsFence is set, for a process of the first release, if a server has had an unfinished epoch while it ran.
-	overlapsFence bool
-	// hasRequestedTail is set from a request for the tail of server0 until the next read of its format.
-	hasRequestedTail bool
 	// mustAdmit makes a repair admit the servers, as an operator would who has replaced or restored one.
 	mustAdmit bool
 	// savedCount is the length of history.saved when the process started.
@@ -145,23 +137,18 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 	p := &process{
 		world: w, client: c, command: command, number: w.processCount, name: fmt.Sprintf("%s.%d", c.name, w.processCount),
 		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved),
-		isFirstRelease: c.isFirstRelease,
-		overlapsFetch:  slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
+		overlapsFetch: slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
 	}
 	p.mustAdmit = slices.ContainsFunc(w.servers, func(s *server) bool {
 		return s.layout.needsAdmitOption() || (w.admitsEachRestore && s.hasLostData)
 	})
-	if p.isFirstRelease {
-		w.history.firstReleaseAuthors = append(w.history.firstReleaseAuthors, p.name)
-	}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())
 	p.random = rand.NewChaCha8(seed)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.options = p.newOptions()
-	w.tracef("START %s %s (lazy: %t, first release: %t)", p.name, command, c.isLazy, c.isFirstRelease)
+	w.tracef("START %s %s (lazy: %t)", p.name, command, c.isLazy)
 	w.processes = append(w.processes, p)
-	w.recordFences()
 	// The start is an event, so that the caller can still set up faults.
 	started := make(chan struct{})
 	w.scheduleEvent(0, func() { close(started) })
@@ -181,7 +168,7 @@ func (p *process) newOptions() bkv.Options {
 	w, clockOffset, sizes := p.world, p.client.clockOffset, p.world.sizes
 	// The values are far below the default, and would have no deltas or reuse paths. Schedules with large parts send some whole,
 	// and a third of them have the default.
-	if sizes.ReadBack = 1; sizes.Part > 1000 && sizes.CheckpointInterval == 5000 {
+	if sizes.ReadBack = 1; sizes.Part > 1000 && w.hasDefaultReadBack {
 		sizes.ReadBack = 0
 	} else if sizes.Part > 1000 {
 		sizes.ReadBack = 600
@@ -322,7 +309,7 @@ func (w *world) hasExpectedResult(p *process) bool {
 	err := p.err
 	matches := func(class error) bool { return errors.Is(err, class) }
 	if matches(bkv.ErrCorrupt) {
-		return w.hasLostData() || w.hasHadFailedSync() || p.client.hasCorruptObjects || p.hasFailedOnFence()
+		return w.hasLostData() || w.hasHadFailedSync() || p.client.hasCorruptObjects
 	}
 	overlapsLoss := slices.ContainsFunc(w.servers, func(s *server) bool { return p.number <= s.lastProcessBeforeLoss })
 	if overlapsLoss && (matches(transport.ErrRejected) || matches(fs.ErrNotExist)) && strings.Contains(err.Error(), "probe the storage") {
@@ -365,7 +352,7 @@ func (w *world) requireSuccess(p *process) *process {
 
 // recordUnsavedPush updates client.unsavedPushes at the exit of p. Any other command may have saved their uploads.
 func (p *process) recordUnsavedPush() {
-	if !p.isFirstRelease && (p.status == bkv.PushUnknown || p.status == bkv.PushRefused) {
+	if p.status == bkv.PushUnknown || p.status == bkv.PushRefused {
 		p.client.unsavedPushes = append(p.client.unsavedPushes, p)
 	} else {
 		p.client.unsavedPushes = nil
@@ -375,6 +362,6 @@ func (p *process) recordUnsavedPush() {
 // mustCheckUploadOf reports whether sender is p, or an earlier unsaved push that the clone's state still lists.
 // That state is not synced.
 func (p *process) mustCheckUploadOf(sender *process) bool {
-	hasState := !p.isFirstRelease && !p.client.hasCorruptFile && sender.number > p.client.lastProcessBeforePowerLoss
+	hasState := !p.client.hasCorruptFile && sender.number > p.client.lastProcessBeforePowerLoss
 	return sender == p || (hasState && slices.Contains(p.client.unsavedPushes, sender))
 }

@@ -13,17 +13,11 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 )
 
-// runOnEachServerKind is runOnBothServerKinds on format 3.
-func runOnEachServerKind(t *testing.T, script func(w *world, author *client)) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
-	runOnBothServerKinds(t, script)
-}
-
 // The auditor checks the status. The record grows by several windows and a maintenance step runs, and a rival may take the branch.
 func TestSlowPushReportsItsOutcomeAfterOtherPushes(t *testing.T) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
 		for _, hasRival := range []bool{false, true} {
-			forEachRequestOfFormat3(t, serverCount, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
+			forEachRequest(t, serverCount, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
 				other, p := w.addClone(false), w.startPush(lab, 3)
 				held := hold(p)
 				if held == nil {
@@ -47,7 +41,7 @@ func TestSlowPushReportsItsOutcomeAfterOtherPushes(t *testing.T) {
 
 // The sync's first push meets a failing first server, and a second one that refuses it.
 func TestSyncPullsAfterAPushToAFailingServer(t *testing.T) {
-	runOnEachServerKind(t, func(w *world, author *client) {
+	runOnBothServerKinds(t, func(w *world, author *client) {
 		w.requireStatus(w.startPush(w.addClone(false), 1), bkv.PushSaved)
 		p := w.startCommand(author, "commit, sync", w.commitKeys(1), syncBranch)
 		held := w.holdRequest(p, matchServer(0, (*request).isWrite))
@@ -60,7 +54,6 @@ func TestSyncPullsAfterAPushToAFailingServer(t *testing.T) {
 
 // The URLs of a new remote may not be those of one pair, which only the comparison of both snapshots shows.
 func TestStallDoesNotBypassTheFirstReadOfTheSnapshots(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	runBeforeEarlyCommit(t, true, func(w *world, author *client) {
 		w.runCommand(author, "commit, remote add", w.commitKeys(1), func(p *process, r *bkv.Repository) error {
 			return r.AddRemote(p.ctx, "added", author.urls...)
@@ -78,7 +71,7 @@ func TestStallDoesNotBypassTheFirstReadOfTheSnapshots(t *testing.T) {
 
 // The first server has shown a diverged head, and then stalls in the append of the slice.
 func TestStallAfterADivergedHeadDoesNotSplitTheBranch(t *testing.T) {
-	runOnEachServerKind(t, func(w *world, author *client) {
+	runOnBothServerKinds(t, func(w *world, author *client) {
 		writer := w.addClone(false)
 		w.killsBackgroundSteps = true
 		w.refuseConnections(writer, w.servers[1])
@@ -95,7 +88,7 @@ func TestStallAfterADivergedHeadDoesNotSplitTheBranch(t *testing.T) {
 
 // Both servers become unreachable as the first entry lands.
 func TestFailureAfterAnEntrySaysThatThePushMayBeSaved(t *testing.T) {
-	runOnEachServerKind(t, func(w *world, author *client) {
+	runOnBothServerKinds(t, func(w *world, author *client) {
 		p := w.startPush(author, 1)
 		w.deliverRequest(w.holdRequest(p, isCommitAppend), delivery{isReplyError: true})
 		for _, s := range w.servers {
@@ -109,7 +102,7 @@ func TestFailureAfterAnEntrySaysThatThePushMayBeSaved(t *testing.T) {
 
 func TestPushIsRefusedAfterAPartialPushOfAnotherWriter(t *testing.T) {
 	for holderIndex := range 2 {
-		runOnEachServerKind(t, func(w *world, author *client) {
+		runOnBothServerKinds(t, func(w *world, author *client) {
 			writer := w.addClone(false)
 			w.refuseConnections(writer, w.servers[1-holderIndex])
 			w.requireStatus(w.startPush(writer, 1), bkv.PushPartial)
@@ -127,7 +120,7 @@ func TestPushIsRefusedAfterAPartialPushOfAnotherWriter(t *testing.T) {
 // The append that is not acknowledged is the barrier, after which the push reads the rival's head and sends no entry.
 func TestPushWhoseAttemptsWereNeverAcceptedIsRefused(t *testing.T) {
 	for _, plan := range []delivery{{isReplyError: true}, {isDropped: true}} {
-		runOnEachServerKind(t, func(w *world, writer *client) {
+		runOnBothServerKinds(t, func(w *world, writer *client) {
 			outdated := w.addClone(false)
 			w.requireStatus(w.startPush(writer, 1), bkv.PushSaved)
 			p := w.startPush(outdated, 1)
@@ -138,7 +131,7 @@ func TestPushWhoseAttemptsWereNeverAcceptedIsRefused(t *testing.T) {
 }
 
 func TestLostReplyOnALinkThatStaysDownIsUnknown(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, matchRequest(operationAppend, ""), func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, matchRequest(operationAppend, ""), func(w *world, lab *client, hold func(*process) *request) {
 		p := w.startPush(lab, 3)
 		held := hold(p)
 		if held == nil {
@@ -159,7 +152,7 @@ func TestLostReplyOnALinkThatStaysDownIsUnknown(t *testing.T) {
 }
 
 func TestConflictingSyncChangesNothing(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		s, other := w.servers[0], w.addClone(false)
 		w.runCommand(lab, "commit, push", commitValue("contended", "lab"), pushBranch)
 		w.runUntilIdle()
@@ -172,7 +165,7 @@ func TestConflictingSyncChangesNothing(t *testing.T) {
 }
 
 func TestUnknownFeatureAsksForAnUpgradeAndChangesNothing(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.runUntilIdle()
 		w.appendRequiredFeatures("future")
 		before := w.servers[0].disk.copyFiles()

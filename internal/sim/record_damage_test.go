@@ -25,7 +25,7 @@ func (w *world) zeroLastPush(c *client, s *server) {
 }
 
 func TestBitRotInBothCopiesStopsEveryWriter(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		s, outdated := w.servers[0], w.addClone(false)
 		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
 		w.tearPush(lab, 3)
@@ -49,7 +49,7 @@ func TestBitRotInBothCopiesStopsEveryWriter(t *testing.T) {
 
 // No other entry depends on the lost one, so the records alone give a consistent state.
 func TestVerifyReportsAnEntryThatOnlyTheFeedsShow(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		verifier := w.addClone(false)
 		start, end := w.pushOwnBranchWithRange(lab, w.servers[0])
 		w.pushOwnBranch(verifier) // its witness is the newest
@@ -62,7 +62,7 @@ func TestVerifyReportsAnEntryThatOnlyTheFeedsShow(t *testing.T) {
 
 // The entry that builds on the lost one arrives after three pushes of other refs.
 func TestHealingRestoresTheCommitOfALostEntry(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.sizes.Part, w.sizes.Pack, w.killsBackgroundSteps = 1000, 1, true
 		s, other, name := w.servers[0], w.addClient(), backend.BranchPrefix+lab.branch
 		reconnect := w.refuseConnections(lab, w.servers[1])
@@ -88,7 +88,7 @@ func TestHealingRestoresTheCommitOfALostEntry(t *testing.T) {
 // The repair is killed at each write in turn, and then the derived files that it has left are deleted or corrupt.
 func TestHealingOfACorruptRecordNeedsNoDerivedFile(t *testing.T) {
 	for _, deletesFiles := range []bool{false, true} {
-		forEachRequestOfFormat3(t, 2, matchServer(0, (*request).isWrite), func(w *world, lab *client, hold func(*process) *request) {
+		forEachRequest(t, 2, matchServer(0, (*request).isWrite), func(w *world, lab *client, hold func(*process) *request) {
 			s, first := w.servers[0], w.servers[0].getHeadAddress(sharedRef)
 			w.zeroLastPush(lab, s)
 			s.deletePackFiles(first)
@@ -110,7 +110,7 @@ func TestHealingOfACorruptRecordNeedsNoDerivedFile(t *testing.T) {
 
 // An entry from before a restore lands before its base. A repair must leave records that need no derived file (I7).
 func TestRepairedServerStaysInServiceWithoutItsDerivedFiles(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, first *client) {
+	runDirected(t, 1, func(w *world, first *client) {
 		s, lab := w.servers[0], w.addClone(false)
 		backup := s.disk.copyFiles()
 		p := w.startPush(lab, 1)
@@ -132,7 +132,7 @@ func TestRepairedServerStaysInServiceWithoutItsDerivedFiles(t *testing.T) {
 func TestMaintenanceReplacesAnOldOrCorruptFormatFile(t *testing.T) {
 	for _, content := range []string{`{"bkv_format":1}`, `{"bkv_format":2}`, "\x00"} {
 		for serverCount := 1; serverCount <= 2; serverCount++ {
-			runOnFormat3(t, serverCount, func(w *world, lab *client) {
+			runDirected(t, serverCount, func(w *world, lab *client) {
 				w.runUntilIdle()
 				expected := w.servers[0].disk.getData(formatPath)
 				for _, s := range w.servers {

@@ -129,7 +129,7 @@ func TestReadKeepsItsHeadsIfItCannotFlagTheOtherServer(t *testing.T) {
 			p := w.startCommand(reader, "read", read)
 			flag := w.holdRequest(p, func(r *request) bool { return r.server == first && r.isWrite() })
 			w.intercept = func(r *request) bool {
-				return r.server == first && (r.path == lengthsPath || trimStore(r.path) == "state")
+				return r.server == first && trimStore(r.path) == "state"
 			} // no read-back
 			w.deliverRequest(flag, delivery{})
 			w.requireSuccess(p)

@@ -11,7 +11,7 @@ import (
 
 // The paused repair has copied the slices to a disk that is then removed. It must not name them in an entry on the next disk.
 func TestPausedRepairMovesNoRefOnAnotherDisk(t *testing.T) {
-	forEachRequestOfFormat3(t, 2, matchServer(1, isAnyRequest), func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 2, matchServer(1, isAnyRequest), func(w *world, lab *client, hold func(*process) *request) {
 		s, operator := w.servers[1], w.addClone(false)
 		w.runUntilIdle()
 		w.killsBackgroundSteps = true
@@ -34,7 +34,7 @@ func TestPausedRepairMovesNoRefOnAnotherDisk(t *testing.T) {
 
 // The held append is a barrier or a snapshot, in which both members are in service.
 func TestLateSnapshotDoesNotReturnARestoredServerToService(t *testing.T) {
-	forEachRequestOfFormat3(t, 2, matchServer(1, isServiceAppend), func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 2, matchServer(1, isServiceAppend), func(w *world, lab *client, hold func(*process) *request) {
 		s := w.servers[1]
 		w.killsBackgroundSteps = true
 		p := w.startCollection()
@@ -60,7 +60,7 @@ func TestLateSnapshotDoesNotReturnARestoredServerToService(t *testing.T) {
 
 func TestPushIsSavedAfterARepairIsKilledAtAnyWrite(t *testing.T) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
-		forEachRequestOfFormat3(t, serverCount, matchRequest(operationAppend, ""), func(w *world, lab *client, hold func(*process) *request) {
+		forEachRequest(t, serverCount, matchRequest(operationAppend, ""), func(w *world, lab *client, hold func(*process) *request) {
 			p := w.startCommand(w.addClone(false), "repair", repairRemote(true))
 			hold(p)
 			w.killProcess(p)
@@ -72,7 +72,7 @@ func TestPushIsSavedAfterARepairIsKilledAtAnyWrite(t *testing.T) {
 
 // The disk is emptied while the second repair creates the store directory, and the first one has not listed it yet.
 func TestRepairAdmitsADirectoryThatAnotherRepairIsCreating(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		s, other := w.servers[1], w.addClone(false)
 		startRepair := runRepair(bkv.RepairOptions{Start: true})
 		s.replaceDisk(newDisk(), 0)
@@ -91,7 +91,7 @@ func TestRepairAdmitsADirectoryThatAnotherRepairIsCreating(t *testing.T) {
 
 func TestRepairAdmitsADiskThatWasEmptiedAfterItsListing(t *testing.T) {
 	isRead := func(r *request) bool { return r.server.index == 1 && !r.isWrite() }
-	forEachRequestOfFormat3(t, 2, isRead, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 2, isRead, func(w *world, lab *client, hold func(*process) *request) {
 		s := w.servers[1]
 		s.replaceDisk(renameStore(s.disk.copyFiles(), storePrefix+"restored"), 0)
 		clear(s.disk.getData(formatPath))
@@ -106,7 +106,7 @@ func TestRepairAdmitsADiskThatWasEmptiedAfterItsListing(t *testing.T) {
 
 // The repairing clone has never seen the lost push, and only a request from before the restore arrives.
 func TestRepairByANewCloneRestoresAPushAfterALateLock(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		s, backup := w.servers[1], w.servers[1].disk.copyFiles()
 		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
 		saved, p := w.getLastCommit(), w.startPush(w.addClone(false), 1)
@@ -129,7 +129,7 @@ func TestRepairAcceptsAPackThatVanishesAfterItsListing(t *testing.T) {
 	isPackRead := func(r *request) bool {
 		return r.server.index == 0 && !r.isWrite() && strings.Contains(r.path, "/packs/")
 	}
-	forEachRequestOfFormat3(t, 2, isPackRead, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 2, isPackRead, func(w *world, lab *client, hold func(*process) *request) {
 		author := w.addClone(false)
 		reconnect := w.refuseConnections(author, w.servers[1])
 		push := w.startPush(author, 1)

@@ -13,11 +13,8 @@ import (
 // runReportSchedule is runSchedule with checks of status, verify and remote status against the servers' true bytes.
 func runReportSchedule(w *world) {
 	w.setUpSchedule()
-	for _, c := range w.clients {
-		c.isFirstRelease = false
-	}
 	w.hasOnlyFullClones = !slices.ContainsFunc(w.clients, func(c *client) bool { return c.isLazy }) && w.drawBool(0.7)
-	if w.hasOnlyFullClones && len(w.listClones()) == 0 && w.initialFormat >= format3 {
+	if w.hasOnlyFullClones && len(w.listClones()) == 0 {
 		w.runCommand(w.clients[0], "clone for the repair")
 	}
 	if w.drawBool(0.3) {
@@ -52,9 +49,6 @@ func runReportSchedule(w *world) {
 // runRestoreReportSchedule checks the reports after a restore of every server, and a repair that lacks most lost heads.
 func runRestoreReportSchedule(w *world) {
 	w.setUpSchedule()
-	for _, c := range w.clients {
-		c.isFirstRelease = false
-	}
 	w.hasOnlyFullClones = false
 	var backups []disk
 	for _, s := range w.servers {

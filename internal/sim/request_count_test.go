@@ -8,7 +8,6 @@ import (
 )
 
 func TestRoundTripCounts(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	runBeforeEarlyCommit(t, true, func(w *world, author *client) {
 		w.killsBackgroundSteps = true
 		expectCounts := func(name string, p *process, roundTripCount, syncedCount int) {
@@ -39,7 +38,6 @@ func TestRoundTripCounts(t *testing.T) {
 
 // The login of the new connection is not counted.
 func TestRoundTripCountAfterAResetDuringAnAppend(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	for serverIndex := range 2 {
 		for pathPart, limit := range map[string]int{".data": 5, "/heads/": 6} {
 			runBeforeEarlyCommit(t, true, func(w *world, author *client) {
@@ -59,7 +57,7 @@ func TestRoundTripCountAfterAResetDuringAnAppend(t *testing.T) {
 
 func TestReadBackOfAPushDoesNotGrowWithItsParts(t *testing.T) {
 	const partCount, maxReadCount = 300, 400
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		p := w.startPushOfParts(lab, partCount)
 		entry := w.holdRequest(p, isCommitAppend)
@@ -73,7 +71,7 @@ func TestReadBackOfAPushDoesNotGrowWithItsParts(t *testing.T) {
 // In the second round, every offer descends from the previous head, which is therefore no parent of the merge.
 func TestLazyFetchOfCombinedSyncsReadsFewHeaders(t *testing.T) {
 	const syncCount, maxReadCount = 32, 12
-	runOnFormat3(t, 2, func(w *world, _ *client) {
+	runDirected(t, 2, func(w *world, _ *client) {
 		reader, writers := w.addClone(true), w.addClones(syncCount)
 		for range 2 {
 			for _, p := range w.startSyncs(writers) {

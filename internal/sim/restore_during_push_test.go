@@ -13,7 +13,7 @@ import (
 func TestPushIsNotSavedAfterARestoreRemovesAProvedSlice(t *testing.T) {
 	for _, serverCount := range []int{1, 2} {
 		for _, downtime := range []time.Duration{0, 100 * time.Millisecond} {
-			runOnFormat3(t, serverCount, func(w *world, lab *client) {
+			runDirected(t, serverCount, func(w *world, lab *client) {
 				s, backup := w.servers[0], w.servers[0].disk.copyFiles()
 				w.runCommand(lab, "commit", switchTo(lab.branch), w.commitKeys(1), switchTo(sharedBranch), w.commitKeys(9))
 				p := w.startCommand(lab, "push", pushEverything)
@@ -29,7 +29,7 @@ func TestPushIsNotSavedAfterARestoreRemovesAProvedSlice(t *testing.T) {
 
 // The lost slice is that of the previous push, and an append whose reply is an error fills its range.
 func TestPushIsNotSavedIfItsFailedAttemptHidesAShortPack(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		s, backup := w.servers[0], w.servers[0].disk.copyFiles()
 		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
 		w.runUntilIdle()
@@ -44,7 +44,7 @@ func TestPushIsNotSavedIfItsFailedAttemptHidesAShortPack(t *testing.T) {
 // An acknowledged part is lost just before the entry, or overwritten so that its file keeps its size.
 func TestPushIsNotSavedAfterARestoreRemovesACommittedPart(t *testing.T) {
 	for _, losePart := range []func(*server, slice.Address){(*server).deletePackFiles, (*server).zeroSlice} {
-		runOnFormat3(t, 2, func(w *world, lab *client) {
+		runDirected(t, 2, func(w *world, lab *client) {
 			w.killsBackgroundSteps = true
 			p := w.startPushOfParts(lab, 5)
 			entry := w.holdRequest(p, matchServer(1, isCommitAppend))
@@ -64,7 +64,7 @@ func TestPushIsNotSavedAfterARestoreRemovesACommittedPart(t *testing.T) {
 
 // The restored record grows past the push's base again, by fences and by another client's entries of the same head.
 func TestSlowPushNoticesARestoreAfterTheRecordHasGrownAgain(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 		s, other := w.servers[0], w.addClone(false)
 		backup := s.disk.copyFiles()
 		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
@@ -89,7 +89,7 @@ func TestSlowPushNoticesARestoreAfterTheRecordHasGrownAgain(t *testing.T) {
 
 // Only the records and feeds are old, and the push creates its branch, so no slice shows the loss of the move that it links to.
 func TestSlowPushOfANewBranchNoticesARestoredRecord(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		s, other := w.servers[0], w.addClone(false)
 		backup := s.disk.copyFiles()
@@ -109,7 +109,7 @@ func TestSlowPushOfANewBranchNoticesARestoredRecord(t *testing.T) {
 
 // The first server accepts the entry, loses its disk, and is refilled from the second one, before the push continues there.
 func TestEntryBeforeARepairDoesNotCountAsSaved(t *testing.T) {
-	forEachRequestOfFormat3(t, 2, matchServer(1, isAnyRequest), func(w *world, author *client, hold func(*process) *request) {
+	forEachRequest(t, 2, matchServer(1, isAnyRequest), func(w *world, author *client, hold func(*process) *request) {
 		s, repairer := w.servers[0], w.addClone(false)
 		w.retryTimeout = time.Minute
 		w.runCommand(author, "commit", w.commitKeys(1))
@@ -131,7 +131,7 @@ func TestEntryBeforeARepairDoesNotCountAsSaved(t *testing.T) {
 func TestHealingFollowsARestoreWithOneNewerDirectory(t *testing.T) {
 	for _, prefix := range []string{"locks", "feeds", "heads", "packs", "buckets"} {
 		t.Run(prefix, func(t *testing.T) {
-			runOnFormat3(t, 2, func(w *world, lab *client) {
+			runDirected(t, 2, func(w *world, lab *client) {
 				s, healer := w.servers[1], w.addClone(false)
 				backup := s.disk.copyFiles()
 				w.runCommand(w.addClone(false), "commit, push", w.commitKeys(1), pushBranch)
@@ -148,7 +148,7 @@ func TestHealingFollowsARestoreWithOneNewerDirectory(t *testing.T) {
 
 // The second server has the slice and no entry, so a lazy clone may not rely on the slice as a second copy.
 func TestSliceWithoutAnEntryIsNoSecondCopy(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, author *client) {
+	runDirected(t, 2, func(w *world, author *client) {
 		lazy, push := w.addClone(true), w.startPush(author, 20)
 		w.killsBackgroundSteps = true
 		w.holdRequest(push, matchServer(1, isCommitAppend))
@@ -166,7 +166,7 @@ func TestSliceWithoutAnEntryIsNoSecondCopy(t *testing.T) {
 
 // This is a control for hasOwnUploads: an earlier process's lost copy does not excuse the loss of a push's own.
 func TestCheckOfASavedPushRequiresItsOwnUpload(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		s := w.servers[0]
 		w.killsBackgroundSteps = true
 		w.runCommand(lab, "commit", w.commitKeys(1))

@@ -9,7 +9,7 @@ import (
 
 // A copy of the clone appends a longer slice at the offsets of the lost one.
 func TestPushIsNotSavedIfACopiedCloneReplacesItsLostSlice(t *testing.T) {
-	runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.runUntilIdle()
 		s, copied := w.servers[0], w.copyClient(lab)
 		backup := s.disk.copyFiles()

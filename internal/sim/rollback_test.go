@@ -64,7 +64,7 @@ func (w *world) holdTruncate(c *client, s *server) *request {
 
 // The restore removes the seal and is not repaired, so no new epoch closes the pack.
 func TestLateTruncateAfterARestoreRemovesNoLaterPush(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		s, recoverer := w.servers[0], w.addClone(false)
 		backup := s.disk.copyFiles()
 		w.tearPush(lab, 3)
@@ -80,7 +80,7 @@ func TestLateTruncateAfterARestoreRemovesNoLaterPush(t *testing.T) {
 // The backup has the incomplete slice without its seal. The restore precedes each request of the rollback in turn.
 func TestRestoreThatRemovesTheSealOfARollbackLosesNoPush(t *testing.T) {
 	isPackRequest := func(r *request) bool { return r.server.index == 0 && strings.Contains(r.path, "/packs/") }
-	forEachRequestOfFormat3(t, 2, isPackRequest, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 2, isPackRequest, func(w *world, lab *client, hold func(*process) *request) {
 		s, recoverer := w.servers[0], w.addClone(false)
 		w.tearPush(lab, 3)
 		backup := s.disk.copyFiles()
@@ -101,7 +101,7 @@ func TestRestoreThatRemovesTheSealOfARollbackLosesNoPush(t *testing.T) {
 }
 
 func TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		s, author, repairer := w.servers[1], w.addClone(false), w.addClone(false)
 		w.refuseConnections(author, w.servers[0])
 		p := w.startPush(author, 3)
@@ -129,7 +129,7 @@ func TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore(t *testing.T) {
 
 // The late request may be the lock, the slice or the entry of a saved push, and the pack then ends with an incomplete slice.
 func TestLateWriteOfASavedPushDoesNotDecideARollback(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
 		p := w.startPush(lab, 3)
 		late := hold(p)
 		if late == nil {
@@ -148,7 +148,7 @@ func TestLateWriteOfASavedPushDoesNotDecideARollback(t *testing.T) {
 
 // The whole append arrives a second time, behind the truncate.
 func TestHalfFinishedRollbackCausesNoWarningOfCorruption(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		reader, torn := w.addClone(true), w.tearPush(lab, 3)[0]
 		w.deliverRequest(w.holdTruncate(w.addClone(false), torn.server), delivery{})
 		w.runUntilIdle()
@@ -163,7 +163,7 @@ func TestHalfFinishedRollbackCausesNoWarningOfCorruption(t *testing.T) {
 // A whole upload stays until `remote gc`, since its author may resume it.
 func TestRollbackWorksOnAFullDisk(t *testing.T) {
 	for _, isTorn := range []bool{false, true} {
-		runOnFormat3(t, 1, func(w *world, lab *client) {
+		runDirected(t, 1, func(w *world, lab *client) {
 			s, other := w.servers[0], w.addClone(false)
 			if isTorn {
 				w.tearPush(lab, 200)
@@ -190,7 +190,7 @@ func TestRollbackWorksOnAFullDisk(t *testing.T) {
 }
 
 func TestPushThatIsAbandonedAfterARepairIsRolledBack(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.runUntilIdle()
 		w.servers[1].replaceDisk(newDisk(), 0)
 		w.runCommand(lab, "repair", repairRemote(false))
@@ -203,7 +203,7 @@ func TestPushThatIsAbandonedAfterARepairIsRolledBack(t *testing.T) {
 }
 
 func TestAbandonedPushIsRolledBackIfFileTimesNeverAdvance(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.servers[0].stopFileTimes()
 		w.tearPush(lab, 3)
 		w.runCommand(w.addClone(false), "maintain", runCompleteUpkeep)
@@ -213,7 +213,7 @@ func TestAbandonedPushIsRolledBackIfFileTimesNeverAdvance(t *testing.T) {
 
 // Every sixteenth push starts a maintenance step.
 func TestPushesAloneRollBackIfFileTimesNeverAdvance(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		for _, s := range w.servers {
 			s.stopFileTimes()
 		}
@@ -236,7 +236,7 @@ func (s *server) requireNoSeal() {
 
 // The append lands in many pieces, so that its file is incomplete and grows for several lock timeouts.
 func TestSlowPushIsNotRolledBackIfFileTimesNeverAdvance(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		s, other := w.servers[0], w.addClone(false)
 		s.stopFileTimes()
 		p := w.startPush(lab, 150)
@@ -261,7 +261,7 @@ func TestSlowPushIsNotRolledBackIfFileTimesNeverAdvance(t *testing.T) {
 // The small branches use one pack, and take several lock timeouts. The packs of the first branch are idle meanwhile.
 func TestPushOfSeveralBranchesIsNotRolledBackWhileItMakesProgress(t *testing.T) {
 	for partCount := 2; partCount < 8; partCount++ {
-		runOnFormat3(t, 1, func(w *world, lab *client) {
+		runDirected(t, 1, func(w *world, lab *client) {
 			s, other := w.servers[0], w.addClone(false)
 			w.sizes.Part, w.killsBackgroundSteps = 1000, true
 			w.runCommand(lab, "commit", switchTo("a-large"), w.commitEdits(w.drawPartEdits(partCount)))
@@ -282,7 +282,7 @@ func TestPushOfSeveralBranchesIsNotRolledBackWhileItMakesProgress(t *testing.T) 
 }
 
 func TestDeadClientsLockBlocksNobody(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, isAnyRequest, func(w *world, _ *client, hold func(*process) *request) {
+	forEachRequest(t, 1, isAnyRequest, func(w *world, _ *client, hold func(*process) *request) {
 		victim := w.startPush(w.addClone(false), 3)
 		held := hold(victim)
 		if held == nil {

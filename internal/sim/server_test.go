@@ -19,7 +19,6 @@ type server struct {
 	url    string
 	disk   disk
 	layout layout
-	legacyServer
 	// holdsHead reports whether the durable bytes have a head. It depends on the layout.
 	holdsHead func(savedHead) bool
 
@@ -64,7 +63,7 @@ func (w *world) addServer() *server {
 		world: w, index: len(w.servers), url: fmt.Sprintf("sim://server%d", len(w.servers)), disk: newDisk(),
 		latency: 10 * time.Millisecond, syncLatency: 5 * time.Millisecond, capacity: math.MaxInt,
 	}
-	s.layout = newLayouts[w.initialFormat](s)
+	s.layout = newStoreAuditor(s)
 	s.holdsHead = func(head savedHead) bool { return w.history.includesHead(s.getDurableHead(head.name), head) }
 	w.servers = append(w.servers, s)
 	return s
@@ -122,7 +121,6 @@ func (s *server) applyRequest(r *request) (result reply) {
 	case r.operation == operationRead:
 		rest := f.data[min(r.offset, int64(len(f.data))):]
 		result.data = bytes.Clone(rest[:min(r.length, int64(len(rest)))])
-		s.clearZeroedRange(f, r.offset, result.data)
 	case r.operation == operationTruncate:
 		s.layout.checkTruncate(r, r.length)
 		size := int(r.length)

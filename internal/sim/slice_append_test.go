@@ -30,7 +30,7 @@ func TestUnacknowledgedAppendDoesNotCount(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOnFormat3(t, 1, func(w *world, lab *client) {
+			runDirected(t, 1, func(w *world, lab *client) {
 				p := w.startPush(lab, 3)
 				landAppend(w, w.holdRequest(p, isDataAppend))
 				w.requireStatus(p, bkv.PushSaved)
@@ -44,7 +44,7 @@ func TestUnacknowledgedAppendDoesNotCount(t *testing.T) {
 // A piece of a copied clone's append precedes the push's own, or follows it.
 func TestAppendIsNotProvedByTheSizeOfItsFile(t *testing.T) {
 	for _, isPieceFirst := range []bool{false, true} {
-		runOnFormat3(t, 1, func(w *world, lab *client) {
+		runDirected(t, 1, func(w *world, lab *client) {
 			w.runUntilIdle()
 			s, rival := w.servers[0], w.startPush(w.copyClient(lab), 3)
 			late := w.holdRequest(rival, isDataAppend)
@@ -68,7 +68,7 @@ func TestAppendIsNotProvedByTheSizeOfItsFile(t *testing.T) {
 }
 
 func TestWriterAwaitsOneAppendForEachDataFile(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		for index := range 8 {
 			w.runCommand(lab, "commit", switchTo(fmt.Sprint("branch-", index)), w.commitKeys(1))
 		}
@@ -90,7 +90,7 @@ func TestWriterAwaitsOneAppendForEachDataFile(t *testing.T) {
 
 // The push is paused for longer than the lock timeout, during which maintenance closes its pack.
 func TestPackIsNotReusedAfterItsSeal(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		s, first := w.servers[0], w.servers[0].getHeadAddress(sharedRef)
 		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
 		w.require(s.getHeadAddress(sharedRef).Pack == first.Pack, "the second push did not reuse pack %s", first.Pack)
@@ -107,7 +107,7 @@ func TestPackIsNotReusedAfterItsSeal(t *testing.T) {
 }
 
 func TestKilledPushResumesFromItsPartsInNewPacks(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.sizes.Part = 1000
 		s, p := w.servers[0], w.startPush(lab, 300)
 		// A push stores its progress at intervals of time. Six parts are in flight, and six more may be acknowledged but not stored.
@@ -136,7 +136,7 @@ func TestKilledPushResumesFromItsPartsInNewPacks(t *testing.T) {
 
 // After a restore, another part of the same size can be written to the range that a link names.
 func TestPartsHaveDistinctDigests(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.requireStatus(w.startPushOfParts(lab, 10), bkv.PushSaved)
 		parts, digests := w.listParts(w.servers[0].getHeadAddress(sharedRef)), map[codec.ID]bool{}
 		for _, part := range parts {

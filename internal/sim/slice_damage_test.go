@@ -79,7 +79,7 @@ func TestRepairRestoresPartsWithForeignContent(t *testing.T) {
 	for name, damage := range partDamages {
 		t.Run(name, func(t *testing.T) {
 			for serverCount := 1; serverCount <= 2; serverCount++ {
-				runOnFormat3(t, serverCount, func(w *world, lab *client) {
+				runDirected(t, serverCount, func(w *world, lab *client) {
 					s := w.servers[0]
 					w.requireStatus(w.startPushOfParts(lab, 30), bkv.PushSaved)
 					w.runUntilIdle()
@@ -98,7 +98,7 @@ func TestRepairRestoresPartsWithForeignContent(t *testing.T) {
 func TestHealingRestoresPartsWithForeignContent(t *testing.T) {
 	for name, damage := range partDamages {
 		t.Run(name, func(t *testing.T) {
-			runOnFormat3(t, 2, func(w *world, lab *client) {
+			runDirected(t, 2, func(w *world, lab *client) {
 				w.requireStatus(w.startPushOfParts(lab, 30), bkv.PushSaved)
 				w.runUntilIdle()
 				w.servers[0].recordLoss()
@@ -114,7 +114,7 @@ func TestHealingRestoresPartsWithForeignContent(t *testing.T) {
 func TestReplicationCopiesNoDamagedUpload(t *testing.T) {
 	for name, damage := range partDamages {
 		t.Run(name, func(t *testing.T) {
-			runOnFormat3(t, 2, func(w *world, lab *client) {
+			runDirected(t, 2, func(w *world, lab *client) {
 				s, operator := w.servers[0], w.addClone(false)
 				reconnect := w.refuseConnections(lab, w.servers[1])
 				w.requireStatus(w.startPushOfParts(lab, 30), bkv.PushPartial)
@@ -136,7 +136,7 @@ func TestRepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged(t *testing.T) {
 		func(records []byte) { clear(records[60:]) },
 		func(records []byte) { records[len(records)-3] ^= 1 }, // every record still decodes
 	} {
-		runOnFormat3(t, 2, func(w *world, lab *client) {
+		runDirected(t, 2, func(w *world, lab *client) {
 			s, repairer := w.servers[0], w.addClone(false)
 			reconnect := w.refuseConnections(lab, w.servers[1])
 			w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
@@ -152,7 +152,7 @@ func TestRepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged(t *testing.T) {
 }
 
 func TestNoClientLinksToASliceThatRepairCouldNotReplace(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		w.runUntilIdle()
 		s.recordLoss()
@@ -183,7 +183,7 @@ func (w *world) corruptRecordBehindParts(lab *client) slice.Address {
 
 // The scrub may have passed the part, so that it gets no replacement.
 func TestRepairEndsIfATableIsCorruptedBehindTheScrub(t *testing.T) {
-	forEachRequestOfFormat3(t, 2, matchRequest(operationReplace, "buckets/scrub"), func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 2, matchRequest(operationReplace, "buckets/scrub"), func(w *world, lab *client, hold func(*process) *request) {
 		part := w.corruptRecordBehindParts(lab)
 		p := w.startCommand(lab, "repair", repairRemote(false))
 		if held := hold(p); held != nil {
@@ -196,7 +196,7 @@ func TestRepairEndsIfATableIsCorruptedBehindTheScrub(t *testing.T) {
 }
 
 func TestRepairOfACorruptRecordEndsDespiteAPartWithoutATable(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.servers[0].zeroTables(w.corruptRecordBehindParts(lab))
 		w.runCommand(w.addClient(), "clone, repair twice, verify", repairRemote(false), repairRemote(false), verifyRemote)
 	})
@@ -204,7 +204,7 @@ func TestRepairOfACorruptRecordEndsDespiteAPartWithoutATable(t *testing.T) {
 
 // A repair that took the part for intact would write the slice of the head again without end.
 func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		w.sizes.Part = 300
 		for range 12 {
@@ -224,9 +224,7 @@ func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
 }
 
 func TestHealingRestoresMissingDirectories(t *testing.T) {
-	t.Setenv("BKV_TEST_FORMAT", "3")
 	result := runWorld(t, *directedSeedFlag, nil, func(w *world) {
-		w.initialFormat = format3
 		w.createRemote(2)
 		s := w.servers[0]
 		s.recordLoss()

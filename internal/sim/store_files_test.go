@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"strings"
-	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
@@ -14,13 +13,6 @@ import (
 )
 
 // This file lets directed tests find and damage the files of a store directory.
-
-// runOnFormat3 is runDirected on format 3, whatever the default is.
-func runOnFormat3(t *testing.T, serverCount int, script func(w *world, first *client)) {
-	t.Helper()
-	t.Setenv("BKV_TEST_FORMAT", "3")
-	runDirected(t, serverCount, script)
-}
 
 func (s *server) getStoreView() storeView { return s.world.newStoreView(s.disk, false) }
 

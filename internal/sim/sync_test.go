@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/remotetest"
 )
 
 // commitValue commits one key. The simulation's checks of values do not cover it.
@@ -32,7 +31,6 @@ func runSyncWorld(t *testing.T, seed uint64, script func(w *world, first *client
 	t.Helper()
 	seed += *directedSeedFlag
 	result := runWorld(t, seed, nil, func(w *world) {
-		w.initialFormat = max(w.initialFormat, remotetest.GetDefaultFormat())
 		w.createRemote(2)
 		first := w.addClient()
 		w.runCommand(first, "first push", w.commitKeys(2), pushBranch)

@@ -92,7 +92,7 @@ func (c *textbookWriter) pushRecord(record []byte, onSaved func()) error {
 // runTextbookSchedule has three textbook writers push under rates, and checks promise 1.
 func runTextbookSchedule(w *world, rates faultRates) {
 	s := w.addServer()
-	s.auditor, s.disk["data"], s.disk["length"] = nil, &file{}, &file{data: []byte("0")}
+	s.disk["data"], s.disk["length"] = &file{}, &file{data: []byte("0")}
 	s.holdsHead = func(head savedHead) bool {
 		length, _ := strconv.Atoi(string(s.disk.getData("length")))
 		data := s.disk.getDurableData("data")

@@ -12,7 +12,7 @@ import (
 func TestLazyCloneDetectsACorruptReplyForAProvisionalSlice(t *testing.T) {
 	const offsetCount = 8
 	for offsetIndex := range int64(offsetCount) {
-		forEachRequestOfFormat3(t, 1, matchRequest(operationRead, "/packs/"), func(w *world, lab *client, hold func(*process) *request) {
+		forEachRequest(t, 1, matchRequest(operationRead, "/packs/"), func(w *world, lab *client, hold func(*process) *request) {
 			reader, recoverer := w.addClone(true), w.addClone(false)
 			entry := w.abandonUnsyncedEntry(lab, 3)
 			p := w.startCommand(reader, "pull, read", pullBranches(sharedBranch), readValues(1))
@@ -32,7 +32,7 @@ func TestLazyCloneDetectsACorruptReplyForAProvisionalSlice(t *testing.T) {
 // forEachPowerLossDuring runs command while the first server has an unsynced entry. Before each request in turn, losePower
 // changes that entry's bytes.
 func forEachPowerLossDuring(t *testing.T, serverCount int, command step, losePower func(w *world, entry *request, other *client)) {
-	forEachRequestOfFormat3(t, serverCount, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, serverCount, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 		reader, other := w.addClone(false), w.addClone(false)
 		entry := w.abandonUnsyncedEntry(lab, 1)
 		p := w.startCommand(reader, "read", command)
@@ -76,7 +76,7 @@ func TestVerifyAcceptsAnEntryThatIsAppendedAgainAfterAPowerLoss(t *testing.T) {
 func TestSearchForLostHeadsAcceptsAnEntryThatVanishes(t *testing.T) {
 	for name, command := range map[string]step{"verify": verifyRemote, "remote status": requireHealthyRemote} {
 		t.Run(name, func(t *testing.T) {
-			forEachRequestOfFormat3(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+			forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 				reader, recoverer := w.addClone(false), w.addClone(false)
 				w.runCommand(recoverer, "repair --admit", runRepair(bkv.RepairOptions{Admit: true}))
 				entry := w.abandonUnsyncedEntry(lab, 3)
@@ -96,7 +96,7 @@ func TestSearchForLostHeadsAcceptsAnEntryThatVanishes(t *testing.T) {
 
 func TestPowerLossOfTheOnlyReachableServerIsNoLossOfData(t *testing.T) {
 	for _, hasLaterPush := range []bool{false, true} {
-		runOnFormat3(t, 2, func(w *world, first *client) {
+		runDirected(t, 2, func(w *world, first *client) {
 			reader, maintainer, second := w.addClone(false), w.addClone(false), w.servers[1]
 			p := w.startPush(first, 1)
 			w.landUnsynced(w.holdRequest(p, matchServer(1, isCommitAppend)))
@@ -118,7 +118,7 @@ func TestPowerLossOfTheOnlyReachableServerIsNoLossOfData(t *testing.T) {
 
 // The second entry follows the first. The power loss zeroes whatever is unsynced of the first one, and keeps the second.
 func TestPowerLossBetweenTwoUnsyncedEntriesIsNoLoss(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		reader := w.addClone(false)
 		first := w.abandonUnsyncedEntry(lab, 1)
 		w.abandonUnsyncedEntry(lab, 1)
@@ -141,7 +141,7 @@ func (w *world) startCollection() *process {
 // A power loss keeps the push's entry, and removes the snapshot under which it was sent.
 func TestPushSurvivesTheLossOfAnUnsyncedSnapshot(t *testing.T) {
 	isSnapshot := func(r *request) bool { return isServiceAppend(r) && len(r.data) > 2*windowSize }
-	forEachRequestOfFormat3(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 		s, collection := w.servers[0], w.startCollection()
 		snapshot := w.holdRequest(collection, isSnapshot)
 		w.killProcess(collection)

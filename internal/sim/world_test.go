@@ -19,7 +19,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 )
 
@@ -44,6 +43,8 @@ type world struct {
 
 	lockTimeout, retryTimeout time.Duration
 	sizes                     backend.Sizes
+	// hasDefaultReadBack selects the default of Sizes.ReadBack for a schedule with large parts.
+	hasDefaultReadBack bool
 	// intercept, if not nil, sees each request first, and returns true to take over its delivery.
 	intercept func(*request) bool
 	// interceptSync, if not nil, sees each append before its fsync, and returns true if it has sent the reply.
@@ -52,18 +53,10 @@ type world struct {
 	rates faultRates
 	// triggerBudget is the number of faults that requests can still trigger.
 	triggerBudget int
-	// initialFormat is the version with which the remote is created.
-	initialFormat int
-	// upgradeRate is the probability that a command is an upgrade, until one has succeeded and set isUpgraded.
-	upgradeRate float64
-	// hasBegunUpgrade is set once an upgrade command has started.
-	hasBegunUpgrade, isUpgraded bool
 	// numericRate is the probability that a new value is one that the columnar codec encodes.
 	numericRate float64
 	// revisionRate is the probability that a commit revises a value, which gives it a delta.
 	revisionRate float64
-	// hasFirstRelease is set if some clients act like the first release.
-	hasFirstRelease bool
 	// hasOnlyFullClones is set if every server may lose data, so that the clones must have all objects.
 	hasOnlyFullClones bool
 	// tagRate is the probability that a command pushes a tag whose name other clients use too.
@@ -103,7 +96,6 @@ type violation string
 
 // runWorld runs script in a new world. traceOutput, if not nil, receives every event.
 func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*world)) (result outcome) {
-	skipIfUnported(t)
 	synctest.Test(t, func(t *testing.T) {
 		cryptotest.SetGlobalRandom(t, seed) // the probe draws its file names from crypto/rand
 		if seedRuntime != nil {
@@ -112,8 +104,7 @@ func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*wor
 		traceHash := crc32.NewIEEE()
 		w := &world{
 			random: rand.New(rand.NewPCG(seed, 0)), startTime: time.Now(), timer: time.NewTimer(time.Hour),
-			initialFormat: bkv.LatestFormat,
-			history:       newHistory(), lockTimeout: 3 * time.Second, sizes: backend.Sizes{Reserve: 2000},
+			history: newHistory(), lockTimeout: 3 * time.Second, sizes: backend.Sizes{Reserve: 2000},
 			coverage: map[string]int{}, hashInput: bufio.NewWriter(traceHash), traceOutput: traceOutput, wakeup: make(chan struct{}, 1),
 		}
 		defer func() {

@@ -1,4 +1,4 @@
-// Package slice encodes the unit of upload of remote format 3, without I/O.
+// Package slice encodes the unit of upload of a remote, without I/O.
 //
 // A slice is one append to a pack: a marker, a header, object records, an object table and a trailer. It has the
 // same bytes and the same Address on both servers of a pair. The address contains the digest of the header, the

@@ -33,7 +33,7 @@ type options struct {
 
 func main() {
 	var o options
-	passNames := flag.String("passes", "default", "the comma-separated passes: default, format-1 or race")
+	passNames := flag.String("passes", "default", "the comma-separated passes: default or race")
 	flag.StringVar(&o.testPattern, "run", "", "a regular expression that selects top-level tests")
 	flag.IntVar(&o.jobCount, "jobs", runtime.GOMAXPROCS(0), "the number of concurrent processes")
 	flag.BoolVar(&o.isVerbose, "v", false, "print the elapsed time and the CPU time of each shard")

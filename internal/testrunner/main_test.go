@@ -33,10 +33,11 @@ func TestRunTestsReportsEveryOutcome(t *testing.T) {
 		{name: "empty list", expectedText: "prints no test", source: passingTest + "func TestMain(m *testing.M) {}"},
 		{name: "compile error", expectedText: "[build failed]", source: "func TestA(t *testing.T) { undefined() }"},
 		{name: "no match", testPattern: "TestB", expectedText: "no test in", source: passingTest},
-		{name: "unknown pass", secondPass: "format-0", expectedText: `unknown pass "format-0"`, source: passingTest},
-		{name: "environment of a pass", secondPass: "format-1", expectedText: "FAILED in example/internal/push [format-1]: TestA",
-			source: `func TestA(t *testing.T) { if os.Getenv("BKV_TEST_FORMAT") == "1" { t.Fail() } }`},
+		{name: "unknown pass", secondPass: "other", expectedText: `unknown pass "other"`, source: passingTest},
+		{name: "environment of a pass", secondPass: "variable", expectedText: "FAILED in example/internal/push [variable]: TestA",
+			source: `func TestA(t *testing.T) { if os.Getenv("BKV_TEST_VARIABLE") == "1" { t.Fail() } }`},
 	}
+	allPasses = append(allPasses, pass{name: "variable", environment: []string{"BKV_TEST_VARIABLE=1"}})
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			t.Chdir(t.TempDir())

@@ -8,29 +8,14 @@ import (
 // A pass runs the tests in one configuration. Its patterns match a package's directory, relative to the module's
 // root, or the name of a top-level test. A nil pattern has no effect.
 type pass struct {
-	name                               string
-	isRace                             bool
-	environment                        []string
-	includedPackages, excludedPackages *regexp.Regexp
-	excludedTests                      *regexp.Regexp
+	name                            string
+	isRace                          bool
+	environment                     []string
+	excludedPackages, excludedTests *regexp.Regexp
 }
 
 var allPasses = []pass{
 	{name: "default"},
-	{
-		// A remote keeps format 1 until it is upgraded. The excluded tests draw the format from their seeds.
-		name:             "format-1",
-		environment:      []string{"BKV_TEST_FORMAT=1"},
-		includedPackages: matchTrees("branchsync fetch lazy maintenance mergequeue mirror push remote repair sim timeline tracking verify"),
-		excludedTests:    regexp.MustCompile(`Test(FailedSync|Report|Format3\w*)?Schedules|TestReplay|TestChecksCatch`),
-	},
-	{
-		// The directed tests of the simulation. Its seeds select their format themselves.
-		name:             "format-3",
-		environment:      []string{"BKV_TEST_FORMAT=3"},
-		includedPackages: matchTrees("sim"),
-		excludedTests:    regexp.MustCompile(`Schedules|TestReplay|TestChecksCatch`),
-	},
 	{
 		// The excluded packages and tests are slow under the race detector, and their code is sequential, or other
 		// tests cover its concurrency.
@@ -56,8 +41,7 @@ func matchTrees(directories string) *regexp.Regexp {
 }
 
 func (p pass) includesPackage(directory string) bool {
-	return (p.includedPackages == nil || p.includedPackages.MatchString(directory)) &&
-		(p.excludedPackages == nil || !p.excludedPackages.MatchString(directory))
+	return p.excludedPackages == nil || !p.excludedPackages.MatchString(directory)
 }
 
 func (p pass) includesTest(name string) bool {

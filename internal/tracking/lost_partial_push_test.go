@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -20,13 +19,13 @@ func TestLostPartialPushReturnsWithItsTag(t *testing.T) {
 
 func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
 	t.Parallel()
-	pair, ctx := NewLocalWithFormat(t, 2, replica.FormatVersion), t.Context()
+	pair, ctx := NewLocal(t, 2), t.Context()
 	pair.AnnouncesReplacements = true
 	operator := pair.CloneFrom()
 	SaveNewCommit(t, operator, "base")
 	backup := pair.BackUp(0)
 	clone := pair.WithAppendHook(1, func(path string, data []byte) error {
-		if pair.IsSecondCopyOfATag(path, data) {
+		if IsEntryAppend(path, data) {
 			return transport.ErrNoSpace
 		}
 		return nil

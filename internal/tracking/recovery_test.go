@@ -183,11 +183,7 @@ func expectRefCount(t *testing.T, repository *bkv.Repository, namespace string, 
 // deleteServerStates deletes what repository has stored about its servers.
 func deleteServerStates(t *testing.T, repository *bkv.Repository) {
 	t.Helper()
-	pattern := "server-*"
-	if GetDefaultFormat() > 2 {
-		pattern = "replica-*"
-	}
-	paths := MustReturn(filepath.Glob(filepath.Join(GetStoreDirectory(repository), "*", pattern)))
+	paths := MustReturn(filepath.Glob(filepath.Join(GetStoreDirectory(repository), "*", "replica-*")))
 	if len(paths) == 0 {
 		t.Fatal("the repository has no server state file")
 	}
@@ -214,13 +210,11 @@ func TestFetchPushesBackWhatEveryServerHasLost(t *testing.T) {
 				restoreBackups()
 				switch variant {
 				case "not repaired":
-					// Each record of a pair has reported a position of the other. In format 3, a single server's receipt does that too.
-					if len(servers.Roots) == 2 || GetDefaultFormat() > 2 {
-						if _, err := holder.Fetch(ctx, bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
-							t.Fatalf("fetch gave %v, expected ErrCorrupt", err)
-						}
-						ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+					// Each record of a pair has reported a position of the other. A single server's receipt does that too.
+					if _, err := holder.Fetch(ctx, bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+						t.Fatalf("fetch gave %v, expected ErrCorrupt", err)
 					}
+					ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
 				case "repaired":
 					ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
 				case "state files deleted":
@@ -338,7 +332,7 @@ func TestLazyCloneReportsALostCommitWhoseObjectsItLacks(t *testing.T) {
 
 func TestStateOfAServerIsEvidenceForItsOwnURLOnly(t *testing.T) {
 	t.Parallel()
-	ctx, server := t.Context(), StartWithFormat(t, 1, 3)
+	ctx, server := t.Context(), StartOnHTTP(t, 1)
 	author, _, err := bkv.Clone(ctx, server.Roots, t.TempDir(), bkv.CloneOptions{})
 	MustSucceed(err)
 	defer author.Close()

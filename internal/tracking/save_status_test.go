@@ -22,14 +22,10 @@ const monitoringThreshold = 15 * time.Minute
 
 // runOnSimulatedClock runs test on a local remote whose reads need every server.
 func runOnSimulatedClock(t *testing.T, name string, serverCount int, test func(*testing.T, *Remote)) {
-	runOnFormat(t, name, serverCount, GetDefaultFormat(), test)
-}
-
-func runOnFormat(t *testing.T, name string, serverCount, version int, test func(*testing.T, *Remote)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
 		synctest.Test(t, func(t *testing.T) {
-			servers := NewLocalWithFormat(t, serverCount, version)
+			servers := NewLocal(t, serverCount)
 			servers.Options.Remote.AllowPartial = false
 			servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 			test(t, servers)
@@ -354,7 +350,7 @@ func omitSecondPosition(servers *Remote) *Remote {
 }
 
 func TestPushWithoutTheSecondPositionRaisesNoAlarm(t *testing.T) {
-	runOnFormat(t, "pair", 2, 3, func(t *testing.T, servers *Remote) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
 		PushCommits(t, omitSecondPosition(servers).CloneFrom(), "history", 3, 1)
 		lab := servers.CloneFrom()
 		CommitKey(t, lab, "key", "value")
@@ -365,7 +361,7 @@ func TestPushWithoutTheSecondPositionRaisesNoAlarm(t *testing.T) {
 }
 
 func TestCloneHasASavedTagThatTheSecondServerHasLost(t *testing.T) {
-	runOnFormat(t, "pair", 2, 3, func(t *testing.T, servers *Remote) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
 		restoreBackups := servers.TakeBackups()
 		tagged := PushTag(t, omitSecondPosition(servers).CloneFrom(), "tagged", nil)
 		restoreBackups(1)
@@ -415,7 +411,7 @@ func TestAcceptedLossExcusesOnlyEarlierCorruption(t *testing.T) {
 }
 
 func TestCorruptionOfARefusedUploadIsNoLoss(t *testing.T) {
-	runOnFormat(t, "pair", 2, 3, func(t *testing.T, servers *Remote) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
 		lab, value := servers.CloneFrom(), GetRevision(3000, 0)
 		SaveNewCommit(t, lab, "base")
 		loser := servers.CloneFrom()
@@ -465,19 +461,15 @@ func TestPullStoresTheCorruptionOfEitherServer(t *testing.T) {
 			ExpectPush(t, writer, bkv.PushSaved, nil)
 			CorruptValue(t, servers.GlobFiles(test.index, "packs/*.data"), value[1000:1032])
 			if test.hasCorruptHeader {
-				pattern, offset := "packs/*.index", 20
-				if GetDefaultFormat() > 2 {
-					pattern, offset = "packs/*.data", slice.MarkerSize
-				}
-				servers.EditFiles(test.index, pattern, func(data []byte) []byte {
-					data[offset] ^= 0xFF
+				servers.EditFiles(test.index, "packs/*.data", func(data []byte) []byte {
+					data[slice.MarkerSize] ^= 0xFF
 					return data
 				})
 			}
 			MustReturn(lab.Pull(t.Context(), bkv.PullOptions{}))
 			expectMonitoring(t, lab, false)
 			SaveNewCommit(t, lab, "other")
-			if test.hasCorruptHeader && GetDefaultFormat() > 2 { // FindCopies cannot list the records of that slice
+			if test.hasCorruptHeader { // FindCopies cannot list the records of that slice
 				servers.ExpectOnEachServer(lab, "main")
 			} else if copies := servers.FindCopies(test.index, value); len(copies) != 2 {
 				t.Errorf("the server has %d copies of the value, expected the corrupt one and a new one", len(copies))

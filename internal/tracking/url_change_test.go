@@ -220,7 +220,7 @@ func TestPushesAfterAURLChangeDoNotKeepReadingTheBranchesThatHaveMoved(t *testin
 	lab := servers.CloneFrom()
 	MustSucceed(SwitchTo(t.Context(), lab, "own"))
 	urls := replaceSecondServer(t, servers, operator, lab)
-	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
+	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true, Admit: true}, nil)
 	moveBranches(servers.CloneFrom(urls...), "second")
 	SaveNewCommit(t, lab, "own")
 	moveBranches(servers.CloneFrom(urls...), "third")

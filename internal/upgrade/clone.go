@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/format3"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
@@ -17,10 +16,6 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
-
-// Protocol is format 3 for a clone that may have known the remote in an earlier format. What the clone has stored about that
-// stays valid until ConvertClone has carried it over.
-type Protocol struct{ format3.Protocol }
 
 // cloneMarker is the JSON of a file in the clone.
 type cloneMarker struct {
@@ -30,31 +25,32 @@ type cloneMarker struct {
 	URLs []string `json:",omitempty"`
 }
 
-// ReadSeenState implements backend.Protocol.
-func (p Protocol) ReadSeenState(config backend.Config) (backend.SeenState, error) {
+// ReadSeenState is replica.ReadSeenState for a clone that may have known the remote in an earlier format. What the clone has stored
+// about that stays valid until ConvertClone has carried it over.
+func ReadSeenState(config backend.Config) (backend.SeenState, error) {
 	if state, err := readOldState(config); state != nil || err != nil {
 		return state.GetSeenState(), err
 	}
-	return p.Protocol.ReadSeenState(config)
+	return replica.ReadSeenState(config)
 }
 
-// ReadSavedState implements backend.Protocol.
-func (p Protocol) ReadSavedState(ctx context.Context, config backend.Config) (backend.SavedState, error) {
+// ReadSavedState is likewise that of package replica.
+func ReadSavedState(ctx context.Context, config backend.Config) (backend.SavedState, error) {
 	if state, err := readOldState(config); err != nil {
 		return backend.SavedState{}, err
 	} else if state != nil {
 		return state.GetSavedState(ctx, config.Local, config.URLs)
 	}
-	return p.Protocol.ReadSavedState(ctx, config)
+	return replica.ReadSavedState(ctx, config)
 }
 
-// ChangeURLs implements backend.Protocol.
-func (p Protocol) ChangeURLs(ctx context.Context, config backend.Config, next []string) (change backend.URLChange, _ error) {
+// ChangeURLs is likewise that of package replica.
+func ChangeURLs(ctx context.Context, config backend.Config, next []string) (change backend.URLChange, _ error) {
 	state, err := readOldState(config)
 	if err != nil {
 		return change, err
 	} else if state == nil {
-		return p.Protocol.ChangeURLs(ctx, config, next)
+		return replica.ChangeURLs(ctx, config, next)
 	}
 	previous := state.GetSeenState()
 	if previous.ServerCount == 1 && len(next) == 2 {
@@ -67,9 +63,9 @@ func (p Protocol) ChangeURLs(ctx context.Context, config backend.Config, next []
 	if err := writeMarker(config, marker); err != nil {
 		return change, err
 	}
-	if change, err = p.Protocol.ChangeURLs(ctx, config, next); err == nil {
+	if change, err = replica.ChangeURLs(ctx, config, next); err == nil {
 		config.URLs, change.Previous = next, previous
-		change.Next, err = p.ReadSeenState(config)
+		change.Next, err = ReadSeenState(config)
 	}
 	return change, err
 }
@@ -124,12 +120,11 @@ func readOldState(config backend.Config) (oldformat.CloneState, error) {
 // ConvertClone precedes an operation. In the first exclusive session of format 3, it carries over which heads are saved, which pushes
 // are undecided, and which history is deferred. It also finds the new slices of the seen heads, without which a push would send
 // their history again.
-func ConvertClone(ctx context.Context, session backend.Session) error {
-	current, isFormat3 := session.(*format3.Session)
-	if !isFormat3 || !current.Config.IsExclusive {
+func ConvertClone(ctx context.Context, s *replica.Session) error {
+	config := s.Config
+	if !config.IsExclusive {
 		return nil
 	}
-	s, config := current.Session, current.Config
 	old, err := readOldState(config)
 	if old == nil {
 		return err

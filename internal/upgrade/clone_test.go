@@ -107,7 +107,7 @@ func TestOldLazyCloneReadsDuringAnOutage(t *testing.T) {
 	for index := range 2 {
 		f := openFixture(t, "small-0.4")
 		f.completeUpgrade()
-		ExpectValue(t, f.withOutage(index).openUnselectedClone("lazy"), "main", "large/0", generateText(0, 5<<10))
+		ExpectValue(t, f.withOutage(index).openClone("lazy"), "main", "large/0", generateText(0, 5<<10))
 	}
 }
 

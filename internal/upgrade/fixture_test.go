@@ -21,7 +21,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/leaktest"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -130,13 +129,6 @@ func (f fixture) configure() {
 
 // openClone opens a clone of the fixture with a program that has only the protocol of format 3.
 func (f fixture) openClone(name string) *bkv.Repository {
-	clone := f.openUnselectedClone(name)
-	MustSucceed(selector.WriteVersion(GetStore(clone), bkv.DefaultRemote, 3))
-	return clone
-}
-
-// openUnselectedClone is openClone with a program that has yet to find the remote's format.
-func (f fixture) openUnselectedClone(name string) *bkv.Repository {
 	directory := filepath.Join(f.directory, name)
 	if _, err := os.Stat(directory); err != nil {
 		extractDirectory(f.name+"/"+name, directory)

@@ -66,14 +66,14 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 		}
 	}
 
-	printTable(environment, "pushes", codecHeader+"\tformat_1/git\tformat_2/git", pushRows)
+	printTable(environment, "pushes", codecHeader+"\tbkv/git", pushRows)
 	for _, size := range options.CutSizes {
 		printTable(environment, fmt.Sprintf("pieces of %d bytes", size), codecHeader, cutRows[size])
 	}
 	return nil
 }
 
-// measurePushes measures the codec on set, and the growth of a server in each format.
+// measurePushes measures the codec on set, and the growth of a server.
 func measurePushes(
 	ctx context.Context, environment *bench.Environment, set *dataSet, options Options,
 ) (reportRow, error) {
@@ -86,14 +86,9 @@ func measurePushes(
 		return reportRow{}, err
 	}
 	row := result.formatRow(set.name)
-	for _, version := range []string{"1", "2"} {
-		serverGrowth, err := replayWithBKV(ctx, environment, set, version)
-		if err != nil {
-			return reportRow{}, err
-		}
-		row.figures = append(row.figures, float64(serverGrowth)/float64(gitSize))
-	}
-	return row, nil
+	serverGrowth, err := replayWithBKV(ctx, environment, set)
+	row.figures = append(row.figures, float64(serverGrowth)/float64(gitSize))
+	return row, err
 }
 
 func printTable(environment *bench.Environment, title, header string, rows []reportRow) {

@@ -31,7 +31,7 @@ func (r codecResult) formatRow(name string) reportRow {
 	}
 }
 
-// encodedBlob is a blob with its records in format 1 and in format 2.
+// encodedBlob is a blob with its records without and with the columnar codec.
 type encodedBlob struct{ body, plainRecord, record []byte }
 
 // measureCodec encodes each of bodies, checks that each record decodes to its body, and times both.

@@ -59,11 +59,10 @@ func (s *dataSet) Write(kind object.Kind, body []byte) (object.Hash, error) {
 	return hash, nil
 }
 
-// replayWithBKV pushes each commit of set to a new server with the given format version, and returns the growth of
-// its directory.
-func replayWithBKV(ctx context.Context, environment *bench.Environment, set *dataSet, version string) (int, error) {
-	name := set.name + "-format-" + version
-	servers, err := environment.StartRemote(ctx, "server-"+name, 1, bench.ServerOptions{}, "--format", version)
+// replayWithBKV pushes each commit of set to a new server, and returns the growth of its directory.
+func replayWithBKV(ctx context.Context, environment *bench.Environment, set *dataSet) (int, error) {
+	name := set.name
+	servers, err := environment.StartRemote(ctx, "server-"+name, 1, bench.ServerOptions{})
 	if err != nil {
 		return 0, err
 	}

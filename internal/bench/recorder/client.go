@@ -42,6 +42,9 @@ type client struct {
 func (r *recorder) newClient(directory, name string) *client {
 	c := &client{Client: r.environment.NewClient(name), recorder: r, name: name, branch: sharedBranch, durations: map[history.Kind]time.Duration{}}
 	c.Directory, c.random = filepath.Join(directory, name), bench.NewRandom(r.Seed, name)
+	if r.Upgrade && !r.isUpgraded.Load() {
+		c.BKVPath = r.OldBKVPath
+	}
 	return c
 }
 
@@ -135,8 +138,8 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 		command.Env = append(command.Env, "BKV_RETRY_TIMEOUT="+c.RetryTimeout.String())
 	}
 	command.Env = append(command.Env, fmt.Sprint("BKV_ALLOW_PARTIAL=", operation.AllowsPartial))
-	operation.MovesRefsSeparately = c.Format >= format3 && len(operation.Sent) > 1
 	operation.OldRelease = c.getOldRelease(command.Args[0])
+	operation.MovesRefsSeparately = c.Format >= format3 && len(operation.Sent) > 1
 	c.begin(operation)
 	process := bench.StartProcess(command)
 	if c.receivesSignals && len(operation.Servers) > 0 {

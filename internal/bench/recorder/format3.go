@@ -70,8 +70,8 @@ func visitSlices(data []byte, visit func(slice.Address, []byte)) (rest []byte) {
 	return data
 }
 
-// countInDataFiles is countDeltasAndPaths for the files that begin with a slice. A fault may have removed or damaged any of them.
-func countInDataFiles(root string) (deltaCount, pathCount int) {
+// countDeltasAndPaths returns the numbers of deltas and of reuse paths in the intact slices of the server at root.
+func countDeltasAndPaths(root string) (deltaCount, pathCount int) {
 	paths, _ := filepath.Glob(filepath.Join(root, "store-*", "packs", "*", "*"))
 	for _, path := range paths {
 		data, _ := os.ReadFile(path)

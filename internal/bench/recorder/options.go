@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -60,14 +61,13 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.CorpusDirectory, "corpus", "", "take each value from the files of a random subdirectory of this directory")
 	flags.BoolVar(&o.BitRot, "bit-rot", false, "also flip bits in a server's files, and repair it under load")
 	flags.BoolVar(&o.SelfHeal, "self-heal", false, "repair no loss: only admit an empty disk, then sync and maintain")
-	flags.BoolVar(&o.Upgrade, "upgrade", false, "create the remote with format 1, and upgrade it during the load")
+	flags.BoolVar(&o.Upgrade, "upgrade", false, "begin with --old-bkv on every client, upgrade the remote during the load, and then each client")
 	flags.BoolVar(&o.SFTP, "sftp", false, "use OpenSSH servers, behind proxies that inject connection faults")
 	flags.BoolVar(&o.Agents, "agents", false, `run "bkv agent" for each client, and kill and pause it during the load`)
 	flags.Float64Var(&o.ConnectionFaultRate, "connection-fault-rate", 0.003,
 		"with --sftp, fraction of TCP segments at which a connection is reset, half-closed, held or black-holed")
-	flags.StringVar(&o.OldBKVPath, "old-bkv", "", "bkv program of an earlier release, for half of the clients")
-	flags.StringVar(&o.OldRelease, "old-release", history.FirstRelease,
-		"release of --old-bkv: "+history.FirstRelease+" or "+history.SecondRelease)
+	flags.StringVar(&o.OldBKVPath, "old-bkv", "", "bkv program of an earlier release; without --upgrade, half of the clients use it throughout")
+	flags.StringVar(&o.OldRelease, "old-release", history.FirstRelease, "release of --old-bkv: one of "+strings.Join(history.OldReleases, ", "))
 	o.Link = bench.GetStandardLink()
 	o.Link.Latency, o.Link.StallRate, o.Link.Stall = 10*time.Millisecond, 0.003, 3*time.Second
 	o.Link.AddFlags(flags)
@@ -100,12 +100,12 @@ func (o *Options) validate() error {
 		return errors.New("--lock-timeout and --retry-timeout must be positive")
 	case (o.DiskLoss || o.BitRot) && (o.ServerCount < 2 || len(o.URLs) > 0):
 		return errors.New("--disk-loss or --bit-rot requires --servers 2, and cannot be applied with --urls")
-	case o.OldBKVPath != "" && o.OldRelease != history.FirstRelease && o.OldRelease != history.SecondRelease:
-		return fmt.Errorf("--old-release is %q; expected %s or %s", o.OldRelease, history.FirstRelease, history.SecondRelease)
-	case o.Upgrade && (o.OldBKVPath != "" || len(o.URLs) > 0):
-		return errors.New("--upgrade cannot be applied with --old-bkv or --urls")
-	case o.Format != 0 && (o.Upgrade || o.OldBKVPath != ""):
-		return errors.New("--format cannot be applied with --upgrade or --old-bkv")
+	case o.OldBKVPath != "" && !slices.Contains(history.OldReleases, o.OldRelease):
+		return fmt.Errorf("--old-release is %q; expected one of %q", o.OldRelease, history.OldReleases)
+	case o.Upgrade && (o.OldBKVPath == "" || len(o.URLs) > 0 || o.DiskLoss || o.BitRot || o.Agents):
+		return errors.New("--upgrade requires --old-bkv, and cannot be applied with --urls, --disk-loss, --bit-rot or --agents")
+	case o.Format != 0 && o.OldBKVPath != "" && !o.Upgrade:
+		return errors.New("--format with --old-bkv requires --upgrade")
 	case o.OldBKVPath != "" && o.BitRot && o.ClientCount < 2:
 		return errors.New("--bit-rot with --old-bkv requires --clients of at least 2, as repair runs in a clone of --bkv")
 	case o.SelfHeal && !o.DiskLoss && !o.BitRot:

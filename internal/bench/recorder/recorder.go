@@ -33,7 +33,7 @@ type recorder struct {
 	// hasFaults is false while every command is expected to succeed. It changes only between phases.
 	hasFaults bool
 	// isUpgraded is set once an upgrade has succeeded.
-	isUpgraded bool
+	isUpgraded atomic.Bool
 	// diskLossCount and healCount select the kind and the server of the next loss.
 	diskLossCount, healCount int
 	unhealedLosses           []*history.Operation
@@ -79,7 +79,7 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 		return err
 	}
 	for server := range r.urls {
-		deltaCount, pathCount := r.countDeltasAndPaths(server)
+		deltaCount, pathCount := countDeltasAndPaths(r.getServerRoot(server))
 		environment.Printf("server %d holds %d deltas, and %d commits that reuse stored values\n", server, deltaCount, pathCount)
 	}
 	operations, readErr := history.ReadFiles(r.OutputPath)
@@ -99,6 +99,7 @@ func (r *recorder) runPhases(ctx context.Context) error {
 			return err
 		}
 	}
+	r.Format = cmp.Or(r.Format, format3)
 	for index := range r.urls {
 		r.allServers = append(r.allServers, index)
 	}
@@ -109,9 +110,6 @@ func (r *recorder) runPhases(ctx context.Context) error {
 		if err := phases[phase](ctx); err != nil {
 			return fmt.Errorf("%s phase: %w", phase, err)
 		}
-	}
-	if r.Upgrade && !r.isUpgraded {
-		return errors.New("no upgrade succeeded during the load, as each needs every server in service; raise --duration")
 	}
 	return ctx.Err()
 }
@@ -139,6 +137,9 @@ func (r *recorder) runLoad(ctx context.Context) error {
 			client.receivesSignals = true
 			defer func() { client.receivesSignals = false }()
 			for time.Now().Before(deadline) && groupContext.Err() == nil {
+				if r.isUpgraded.Load() && client.random.IntN(3) == 0 { // until then the fence refuses its commands
+					client.BKVPath = r.environment.BKVPath
+				}
 				if err := client.runRandomAction(groupContext); err != nil {
 					return fmt.Errorf("client %s: %w", client.name, err)
 				}
@@ -148,6 +149,14 @@ func (r *recorder) runLoad(ctx context.Context) error {
 	}
 	if err := group.Wait(); err != nil {
 		return err
+	}
+	if r.Upgrade {
+		if !r.isUpgraded.Load() {
+			return errors.New("no upgrade succeeded during the load, as each needs every server in service; raise --duration")
+		}
+		for _, client := range r.clients {
+			client.BKVPath = r.environment.BKVPath
+		}
 	}
 	// Stalled requests land before the restart that removes the faults.
 	if len(r.servers) > 0 && r.Link.StallRate > 0 {
@@ -196,7 +205,7 @@ func (r *recorder) openClients(ctx context.Context) error {
 	for index := range r.clients {
 		r.clients[index] = r.newClient(r.RepositoryDirectory, fmt.Sprint(r.Name, index))
 		r.clients[index].isLazy = index%4 == 3
-		if r.OldBKVPath != "" && (index+index/4)%2 == 0 { // half of the full clones, and half of the lazy ones
+		if r.OldBKVPath != "" && !r.Upgrade && (index+index/4)%2 == 0 { // half of the full clones, and half of the lazy ones
 			r.clients[index].BKVPath = r.OldBKVPath
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/history"
 )
 
 // upgradeKillCount is the number of attempts of upgradeUnderLoad that are killed, each upgradeKillStep later than
@@ -20,19 +21,23 @@ const (
 // deadline has passed.
 func (r *recorder) upgradeUnderLoad(ctx context.Context, deadline time.Time) error {
 	operator := r.newClient(r.environment.Root, r.generateName())
+	operator.BKVPath = r.environment.BKVPath
 	if err := operator.initWithRemote(ctx); err != nil {
 		return err
 	}
 	if err := bench.Sleep(ctx, r.Duration/5); err != nil {
 		return err
 	}
-	for attemptCount := 1; !r.isUpgraded && time.Now().Before(deadline) && ctx.Err() == nil; attemptCount++ {
+	operation := &history.Operation{Kind: history.KindUpgrade, Servers: r.allServers}
+	operator.begin(operation)
+	defer r.endFault(operation)
+	for attemptCount := 1; !r.isUpgraded.Load() && time.Now().Before(deadline) && ctx.Err() == nil; attemptCount++ {
 		process := bench.StartProcess(operator.NewCommand(ctx, "remote", "upgrade"))
 		isKilled := attemptCount <= upgradeKillCount &&
 			bench.Sleep(ctx, time.Duration(attemptCount)*upgradeKillStep) == nil && process.Kill() == nil
 		result := process.Wait()
 		if result.ExitCode == bench.ExitOK {
-			r.isUpgraded = true
+			r.isUpgraded.Store(true)
 			r.environment.Printf("upgrade: attempt %d succeeded in %s\n", attemptCount, result.GetDuration().Round(time.Millisecond))
 		} else if !isKilled && !slices.Contains([]int{bench.ExitUnreachable, bench.ExitCorrupt}, result.ExitCode) {
 			return fmt.Errorf("upgrade: %w", result.Err())

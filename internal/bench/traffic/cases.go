@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -29,7 +30,11 @@ func (m *measurement) measureSmallPushes(ctx context.Context) error {
 		return err
 	}
 	var totalSize int64
-	for _, pattern := range []string{"packs/*.data", "packs/*.index", "lengths", "buckets"} {
+	patterns := []string{"store-*/packs", "store-*/heads", "store-*/feeds", "store-*/buckets"}
+	if _, err := os.Stat(filepath.Join(m.server.Root, "lengths")); err == nil { // --bkv is an earlier release
+		patterns = []string{"packs/*.data", "packs/*.index", "lengths", "buckets"}
+	}
+	for _, pattern := range patterns {
 		size, err := measureFiles(filepath.Join(m.server.Root, pattern))
 		if err != nil {
 			return err

@@ -15,7 +15,7 @@ import (
 type Options struct {
 	// Cases lists the measurements: "small", "stored" and "scattered".
 	Cases []string
-	// Format is the format version of the remotes.
+	// Format is the format version of the remotes, or empty for the default.
 	Format                            string
 	PushCount, KeyCount, EditCount    int
 	StoredValueCount, StoredValueSize int
@@ -56,7 +56,11 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 
 func (m *measurement) startRemote(ctx context.Context) error {
 	options := bench.ServerOptions{AccessLogDirectory: m.environment.GetPath()}
-	servers, err := m.environment.StartRemote(ctx, m.name+"-server", 1, options, "--format", m.Format)
+	var flags []string
+	if m.Format != "" {
+		flags = []string{"--format", m.Format}
+	}
+	servers, err := m.environment.StartRemote(ctx, m.name+"-server", 1, options, flags...)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-// Package losstest tests package heal through the public API, on remotes of format 3 that have lost data on every server.
+// Package losstest tests package heal through the public API, on remotes that have lost data on every server.
 package losstest
 
 import (
@@ -38,7 +38,7 @@ func startRemote(t *testing.T, serverCount int) *Remote {
 
 // newRemote returns a remote in local directories, whose clones are in memory and start no maintenance.
 func newRemote(t *testing.T, serverCount int) *Remote {
-	r := NewLocalWithFormat(t, serverCount, replica.FormatVersion)
+	r := NewLocal(t, serverCount)
 	r.AnnouncesReplacements, r.Options.Remote.AllowPartial = true, false
 	r.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 	r.Options.Remote.OnWarning = func(message string) { t.Log("warning:", message) }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 )
 
 func TestStatusIsSavedAfterTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
@@ -73,7 +72,7 @@ func TestRestoringOneDiscardedCommitMakesNoOtherOneNeeded(t *testing.T) {
 
 func TestStatusOfAnUnsavedHistoryCrossesAGap(t *testing.T) {
 	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
-		ctx, servers := t.Context(), StartWithFormat(t, 2, replica.FormatVersion).UseSmallPacks()
+		ctx, servers := t.Context(), StartOnHTTP(t, 2).UseSmallPacks()
 		writer := servers.CloneFrom()
 		corruptObject(servers, pushVersions(t, writer, "first", "lost", "third")["lost"], 0, 1)
 		acceptLoss(servers)

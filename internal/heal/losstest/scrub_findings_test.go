@@ -8,7 +8,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 )
 
 func TestCloneReportsTheLossThatItsScrubHasFound(t *testing.T) {
@@ -105,7 +104,7 @@ func TestFindingEndsAfterARepairWhoseScrubCursorIsDeleted(t *testing.T) {
 }
 
 func TestFetchWarnsOfATagThatTheNewURLLacks(t *testing.T) {
-	ctx, servers := t.Context(), StartWithFormat(t, 1, replica.FormatVersion)
+	ctx, servers := t.Context(), StartOnHTTP(t, 1)
 	var warningCount atomic.Int64
 	servers.Options.Remote.OnWarning = func(message string) {
 		warningCount.Add(int64(strings.Count(message, "tag release was saved at an earlier URL")))

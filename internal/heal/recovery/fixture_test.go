@@ -1,4 +1,4 @@
-// Package recovery_test follows a remote of format 3 through losses, restores, replacements and changes of URLs, by the public API.
+// Package recovery_test follows a remote through losses, restores, replacements and changes of URLs, by the public API.
 package recovery_test
 
 import (
@@ -31,9 +31,9 @@ func TestMain(m *testing.M) { leaktest.RunTests(m) }
 // recordsPattern matches the length record of each branch, for Remote.GlobFiles.
 const recordsPattern = "store-*/heads/*/*"
 
-// newRemote returns a local remote of format 3, whose clones also accept other directories as URLs, and run no background step.
+// newRemote returns a local remote, whose clones also accept other directories as URLs, and run no background step.
 func newRemote(t *testing.T, serverCount int) *Remote {
-	servers := NewLocalWithFormat(t, serverCount, 3)
+	servers := NewLocal(t, serverCount)
 	servers.AnnouncesReplacements, servers.Options.Remote.AllowPartial, servers.Options.Remote.RetryTimeout = false, false, 10*time.Second
 	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 	servers.Options.Remote.OnWarning = func(message string) { t.Log("warning:", message) }
@@ -68,7 +68,7 @@ func startPartialRemote(t *testing.T, serverCount int) *Remote {
 
 func startOnHTTP(t *testing.T, serverCount int) *Remote {
 	t.Parallel()
-	servers := StartWithFormat(t, serverCount, 3).UseSmallPacks()
+	servers := StartOnHTTP(t, serverCount).UseSmallPacks()
 	servers.AnnouncesReplacements = false
 	return servers
 }

@@ -314,7 +314,7 @@ func TestRepairSplitsSlicesThatNoConnectionOutlasts(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{3_000_000, 8_000_000} { // one slice; parts
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
 				link := NewFastLink()
 				lab := r.CloneThrough(NewFastLink(), link)
 				CommitBytes(t, lab, size)
@@ -347,7 +347,7 @@ func (s shortConnectionTransport) Replace(ctx context.Context, path string, data
 }
 
 func TestRepairEndsIfNoConnectionOutlastsADerivedFile(t *testing.T) {
-	RunOnLinksWithFormat(t, 3, func(t *testing.T, r *Remote) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		lab := r.CloneThrough(NewFastLink())
 		SaveNewCommit(t, lab, "result")
 		var resetCount atomic.Int64

@@ -146,14 +146,14 @@ func TestInitRemoteRefusesUnsuitableDirectories(t *testing.T) {
 	alias := filepath.Join(t.TempDir(), "alias")
 	MustSucceed(os.Symlink(empty, alias))
 	for _, urls := range [][]string{remote.URLs, {occupied}, {empty, occupied}, {empty, alias}} {
-		if err := bkv.InitRemoteWithFormat(t.Context(), urls, 3, bkv.RemoteOptions{}); !errors.Is(err, bkv.ErrInvalid) {
+		if err := bkv.InitRemote(t.Context(), urls, bkv.RemoteOptions{}); !errors.Is(err, bkv.ErrInvalid) {
 			t.Errorf("InitRemote(%v) = %v, expected ErrInvalid", urls, err)
 		}
 	}
 	if _, err := bkv.ListRemote(t.Context(), []string{empty}, bkv.RemoteOptions{}); !errors.Is(err, bkv.ErrInvalid) {
 		t.Errorf("listing an empty directory gave %v, expected ErrInvalid", err)
 	}
-	MustSucceed(bkv.InitRemoteWithFormat(t.Context(), []string{empty}, 3, bkv.RemoteOptions{}))
+	MustSucceed(bkv.InitRemote(t.Context(), []string{empty}, bkv.RemoteOptions{}))
 }
 
 func TestFailedInitIsRepeatable(t *testing.T) {
@@ -164,16 +164,16 @@ func TestFailedInitIsRepeatable(t *testing.T) {
 			servers.ReplaceDisk(index, "")
 		}
 		failing := servers.WithAppendHook(failingIndex, func(string, []byte) error { return transport.ErrNoSpace })
-		if err := bkv.InitRemoteWithFormat(t.Context(), servers.URLs, 3, failing.Options.Remote); !errors.Is(err, transport.ErrNoSpace) {
+		if err := bkv.InitRemote(t.Context(), servers.URLs, failing.Options.Remote); !errors.Is(err, transport.ErrNoSpace) {
 			t.Fatalf("InitRemote = %v, expected ErrNoSpace", err)
 		}
-		MustSucceed(bkv.InitRemoteWithFormat(t.Context(), servers.URLs, 3, servers.Options.Remote))
+		MustSucceed(bkv.InitRemote(t.Context(), servers.URLs, servers.Options.Remote))
 		SaveNewCommit(t, servers.CloneFrom(), "first")
 	}
 }
 
 func TestCorrectPairIsAcceptedAfterAnySequenceOfURLs(t *testing.T) {
-	pair, foreign := startOnHTTP(t, 2), StartWithFormat(t, 2, 3)
+	pair, foreign := startOnHTTP(t, 2), StartOnHTTP(t, 2)
 	SaveNewCommit(t, pair.CloneFrom(), "result")
 	pair.Options.Remote.AllowPartial = true
 	// urls has three URLs of each server of the pair, and then those of the other repository.

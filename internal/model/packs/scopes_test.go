@@ -1,4 +1,4 @@
-// Package packs model-checks the pack side of remote format 3: uploads, rollback and healing (files_test.go,
+// Package packs model-checks the pack side of a remote: uploads, rollback and healing (files_test.go,
 // clients_test.go and healing_test.go), closures on each server (closure_test.go), and the deletion of unsaved uploads
 // (gc_test.go).
 // journal/format-3-pack-model.md has the results, and lists what the models omit.

@@ -1,4 +1,4 @@
-// Package refs model-checks the parts of remote format 3 that surround the length records: change feeds, the
+// Package refs model-checks the parts of a remote that surround the length records: change feeds, the
 // detection of restores, tags, membership, offers and the upgrade. Every model treats the window rule as a
 // compare-and-swap whose entries are provisional until their fsync. A killed client is one that pauses forever.
 //

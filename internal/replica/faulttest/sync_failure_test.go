@@ -24,11 +24,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// TestMain makes package remotetest create format 3.
-func TestMain(m *testing.M) {
-	MustSucceed(os.Setenv("BKV_TEST_FORMAT", fmt.Sprint(replica.FormatVersion)))
-	leaktest.RunTests(m)
-}
+func TestMain(m *testing.M) { leaktest.RunTests(m) }
 
 // syncFault fails the fsync of one append to a ref's record, to a feed or to the state of the server at root.
 type syncFault struct {

@@ -1,4 +1,4 @@
-// Package replicatest is the fixture of the tests of remote format 3: a server or a pair in temporary directories, and clones in memory.
+// Package replicatest is the fixture of the tests of a remote: a server or a pair in temporary directories, and clones in memory.
 //
 // The servers of New use no socket and no fsync, so a test can run under testing/synctest, where Remote.RoundTripTime counts round trips.
 package replicatest

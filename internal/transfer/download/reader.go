@@ -1,4 +1,4 @@
-// Package download reads the slices and objects of a remote of format 3, from either server.
+// Package download reads the slices and objects of a remote, from either server.
 //
 // A slice has one address on both servers, so each read fails over by itself. A Reader reads ranges of slices, a Walk
 // follows their links, and a Downloader finds objects by hash. Every byte is verified against a digest or a hash. Records,

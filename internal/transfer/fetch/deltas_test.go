@@ -30,7 +30,7 @@ func pushRevisions(t *testing.T, author *bkv.Repository, revisions ...int) {
 // startWithChain returns a remote on which revision 0 is a standalone record, and revisions 1 and 2 are deltas.
 func startWithChain(t *testing.T, serverCount int) (servers *Remote, author *bkv.Repository) {
 	t.Parallel()
-	servers = StartWithFormat(t, serverCount, 3)
+	servers = StartOnHTTP(t, serverCount)
 	author = servers.CloneFrom()
 	pushRevisions(t, author, 0, 1, 2)
 	SaveNewCommit(t, author, "later") // A lazy clone downloads the slice of the last push.
@@ -70,7 +70,7 @@ func expectVerifyError(t *testing.T, clone *bkv.Repository, expected error) {
 func TestGrowingLogSendsOnlyItsNewBytes(t *testing.T) {
 	t.Parallel()
 	const step, finalSize = 30_000, 720_000
-	servers := StartWithFormat(t, 1, 3)
+	servers := StartOnHTTP(t, 1)
 	author, follower, content := servers.CloneFrom(), servers.CloneFrom(), GetRevision(finalSize, 0)
 	for size := step; size <= finalSize; size += step {
 		CommitKey(t, author, "log", content[:size])
@@ -152,7 +152,7 @@ func TestUploadIsCompleteIfTwoCommitsAddOneBlobOverDifferentBases(t *testing.T) 
 
 func TestValueMergedByARuleIsSentAsADelta(t *testing.T) {
 	t.Parallel()
-	servers := StartWithFormat(t, 1, 3)
+	servers := StartOnHTTP(t, 1)
 	author, lines := servers.CloneFrom(), fmt.Sprintf("%x\n", getRevision(0))
 	CommitKey(t, author, bkv.RulesKey, `rule = [{pattern = "log", merge = "log"}]`)
 	CommitKey(t, author, "log", lines)
@@ -259,7 +259,7 @@ func TestLazyCloneRestoresAValueWhoseBaseIsLost(t *testing.T) {
 // Two unrelated histories make each of two blobs a delta against the other.
 func TestCyclicDeltasAreResolvedThroughAStandaloneCopy(t *testing.T) {
 	t.Parallel()
-	servers := StartWithFormat(t, 1, 3)
+	servers := StartOnHTTP(t, 1)
 	first, second := servers.CloneFrom(), servers.CloneFrom()
 	pushRevisions(t, first, 0, 1)
 	CommitKey(t, second, "table", getRevision(1))

@@ -1,4 +1,4 @@
-// Package fetch reads the heads of a remote of format 3, compares those of its servers, and stores their closures. Package
+// Package fetch reads the heads of a remote, compares those of its servers, and stores their closures. Package
 // download does the transfers.
 package fetch
 

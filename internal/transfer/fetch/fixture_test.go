@@ -30,10 +30,7 @@ import (
 	"github.com/cuvela/bkv/internal/value"
 )
 
-func TestMain(m *testing.M) {
-	_ = os.Setenv("BKV_TEST_FORMAT", "3") // for the remotes of package remotetest
-	leaktest.RunTests(m)
-}
+func TestMain(m *testing.M) { leaktest.RunTests(m) }
 
 const mainName = "heads/main"
 

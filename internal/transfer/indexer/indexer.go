@@ -1,4 +1,4 @@
-// Package indexer maintains the catalog, the object index and the ancestry index of one server of a remote of format 3.
+// Package indexer maintains the catalog, the object index and the ancestry index of one server of a remote.
 //
 // Any number of clients may run it at once, and be killed at any point. Its cost follows the pushes since the last update: it
 // reads the change feeds, the new entries of the records that those name, and the tables of the new slices.

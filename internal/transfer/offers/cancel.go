@@ -8,7 +8,6 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -24,7 +23,7 @@ type storedOffer struct {
 
 // CancelOffers implements backend.BranchSync. It withdraws every offer of this sync, and those that the clone's
 // earlier syncs have left pending.
-func (s *Sync) CancelOffers(ctx context.Context, _ []object.Hash) backend.Cancellation {
+func (s *Sync) CancelOffers(ctx context.Context) backend.Cancellation {
 	idsByQueue, queues := map[*queue][]codec.ID{}, []*queue{}
 	for _, sent := range s.sent {
 		if idsByQueue[sent.queue] = append(idsByQueue[sent.queue], sent.id); !slices.Contains(queues, sent.queue) {

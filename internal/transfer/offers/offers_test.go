@@ -17,19 +17,16 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/leaktest"
+	"github.com/cuvela/bkv/internal/protocol"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-func TestMain(m *testing.M) {
-	_ = os.Setenv("BKV_TEST_FORMAT", "3") // for the remotes of package remotetest
-	leaktest.RunTests(m)
-}
+func TestMain(m *testing.M) { leaktest.RunTests(m) }
 
 const (
 	mainRef       = "heads/main"
@@ -203,7 +200,7 @@ type offerer struct {
 func (f *fixture) makeOffer(lab *bkv.Repository) offerer {
 	ctx, config := f.t.Context(), GetBackendConfig(lab, bkv.DefaultRemote)
 	config.IsExclusive = true
-	session := MustReturn(selector.Open(config))
+	session := MustReturn(protocol.Open(config))
 	o := offerer{session.BeginSync(mainRef, nil), MustReturn(lab.Resolve(ctx, "main"))}
 	f.t.Cleanup(func() { o.Close(); session.Close() })
 	rival := f.newLab(fmt.Sprint("rival/", o.commit), "1")
@@ -225,7 +222,7 @@ func TestCancellationAndClaimAreDecidedByTheirOrder(t *testing.T) {
 				leader := f.newLab("leader", "1")
 				follower, cancellation := f.makeOffer(f.newLab("offered", "1")), backend.Cancellation(-1)
 				var group sync.WaitGroup
-				cancel := func() { cancellation = follower.CancelOffers(t.Context(), nil) }
+				cancel := func() { cancellation = follower.CancelOffers(t.Context()) }
 				corruptLastItem := func(request transport.Request) {
 					EditFile(filepath.Join(f.Servers[0].Root, request.Path), func(data []byte) []byte { data[len(data)-12] ^= 1; return data })
 				}
@@ -275,11 +272,11 @@ func TestOfferThatMayStillArriveCannotBeCancelled(t *testing.T) {
 			return transport.Reply{}, io.ErrUnexpectedEOF
 		})
 		follower := f.makeOffer(lab)
-		if cancellation := follower.CancelOffers(t.Context(), nil); cancellation != backend.CancellationUnconfirmed {
+		if cancellation := follower.CancelOffers(t.Context()); cancellation != backend.CancellationUnconfirmed {
 			t.Errorf("before the offer has arrived, the cancellation is %d", cancellation)
 		}
 		deliver()
-		if cancellation := follower.CancelOffers(t.Context(), nil); cancellation != backend.CancellationConfirmed {
+		if cancellation := follower.CancelOffers(t.Context()); cancellation != backend.CancellationConfirmed {
 			t.Errorf("after the offer has arrived, the cancellation is %d", cancellation)
 		}
 	})

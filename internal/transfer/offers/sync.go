@@ -1,4 +1,4 @@
-// Package offers combines the syncs of one branch on a remote of format 3, so that a fleet's commits cost few entries.
+// Package offers combines the syncs of one branch on a remote, so that a fleet's commits cost few entries.
 //
 // A sync uploads its commit, and appends an offer to the branch's offers file on the first usable server. The author of the oldest
 // pending offer, the leader, merges them all and makes an ordinary push. The others wait for its receipt, and take over if it is
@@ -191,9 +191,6 @@ func (s *Sync) sendItem(ctx context.Context, q *queue, item *commitlog.Item) err
 	}
 	return err
 }
-
-// PrepareOffer implements backend.BranchSync. Fetch has done its work.
-func (s *Sync) PrepareOffer(context.Context) {}
 
 // ConfirmSaved implements backend.BranchSync.
 func (s *Sync) ConfirmSaved(_ context.Context, commit object.Hash) bool {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 )
 
 // newBenchmarkClone returns a repository on disk.
@@ -18,7 +17,7 @@ func newBenchmarkClone(b *testing.B) *bkv.Repository {
 
 func addPair(b *testing.B, repository *bkv.Repository, name string) {
 	urls := []string{b.TempDir(), b.TempDir()}
-	MustSucceed(bkv.InitRemoteWithFormat(b.Context(), urls, replica.FormatVersion, bkv.RemoteOptions{}))
+	MustSucceed(bkv.InitRemote(b.Context(), urls, bkv.RemoteOptions{}))
 	MustSucceed(repository.AddRemote(b.Context(), name, urls...))
 }
 

@@ -3,7 +3,6 @@ package push_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,11 +29,7 @@ import (
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-// TestMain makes package remotetest create format 3.
-func TestMain(m *testing.M) {
-	MustSucceed(os.Setenv("BKV_TEST_FORMAT", fmt.Sprint(replica.FormatVersion)))
-	leaktest.RunTests(m)
-}
+func TestMain(m *testing.M) { leaktest.RunTests(m) }
 
 const (
 	mainRef, tagRef = "heads/main", "tags/v1"

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 )
 
 func TestPushRestoresALostValueThatIsWrittenAgain(t *testing.T) {
@@ -16,7 +15,7 @@ func TestPushRestoresALostValueThatIsWrittenAgain(t *testing.T) {
 	}{{1000, false, false}, {1000, true, true}, {600_000, true, false}, {600_000, false, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
-			ctx, servers, content := t.Context(), NewLocalWithFormat(t, 2, replica.FormatVersion), string(generateBytes(1, test.size))
+			ctx, servers, content := t.Context(), NewLocal(t, 2), string(generateBytes(1, test.size))
 			servers.Options.Remote.AllowPartial = false
 			author := servers.CloneFrom()
 			CommitKey(t, author, "lost", content)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
@@ -26,7 +25,7 @@ func TestPushTakesThreeFsyncsOfEachOpenSSHServer(t *testing.T) {
 	roots := []string{filepath.Join(directory, "first"), filepath.Join(directory, "second")}
 	urls := []string{server.GetURL(roots[0]), server.GetURL(roots[1])}
 	options := bkv.RemoteOptions{SSHKeyPath: server.KeyPath, KnownHostsPath: server.KnownHostsPath}
-	MustSucceed(bkv.InitRemoteWithFormat(t.Context(), urls, replica.FormatVersion, options))
+	MustSucceed(bkv.InitRemote(t.Context(), urls, options))
 	author, _, err := bkv.Clone(t.Context(), urls, t.TempDir(), bkv.CloneOptions{Options: bkv.Options{Remote: options}})
 	MustSucceed(err)
 	defer func() { MustSucceed(author.Close()) }()

@@ -17,7 +17,6 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/fileserver"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/sshtest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -148,7 +147,7 @@ func TestPushWritesNothingToAnotherRepositoryAtItsURL(t *testing.T) {
 				server := sshtest.MustStart(t, sshtest.Config{})
 				urls, options.SSHKeyPath, options.KnownHostsPath = []string{server.GetURL(root)}, server.KeyPath, server.KnownHostsPath
 			}
-			MustSucceed(bkv.InitRemoteWithFormat(t.Context(), urls, replica.FormatVersion, options))
+			MustSucceed(bkv.InitRemote(t.Context(), urls, options))
 			author, _, err := bkv.Clone(t.Context(), urls, t.TempDir(), bkv.CloneOptions{Options: bkv.Options{Remote: options}})
 			MustSucceed(err)
 			defer func() { MustSucceed(author.Close()) }()
@@ -156,7 +155,7 @@ func TestPushWritesNothingToAnotherRepositoryAtItsURL(t *testing.T) {
 			ExpectPush(t, author, bkv.PushSaved, nil)
 
 			MustSucceed(os.RemoveAll(root))
-			MustSucceed(bkv.InitRemoteWithFormat(t.Context(), urls, replica.FormatVersion, options))
+			MustSucceed(bkv.InitRemote(t.Context(), urls, options))
 			sizes := listFileSizes(root)
 			CommitRandomValues(t, author, "private", 1, 100)
 			for range 2 { // the second push starts a new pack
@@ -193,7 +192,7 @@ func (t appendInterceptor) Append(ctx context.Context, path string, data []byte)
 func cloneWithInterception(
 	t *testing.T, urls []string, options bkv.RemoteOptions, intercept func(path string, send func() error) error,
 ) *bkv.Repository {
-	MustSucceed(bkv.InitRemoteWithFormat(t.Context(), urls, replica.FormatVersion, options))
+	MustSucceed(bkv.InitRemote(t.Context(), urls, options))
 	WrapTransport(&options, urls[len(urls)-1], func(server transport.Transport) transport.Transport {
 		return appendInterceptor{server, intercept}
 	})
@@ -292,7 +291,7 @@ func TestFailedSyncOfTheLengthRecordTakesTheServerOutOfService(t *testing.T) {
 }
 
 func TestInitRefusesAnUnknownFormat(t *testing.T) {
-	for _, version := range []int{0, 4} {
+	for _, version := range []int{0, 1, 2, 4} {
 		if err := bkv.InitRemoteWithFormat(t.Context(), []string{t.TempDir()}, version, bkv.RemoteOptions{}); !errors.Is(err, bkv.ErrInvalid) {
 			t.Errorf("version %d gave %v, expected ErrInvalid", version, err)
 		}

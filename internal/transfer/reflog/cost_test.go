@@ -158,7 +158,7 @@ func TestRecentMovesEqualTheStartOfTheReflog(t *testing.T) {
 // Every lab has pulled each commit of main. Then one lab pulls a commit of another, and later a disk is replaced.
 func TestCostOfAnExclusionIgnoresTheAgeAndTheFleet(t *testing.T) {
 	t.Parallel()
-	ctx, servers := t.Context(), NewLocalWithFormat(t, 2, 3)
+	ctx, servers := t.Context(), NewLocal(t, 2)
 	servers.AnnouncesReplacements, servers.Options.Remote.StartUpkeep = true, func(string, string, time.Duration) error { return nil }
 	writer, branchCount := servers.CloneFrom(), getCount("BKV_TEST_BRANCH_COUNT", 40)
 	for round := range getCount("BKV_TEST_ROUND_COUNT", 40) {

@@ -43,7 +43,7 @@ func runDatedRemote(t *testing.T, name string, serverCount int, run func(*testin
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
 		synctest.Test(t, func(t *testing.T) {
-			d := &datedRemote{Remote: NewLocalWithFormat(t, serverCount, 3)}
+			d := &datedRemote{Remote: NewLocal(t, serverCount)}
 			d.AnnouncesReplacements = true
 			d.addSample(bkv.Hash{})
 			run(t, d)

@@ -1,4 +1,4 @@
-// Package reflog reads the earlier heads of the refs of a remote of format 3 from their records.
+// Package reflog reads the earlier heads of the refs of a remote from their records.
 package reflog
 
 import (

@@ -1,4 +1,4 @@
-// Package status describes the servers and the branches of a remote of format 3, for an administrator. It needs no write access.
+// Package status describes the servers and the branches of a remote, for an administrator. It needs no write access.
 package status
 
 import (

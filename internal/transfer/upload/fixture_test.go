@@ -17,17 +17,12 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/leaktest"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// TestMain makes package remotetest create format 3.
-func TestMain(m *testing.M) {
-	MustSucceed(os.Setenv("BKV_TEST_FORMAT", fmt.Sprint(replica.FormatVersion)))
-	leaktest.RunTests(m)
-}
+func TestMain(m *testing.M) { leaktest.RunTests(m) }
 
 var errReset = errors.New("connection reset")
 

@@ -12,7 +12,6 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -126,7 +125,7 @@ func TestRemoteIsCreatedOnASlowLink(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		r.Roots = []string{t.TempDir(), t.TempDir()}
 		link := &Link{BytesPerSecond: 4000, RoundTripTime: 300 * time.Millisecond}
-		MustSucceed(bkv.InitRemoteWithFormat(t.Context(), r.Roots, replica.FormatVersion, r.WithLinks(link).Options.Remote))
+		MustSucceed(bkv.InitRemote(t.Context(), r.Roots, r.WithLinks(link).Options.Remote))
 		ExpectBytes(t, link, 2*reserveSize, 1.05)
 	})
 }

@@ -1,4 +1,4 @@
-// Package upload sends the objects of a push to the servers of remote format 3. It reads and writes no record.
+// Package upload sends the objects of a push to the servers of a remote. It reads and writes no record.
 //
 // A Plan says which commits each head needs, and which older slices hold the rest. An Uploader encodes them once, and
 // writes the same slices to the same addresses on each server. The result for one head is an Upload: its parts, and a last

@@ -1,0 +1,40 @@
+package protocol
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// ListUnreadable implements backend.Administrator.
+func (s *Session) ListUnreadable(ctx context.Context, expected []backend.Head, batches [][]object.Hash) ([]object.Hash, error) {
+	unreadable := make([][]object.Hash, len(s.Members))
+	err := s.RunOperation(ctx, func(ctx context.Context) error {
+		if err := s.Refresh(ctx, nil); err != nil {
+			return err
+		} else if err := s.CheckLosses(ctx); err != nil || !s.IsEveryServerUsable() {
+			return err
+		}
+		return s.RunOn(ctx, s.Members, func(ctx context.Context, m *replica.Member) (err error) {
+			unreadable[slices.Index(s.Members, m)], err = download.ListUnreadableInBatches(ctx, s.Session, m, nil, slices.Values(batches))
+			return err
+		})
+	})
+	// The heads are read last, so that they also show a restore during the read-back.
+	var lost []backend.MissingHead
+	if err == nil && s.IsEveryServerUsable() {
+		lost, err = s.ListLostHeads(ctx, expected)
+	}
+	if usable := s.ListUsable(); len(usable) > 0 && !s.IsEveryServerUsable() && ctx.Err() == nil {
+		return nil, s.NewPartialError(usable[0], "no saved value was freed, because only %s is in service", usable[0].URL)
+	} else if len(lost) > 0 {
+		err = cmp.Or(err, failure.Errorf(failure.ErrCorrupt, "no saved value was freed, because %q no longer has commit %s; run `bkv sync`", lost[0].Name, lost[0].Commit))
+	}
+	return slices.Concat(unreadable...), err
+}

@@ -1,9 +1,0 @@
-package download
-
-import (
-	"testing"
-
-	"github.com/cuvela/bkv/internal/leaktest"
-)
-
-func TestMain(m *testing.M) { leaktest.RunTests(m) }
