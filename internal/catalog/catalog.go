@@ -54,7 +54,7 @@ func (c indexClient) Replace(ctx context.Context, path string, data []byte) erro
 // OpenIndex returns the object index of m. Only a writer checks that its cursors are in the catalog: the entries of any run are
 // valid for a reader, which verifies each object.
 func OpenIndex(ctx context.Context, m *replica.Member, isWriter bool) (*objectindex.Index, error) {
-	return objectindex.OpenWithSlices(ctx, indexClient{m.Client}, m.GetPath(objectindex.Directory), func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
+	return objectindex.Open(ctx, indexClient{m.Client}, m.GetPath(objectindex.Directory), func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
 		if !isWriter {
 			return true, nil
 		}

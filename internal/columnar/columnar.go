@@ -77,13 +77,6 @@ func Decode(frame []byte) ([]byte, error) {
 	return bytes.Clone(value), err
 }
 
-// GetValueSize returns the length of the value that Decode gives for frame, if that succeeds.
-func GetValueSize(frame []byte) int {
-	header := codec.NewDecoder(frame)
-	header.ReadBounded(layoutArray)
-	return header.ReadBounded(MaxSize)
-}
-
 // encodeFrame returns an unverified frame, or nil if value has no numeric structure.
 func (e *encoder) encodeFrame(value []byte, sizeLimit int) []byte {
 	if len(value) < minSize || len(value) > MaxSize {

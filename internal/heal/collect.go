@@ -168,5 +168,5 @@ func (c *collection) freePack(ctx context.Context, m *replica.Member, packID cod
 	} else if isDryRun || offset == listed.DataSize {
 		return listed.DataSize - offset, nil
 	}
-	return packs.RollBackFrom(ctx, packID, offset)
+	return packs.RollBack(ctx, packID, offset)
 }

@@ -158,7 +158,7 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 			return closePack(ctx, packID)
 		}
 		return m.UseReserve(ctx, func() error {
-			_, err := packs.RollBackFrom(ctx, packID, offset)
+			_, err := packs.RollBack(ctx, packID, offset)
 			if errors.Is(err, transport.ErrRejected) { // The file is append-only, so the bytes stay.
 				return closePack(ctx, packID)
 			}

@@ -15,7 +15,6 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/store"
@@ -87,13 +86,13 @@ func (t *task) verifyObjects(ctx context.Context, request backend.VerifyRequest,
 		}
 		return err
 	})
-	var sets []objectindex.Set
+	var sets []iter.Seq2[object.Hash, error]
 	for _, check := range checks {
 		if check != nil {
 			defer check.objects.Remove()
 			check.report()
 			result.ObjectCount, result.CommitCount = result.ObjectCount+check.objectCount.Load(), result.CommitCount+check.commitCount
-			sets = append(sets, objectindex.NewSortedSet(iterateHashes(ctx, check.objects.Store)))
+			sets = append(sets, iterateHashes(ctx, check.objects.Store))
 		}
 	}
 	if err != nil || !t.IsEveryServerUsable() || (len(sets) == 1 && request.LocalHashes == nil) {
@@ -101,18 +100,38 @@ func (t *task) verifyObjects(ctx context.Context, request backend.VerifyRequest,
 	}
 	result.Comparison = &backend.Comparison{First: usable[0].URL}
 	if len(sets) == 1 {
-		sets = append(sets, objectindex.NewSortedSet(request.LocalHashes))
+		sets = append(sets, request.LocalHashes)
 	} else {
 		result.Comparison.Second = usable[1].URL
 	}
-	return objectindex.Compare(ctx, sets[0], sets[1], func(difference objectindex.Difference) error {
-		if difference.IsInLeft {
-			result.Comparison.OnlyFirstCount++
-		} else {
-			result.Comparison.OnlySecondCount++
+	result.Comparison.OnlyFirstCount, result.Comparison.OnlySecondCount, err = countDifferences(sets[0], sets[1])
+	return err
+}
+
+// countDifferences returns the number of hashes that only first has, and that only second has. Each ascends, and may repeat a hash.
+func countDifferences(first, second iter.Seq2[object.Hash, error]) (onlyFirstCount, onlySecondCount int64, err error) {
+	pullFirst, stopFirst := iter.Pull2(first)
+	defer stopFirst()
+	pullSecond, stopSecond := iter.Pull2(second)
+	defer stopSecond()
+	left, leftErr, hasLeft := pullFirst()
+	right, rightErr, hasRight := pullSecond()
+	for (hasLeft || hasRight) && leftErr == nil && rightErr == nil {
+		least := left
+		if !hasLeft || (hasRight && right.Compare(left) < 0) {
+			least = right
+			onlySecondCount++
+		} else if !hasRight || left != right {
+			onlyFirstCount++
 		}
-		return nil
-	})
+		for hasLeft && leftErr == nil && left == least {
+			left, leftErr, hasLeft = pullFirst()
+		}
+		for hasRight && rightErr == nil && right == least {
+			right, rightErr, hasRight = pullSecond()
+		}
+	}
+	return onlyFirstCount, onlySecondCount, cmp.Or(leftErr, rightErr)
 }
 
 var errIterationEnded = errors.New("the caller has ended the iteration")

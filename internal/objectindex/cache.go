@@ -40,7 +40,7 @@ type cachedRun struct {
 	data []byte
 }
 
-func (r *run) getSize() int64 { return r.format.getLayout().GetRunSize(r.entryCount) }
+func (r *run) getSize() int64 { return entryLayout.GetRunSize(r.entryCount) }
 
 // reserve records a search of r for keyCount of batchSize keys. It returns nil unless r is to be held in memory.
 func (c *runCache) reserve(r *run, keyCount, batchSize int) *cachedRun {

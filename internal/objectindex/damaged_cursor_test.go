@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// Bit rot in the length record invalidates a cursor that is not the manifest's last one. The run that starts
+// Bit rot in the catalog invalidates a cursor that is not the manifest's last one. The run that starts
 // there is then lost, and upkeep cannot read the record from that cursor.
 func TestUpkeepDoesNotStartAtADamagedCursor(t *testing.T) {
 	t.Parallel()

@@ -190,5 +190,4 @@ func runFaultScenario(t *testing.T, seed uint64, hasDamage bool) {
 	if stats := x.GetStats(); stats.EntryCount != finalOffset+1 || stats.MaxRunsPerHash != 1 || len(server.files) != stats.FileCount+1 {
 		t.Errorf("after MergeAll: %+v, %d files on the server", stats, len(server.files))
 	}
-	checkDifferences(t, mustCompare(t, x.NewSet(x.GetCursor(), nil), newSortedEntrySet(record.getEntries(0, finalOffset+1))), nil)
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
-	"iter"
 	"maps"
 	"path"
 	"slices"
@@ -110,7 +109,7 @@ func (s *memoryServer) Delete(_ context.Context, name string) error {
 	return nil
 }
 
-// testRecord is a length record with one entry at each offset.
+// testRecord is a catalog with one entry at each offset.
 type testRecord struct {
 	// The entries from forkOffset on depend on variant.
 	forkOffset, variant int64
@@ -201,16 +200,6 @@ func getHashes(entries []Entry) []object.Hash {
 	return hashes
 }
 
-func iterateHashes(hashes []object.Hash) iter.Seq2[object.Hash, error] {
-	return func(yield func(object.Hash, error) bool) {
-		for _, hash := range hashes {
-			if !yield(hash, nil) {
-				return
-			}
-		}
-	}
-}
-
 func mustSucceed(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -255,13 +244,4 @@ func mustFindAll(t testing.TB, server transport.Transport, record testRecord, en
 	if !isComplete {
 		t.Fatalf("lookup below offset %d is incomplete, error %v", endOffset, err)
 	}
-}
-
-func mustCompare(t testing.TB, left, right Set) (differences []Difference) {
-	t.Helper()
-	mustSucceed(t, Compare(t.Context(), left, right, func(difference Difference) error {
-		differences = append(differences, difference)
-		return nil
-	}))
-	return differences
 }

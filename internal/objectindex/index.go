@@ -1,7 +1,7 @@
 // Package objectindex maps object hashes to locations in the packs of one server.
 //
 // The index is a directory of immutable runs. Each run holds the entries that were committed in one
-// interval of the length record and whose hashes lie in one region, and its file name says which.
+// interval of the catalog and whose hashes lie in one region, and its file name says which.
 // Three rules make upkeep safe without locks, with requests that arrive late or never:
 //
 //   - The content of a file is a function of its name, so a late or repeated write changes nothing.
@@ -28,25 +28,21 @@ import (
 const (
 	// Directory holds every file of the index of all objects.
 	Directory = "buckets/objects"
-	// ManifestPath is the manifest of that index.
-	ManifestPath = Directory + "/" + manifestName
 
 	maxConcurrentRequests = 256
-	// maxConcurrentParts bounds the runs that a comparison reads at once.
-	maxConcurrentParts = 32
 	// maxAttempts bounds the retries of an operation that concurrent upkeep invalidates.
 	maxAttempts = 4
 )
 
-// Cursor is a position between two entries of the length record. The zero value is its start. The
-// index interprets only Offset; Epoch and Token identify the record's content up to that offset.
+// Cursor is a position between two entries of the catalog. The zero value is its start. The
+// index interprets only Offset; Epoch and Token identify the catalog's content up to that offset.
 type Cursor struct {
 	Epoch  uint64
 	Offset int64
 	Token  uint64
 }
 
-// VerifyFunc reports whether cursor is a position in the server's current length record. The cursor
+// VerifyFunc reports whether cursor is a position in the server's current catalog. The cursor
 // may lie beyond the part that the caller has read so far. Runs that end at a rejected cursor are
 // ignored, and upkeep deletes them.
 type VerifyFunc func(ctx context.Context, cursor Cursor) (bool, error)
@@ -56,8 +52,8 @@ type Location struct {
 	Pack   [8]byte
 	Offset int64
 	Length int
-	// Slice identifies a slice of the pack, from whose start Offset then counts. Only an index from OpenWithSlices stores it.
-	Slice [7]byte
+	// Slice identifies a slice of the pack, from whose start Offset then counts.
+	Slice [sliceIDSize]byte
 }
 
 // Entry is one stored copy of an object.
@@ -66,7 +62,7 @@ type Entry struct {
 	Location
 }
 
-// Gap is an interval of the length record for which some entries are missing from the index.
+// Gap is an interval of the catalog for which some entries are missing from the index.
 type Gap struct {
 	From      Cursor
 	EndOffset int64
@@ -77,7 +73,7 @@ type Gap struct {
 type IncompleteError struct{ Gap }
 
 func (e *IncompleteError) Error() string {
-	return fmt.Sprintf("the object index is incomplete between offsets %d and %d of the length record: run bkv maintain",
+	return fmt.Sprintf("the object index is incomplete between offsets %d and %d of the catalog: run bkv maintain",
 		e.From.Offset, e.EndOffset)
 }
 
@@ -85,7 +81,6 @@ func (e *IncompleteError) Error() string {
 type Index struct {
 	transport    transport.Transport
 	directory    string
-	format       entryFormat
 	verifyCursor VerifyFunc
 	policy       mergePolicy
 	requestSlots chan struct{}
@@ -101,18 +96,7 @@ type Index struct {
 // Open reads the manifest, or lists the directory if the manifest is missing, corrupt or rejected by
 // verifyCursor. A server without an index gives an empty one.
 func Open(ctx context.Context, server transport.Transport, directory string, verifyCursor VerifyFunc) (*Index, error) {
-	return open(ctx, server, directory, packFormat, verifyCursor)
-}
-
-// OpenWithSlices is Open for an index of a remote, whose entries include Location.Slice. Its cursors are positions in a
-// catalog of slices instead of a length record.
-func OpenWithSlices(ctx context.Context, server transport.Transport, directory string, verifyCursor VerifyFunc) (*Index, error) {
-	return open(ctx, server, directory, sliceFormat, verifyCursor)
-}
-
-func open(ctx context.Context, server transport.Transport, directory string, format entryFormat, verifyCursor VerifyFunc) (*Index, error) {
 	x := &Index{
-		format:       format,
 		transport:    server,
 		directory:    directory,
 		verifyCursor: verifyCursor,
@@ -135,7 +119,7 @@ func open(ctx context.Context, server transport.Transport, directory string, for
 // IsManifest reports whether filePath names a manifest, the only file of an index whose content can change.
 func IsManifest(filePath string) bool { return path.Base(filePath) == manifestName }
 
-// GetCursor returns the end of the indexed part of the length record. It does no I/O. Other methods
+// GetCursor returns the end of the indexed part of the catalog. It does no I/O. Other methods
 // may move the cursor in either direction.
 func (x *Index) GetCursor() Cursor { return x.view.Load().cursor }
 

@@ -198,7 +198,7 @@ func FuzzManifest(f *testing.F) {
 	manifest := server.files[manifestPath]
 	f.Add(manifest[:len(manifest)-4])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		decoded, err := packFormat.decodeManifest(appendChecksum(bytes.Clone(body)))
+		decoded, err := decodeManifest(appendChecksum(bytes.Clone(body)))
 		if err != nil {
 			return
 		}
@@ -215,7 +215,7 @@ func FuzzRunName(f *testing.F) {
 	f.Add("0-2bc-1-ffff-4-a-2bc-1234-0")
 	f.Fuzz(func(t *testing.T, name string) {
 		if r := parseRunName(name); r != nil {
-			if decoded, err := packFormat.decodeManifest(encodeManifest([]*run{r})); err != nil || *decoded.runs[0] != *r {
+			if decoded, err := decodeManifest(encodeManifest([]*run{r})); err != nil || *decoded.runs[0] != *r {
 				t.Fatalf("run %s does not round-trip, error %v", name, err)
 			}
 		}

@@ -45,7 +45,7 @@ func (x *Index) lookUp(ctx context.Context, batch *lookupBatch) ([][]Location, e
 	}
 	locations := make([][]Location, len(batch.hashes))
 	for i, entries := range batch.matches {
-		locations[i] = x.format.decodeLocations(entries)
+		locations[i] = decodeLocations(entries)
 	}
 	if !gap.isEmpty() {
 		return locations, &IncompleteError{gap}
@@ -139,7 +139,7 @@ func (b *lookupBatch) searchRuns(ctx context.Context, runs []*run, readers map[*
 		}
 		for keyIndex, entries := range results[position] {
 			if i := hashIndexes[r][keyIndex]; len(entries) > 0 {
-				b.matches[i] = b.index.format.mergeEntries(b.matches[i], entries)
+				b.matches[i] = mergeEntries(b.matches[i], entries)
 			}
 		}
 	}
@@ -151,7 +151,7 @@ func (b *lookupBatch) reportMatches(hashIndexes []int, matches [][]byte) {
 	var locations [][]Location
 	for keyIndex, entries := range matches {
 		if len(entries) > 0 {
-			hashes, locations = append(hashes, b.hashes[hashIndexes[keyIndex]]), append(locations, b.index.format.decodeLocations(entries))
+			hashes, locations = append(hashes, b.hashes[hashIndexes[keyIndex]]), append(locations, decodeLocations(entries))
 		}
 	}
 	if len(hashes) > 0 {

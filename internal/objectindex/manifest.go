@@ -53,7 +53,7 @@ func readUint64(decoder *codec.Decoder) uint64 {
 	return binary.BigEndian.Uint64(field[:])
 }
 
-func (f entryFormat) decodeManifest(data []byte) (*view, error) {
+func decodeManifest(data []byte) (*view, error) {
 	bodySize := max(len(data)-crc32.Size, 0)
 	decoder := codec.NewDecoder(data[:bodySize])
 	if decoder.ReadUint8() != manifestVersion || crc32.ChecksumIEEE(data[:bodySize]) != binary.BigEndian.Uint32(data[bodySize:]) {
@@ -65,7 +65,7 @@ func (f entryFormat) decodeManifest(data []byte) (*view, error) {
 	}
 	runs := make([]*run, decoder.ReadCount(minEncodedRunSize))
 	for i := range runs {
-		r := &run{format: f, fromOffset: decoder.ReadInt()}
+		r := &run{fromOffset: decoder.ReadInt()}
 		if index := decoder.ReadBounded(len(cursors)); index < len(cursors) {
 			r.to = cursors[index]
 		}
@@ -86,14 +86,14 @@ func (f entryFormat) decodeManifest(data []byte) (*view, error) {
 	return newView(runs)
 }
 
-// loadManifest returns nil if the manifest is missing, corrupt, empty or from another length record.
+// loadManifest returns nil if the manifest is missing, corrupt, empty or from another catalog.
 // Its writer verified all its cursors against one record, so verifying the last one is enough.
 func (x *Index) loadManifest(ctx context.Context) (*view, error) {
 	data, err := x.readFile(ctx, manifestName, 0, maxManifestSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	loaded, err := x.format.decodeManifest(data)
+	loaded, err := decodeManifest(data)
 	if err != nil || len(loaded.runs) == 0 {
 		return nil, nil
 	}
@@ -137,7 +137,7 @@ func (x *Index) listRuns(ctx context.Context) (runs []*run, err error) {
 	}
 	for _, file := range files {
 		if r := parseRunName(file.Name); r != nil && !file.IsDir {
-			if r.format = x.format; file.Size < r.getLayout().GetRunSize(r.entryCount) {
+			if file.Size < r.getLayout().GetRunSize(r.entryCount) {
 				x.suspects.Store(file.Name, nil)
 			}
 			runs = append(runs, r)

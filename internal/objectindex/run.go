@@ -19,55 +19,44 @@ import (
 	"github.com/cuvela/bkv/internal/pack"
 )
 
-// An entry is the first keySize bytes of a hash, a pack ID, and a record range.
+// An entry is the first keySize bytes of a hash, a pack ID, a record range, and Location.Slice.
 const (
-	keySize   = 8
-	entrySize = keySize + 8 + pack.RangeSize
+	keySize     = 8
+	sliceIDSize = 7
+	rangeEnd    = keySize + 8 + pack.RangeSize
+	entrySize   = rangeEnd + sliceIDSize
 
 	maxDepth = 24
 	// maxEntryCount is far above the size that the merge policy aims for. It bounds memory use.
 	maxEntryCount = 1 << 22
 )
 
-// entryFormat is the number of bytes by which an entry exceeds entrySize.
-type entryFormat int
-
-const (
-	packFormat entryFormat = 0
-	// sliceFormat adds Location.Slice.
-	sliceFormat = entryFormat(len(Location{}.Slice))
-)
-
-func (f entryFormat) getEntrySize() int { return entrySize + int(f) }
-
-// getLayout sorts by the whole entry, which makes the content of a run deterministic.
-func (f entryFormat) getLayout() bucket.Layout {
-	return bucket.Layout{KeySize: f.getEntrySize(), BucketSize: 40}
-}
+// entryLayout sorts by the whole entry, which makes the content of a run deterministic.
+var entryLayout = bucket.Layout{KeySize: entrySize, BucketSize: 40}
 
 // encodeEntries returns entries in sorted order, without repetitions.
-func (f entryFormat) encodeEntries(entries []Entry) ([]byte, error) {
-	encoded := make([]byte, 0, len(entries)*f.getEntrySize())
+func encodeEntries(entries []Entry) ([]byte, error) {
+	encoded := make([]byte, 0, len(entries)*entrySize)
 	for _, entry := range entries {
 		if !pack.IsValidRange(entry.Offset, entry.Length) {
 			return nil, failure.Errorf(failure.ErrInvalid, "cannot index object %s: offset %d or length %d is out of range",
 				entry.Hash, entry.Offset, entry.Length)
 		}
 		encoded = append(append(encoded, entry.Hash[:keySize]...), entry.Pack[:]...)
-		encoded = append(pack.AppendRange(encoded, entry.Offset, entry.Length), entry.Slice[:f]...)
+		encoded = append(pack.AppendRange(encoded, entry.Offset, entry.Length), entry.Slice[:]...)
 	}
-	return f.mergeEntries(bucket.Sort(f.getLayout(), encoded)), nil
+	return mergeEntries(bucket.Sort(entryLayout, encoded)), nil
 }
 
 // mergeEntries returns the union of sorted lists of entries.
-func (f entryFormat) mergeEntries(lists ...[]byte) []byte {
+func mergeEntries(lists ...[]byte) []byte {
 	sources, size := make([]bucket.Source, len(lists)), 0
 	for i, list := range lists {
 		sources[i], size = bucket.NewSource(list), size+len(list)
 	}
 	merged := make([]byte, 0, size)
 	// Neither the sources nor the visitor can fail.
-	_ = bucket.Merge(f.getLayout(), sources, func(entry []byte) error {
+	_ = bucket.Merge(entryLayout, sources, func(entry []byte) error {
 		if !bytes.HasSuffix(merged, entry) {
 			merged = append(merged, entry...)
 		}
@@ -77,11 +66,11 @@ func (f entryFormat) mergeEntries(lists ...[]byte) []byte {
 }
 
 // decodeLocations omits a location that cannot hold a record, so that no caller requests it.
-func (f entryFormat) decodeLocations(entries []byte) (locations []Location) {
-	for entry := range slices.Chunk(entries, f.getEntrySize()) {
-		if offset, length := pack.DecodeRange(entry[entrySize-pack.RangeSize:]); pack.IsValidRange(offset, length) {
+func decodeLocations(entries []byte) (locations []Location) {
+	for entry := range slices.Chunk(entries, entrySize) {
+		if offset, length := pack.DecodeRange(entry[rangeEnd-pack.RangeSize:]); pack.IsValidRange(offset, length) {
 			location := Location{Pack: [8]byte(entry[keySize:]), Offset: offset, Length: length}
-			copy(location.Slice[:], entry[entrySize:])
+			copy(location.Slice[:], entry[rangeEnd:])
 			locations = append(locations, location)
 		}
 	}
@@ -90,7 +79,6 @@ func (f entryFormat) decodeLocations(entries []byte) (locations []Location) {
 
 // run describes one file: the entries in region that were committed from fromOffset up to to.
 type run struct {
-	format          entryFormat
 	fromOffset      int64
 	to              Cursor
 	region          bucket.Region
@@ -137,7 +125,7 @@ func isValidInterval(fromOffset, toOffset int64) bool {
 func (r *run) getLayout() bucket.Layout {
 	seed := fnv.New32a()
 	seed.Write([]byte(r.getName()))
-	layout := r.format.getLayout()
+	layout := entryLayout
 	layout.PrefixBits, layout.Seed = r.region.Depth, seed.Sum32()
 	return layout
 }
@@ -153,12 +141,12 @@ func (r *run) encodeFile(entries []byte) ([]byte, error) {
 
 // writeRun stores sorted entries, which must be all those of the interval that lie in region.
 func (x *Index) writeRun(ctx context.Context, fromOffset int64, to Cursor, region bucket.Region, entries []byte) (*run, error) {
-	r := &run{format: x.format, fromOffset: fromOffset, to: to, region: region, entryCount: len(entries) / x.format.getEntrySize()}
+	r := &run{fromOffset: fromOffset, to: to, region: region, entryCount: len(entries) / entrySize}
 	if r.entryCount > maxEntryCount {
 		return nil, failure.Errorf(failure.ErrInvalid, "%d index entries share a %d-bit hash prefix, above the limit of %d",
 			r.entryCount, region.Depth, maxEntryCount)
 	}
-	r.setDigest, r.duplicateDigest = x.format.getLayout().ComputeDigests(entries)
+	r.setDigest, r.duplicateDigest = entryLayout.ComputeDigests(entries)
 	data, err := r.encodeFile(entries)
 	if err != nil {
 		return nil, err

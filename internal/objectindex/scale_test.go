@@ -58,7 +58,7 @@ func measureUpkeep(b *testing.B, server *memoryServer, x *Index, entryCount int6
 }
 
 func measureReads(b *testing.B, original *memoryServer) {
-	record, server, mirror := testRecord{}, original.clone(), original.clone()
+	record, server := testRecord{}, original.clone()
 	x := mustOpen(b, server, record)
 	cursor := x.GetCursor()
 	b.Run("open", func(b *testing.B) {
@@ -74,20 +74,6 @@ func measureReads(b *testing.B, original *memoryServer) {
 				b.Fatalf("incomplete lookup, error %v", err)
 			}
 			reportTraffic(b, server)
-		})
-	}
-	for _, differenceCount := range []int64{0, 2000} {
-		b.Run(fmt.Sprint("compare-", differenceCount), func(b *testing.B) {
-			mirror.latency = 0
-			mustSucceed(b, record.addEntries(b.Context(), mustOpen(b, mirror, record), cursor.Offset, cursor.Offset+differenceCount))
-			mirror.takeCounts()
-			mirror.latency = server.latency
-			b.ResetTimer()
-			left, right := mustOpen(b, server, record), mustOpen(b, mirror, record)
-			if differences := mustCompare(b, left.NewSet(cursor, nil), right.NewSet(right.GetCursor(), nil)); int64(len(differences)) != differenceCount {
-				b.Fatalf("Compare reported %d differences", len(differences))
-			}
-			reportTraffic(b, server, mirror)
 		})
 	}
 }

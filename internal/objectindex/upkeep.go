@@ -32,7 +32,7 @@ func (x *Index) Add(ctx context.Context, from, to Cursor, entries []Entry) error
 	if !isValidInterval(from.Offset, to.Offset) {
 		return failure.Errorf(failure.ErrInvalid, "cannot index from offset %d to offset %d", from.Offset, to.Offset)
 	}
-	encoded, err := x.format.encodeEntries(entries)
+	encoded, err := encodeEntries(entries)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (x *Index) Add(ctx context.Context, from, to Cursor, entries []Entry) error
 		return joinGaps(current.findGaps(region, to.Offset)).EndOffset <= from.Offset
 	})
 	written, err := mapConcurrently(ctx, maxConcurrentRuns, regions, func(ctx context.Context, region bucket.Region) (*run, error) {
-		return x.writeRun(ctx, from.Offset, to, region, x.format.getLayout().SelectRegion(encoded, region))
+		return x.writeRun(ctx, from.Offset, to, region, entryLayout.SelectRegion(encoded, region))
 	})
 	if err == nil {
 		err = x.publishRuns(ctx, current, written, to)
@@ -186,7 +186,7 @@ func (x *Index) executeStep(ctx context.Context, step mergeStep) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	return x.writeRun(ctx, step.inputs[0].fromOffset, step.inputs[len(step.inputs)-1].to, step.region, x.format.mergeEntries(lists...))
+	return x.writeRun(ctx, step.inputs[0].fromOffset, step.inputs[len(step.inputs)-1].to, step.region, mergeEntries(lists...))
 }
 
 // MergeAll merges until each hash is served by one run, apart from gaps and from runs that other

@@ -63,9 +63,6 @@ func TestGoldenDeltasDecode(t *testing.T) {
 	if _, err := ApplyDeltas(generateNoise(2, 1000), older); !errors.Is(err, failure.ErrCorrupt) {
 		t.Errorf("ApplyDeltas with a wrong base returned %v, expected ErrCorrupt", err)
 	}
-	if _, err := ConvertToPlain(records[0]); err == nil {
-		t.Error("ConvertToPlain accepted a delta")
-	}
 }
 
 const goldenSuffixFrame = "00d00f00cb0b1d28b52ffd0000a1000000313730303030303030302c300a002c000a000a46a8b33e54550008e1150110917621a53778fcd3f3db13339b7d03"

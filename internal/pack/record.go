@@ -91,27 +91,6 @@ func hasUniformBytes(body []byte) bool {
 // IsColumnar reports whether record, which is not empty, has the columnar encoding.
 func IsColumnar(record []byte) bool { return record[0] == columnarTag }
 
-// ConvertToPlain returns a plain record of the object in a standalone record, which may be record itself.
-func ConvertToPlain(record []byte) ([]byte, error) {
-	if !IsColumnar(record) && !IsDelta(record) {
-		return record, nil
-	}
-	kind, body, err := DecodeRecord(record)
-	if err != nil {
-		return nil, err
-	}
-	return AppendPlainRecord(nil, kind, body), nil
-}
-
-// GetMaxPlainSize returns an upper bound of the length of ConvertToPlain's result, without decoding record.
-func GetMaxPlainSize(record []byte) int {
-	if !IsColumnar(record) {
-		return len(record)
-	}
-	_, frame := readPayload(codec.NewDecoder(record))
-	return columnar.GetValueSize(frame) + MaxRecordSize - object.MaxSize
-}
-
 // SplitRecord returns the record at the start of data, and the bytes after it.
 func SplitRecord(data []byte) (record, rest []byte, err error) {
 	decoder := codec.NewDecoder(data)

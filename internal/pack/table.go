@@ -64,12 +64,6 @@ func SumLengths(entries []Entry) (byteCount int64) {
 // GetTableSize returns the length of an object table with entryCount entries.
 func GetTableSize(entryCount int) int64 { return getTableLayout().GetRunSize(entryCount) }
 
-// GetChecksumsLength returns the length of a suffix of an object table of tableSize bytes that includes
-// the checksums of all its entries.
-func GetChecksumsLength(tableSize int64) int64 {
-	return min(GetTableSize(int(tableSize/tableEntrySize))-tableSize/tableEntrySize*tableEntrySize, tableSize)
-}
-
 // EncodeTable returns the object table of entries, which may be in any order. It panics if an
 // offset exceeds MaxOffset or a length exceeds MaxRecordSize.
 func EncodeTable(entries []Entry) []byte {

@@ -23,12 +23,8 @@ func (s Store) Unlock(ctx context.Context, packID codec.ID) error {
 
 // RollBack seals a pack, truncates an incomplete last slice, and deletes the lock. It never removes a slice that was
 // whole at the seal, so it is safe at any time and for any client, however late its truncate arrives.
-func (s Store) RollBack(ctx context.Context, packID codec.ID) (removedBytes int64, err error) {
-	return s.RollBackFrom(ctx, packID, 0)
-}
-
-// RollBackFrom is RollBack for a caller that knows start to be the end of a whole slice, or 0.
-func (s Store) RollBackFrom(ctx context.Context, packID codec.ID, start int64) (removedBytes int64, err error) {
+// start is known to be the end of a whole slice, or 0.
+func (s Store) RollBack(ctx context.Context, packID codec.ID, start int64) (removedBytes int64, err error) {
 	if err := s.Seal(ctx, packID); err != nil {
 		return 0, fmt.Errorf("seal pack %s: %w", packID, err)
 	}

@@ -108,7 +108,7 @@ func TestRollbackRemovesOnlyAnIncompleteSlice(t *testing.T) {
 			{whole[:torn.Address.Offset+torn.Address.GetRecordsOffset()+saved.Address.Length], saved.Data},
 		} {
 			MustSucceed(t, os.WriteFile(dataPath, test.before, 0o666))
-			removedBytes, err := store.RollBack(t.Context(), testPackID)
+			removedBytes, err := store.RollBack(t.Context(), testPackID, 0)
 			if after, _ := os.ReadFile(dataPath); err != nil || !bytes.Equal(after, test.after) || removedBytes != int64(len(test.before)-len(after)) {
 				t.Errorf("the rollback of %d bytes left %d, expected %d: %v", len(test.before), len(after), len(test.after), err)
 			}

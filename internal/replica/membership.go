@@ -14,7 +14,6 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -104,30 +103,6 @@ func (m *Member) findDirectory(ctx context.Context) (directory string, state log
 		return "", state, errOtherRemote
 	}
 	return found.directory, foundView, nil
-}
-
-// RunOnPacks calls read under RunMonitored, with or without an operation, and whether m is in service or not. It changes nothing
-// that an operation sees, and sends no request of its own if the store directory is where the clone last found it.
-func (m *Member) RunOnPacks(ctx context.Context, read func(context.Context, packstore.Store) error) error {
-	return m.RunMonitored(ctx, func(ctx context.Context, m *Member) (err error) {
-		unlock := m.lock()
-		directory := cmp.Or(m.packDirectory, m.directory)
-		if unlock(); directory != "" {
-			if err = read(ctx, packstore.Store{Client: m.Client, Directory: directory}); !errors.Is(err, packstore.ErrAbsent) && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			if _, statErr := m.Client.Stat(ctx, directory); !errors.Is(statErr, fs.ErrNotExist) {
-				return cmp.Or(statErr, err)
-			}
-		}
-		if directory, _, err = m.findDirectory(ctx); err != nil || directory == "" {
-			return cmp.Or(err, ErrEmpty)
-		}
-		unlock = m.lock()
-		m.packDirectory = directory
-		unlock()
-		return read(ctx, packstore.Store{Client: m.Client, Directory: directory})
-	})
 }
 
 func listStoreDirectories(entries []transport.FileInfo) (names []string) {

@@ -33,7 +33,7 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 			{"rollback: truncate without a seal", "^I2: .* not durably sealed",
 				packs + "rollback.go", "func Seal", "return nil"},
 			{"rollback: truncate the whole pack", "^I2: .* which an accepted move reaches",
-				packs + "rollback.go", "func RollBackFrom", `if s.Seal(ctx, packID) == nil { return 0, s.Client.Truncate(ctx, s.GetPackPath(packID, DataSuffix), 0) }`},
+				packs + "rollback.go", "func RollBack", `if s.Seal(ctx, packID) == nil { return 0, s.Client.Truncate(ctx, s.GetPackPath(packID, DataSuffix), 0) }`},
 			{"push: move to a diverged head", "^promise 3: .* drops a commit",
 				push + "refs.go", "func compareHead", "if move.Head != r.Commit && !backend.IsTag(r.Name) && move.Generation <= r.generation { return isBehind, nil }"},
 			{"push: take a head in the record as saved", "^promise 1: ",

@@ -188,7 +188,7 @@ func (u *Uploader) retirePack(pack *OpenPack, except *target) {
 func (u *Uploader) startRollback(t *target, packID codec.ID, validLength int64) {
 	u.cleanUps.Go(func() {
 		_ = t.UseReserve(t.cleanUpContext, func() error {
-			_, err := t.Packs.RollBackFrom(t.cleanUpContext, packID, validLength)
+			_, err := t.Packs.RollBack(t.cleanUpContext, packID, validLength)
 			return err
 		})
 	})

@@ -87,12 +87,6 @@ func (c *Client) getHealth() health {
 	return c.health
 }
 
-// HasRefusedSince reports whether the server still refused connections well after start, and has not responded since.
-func (c *Client) HasRefusedSince(start time.Time) bool {
-	current := c.getHealth()
-	return current.state == stateRefusing && current.lastRefusal.Sub(start) >= refusedTimeout
-}
-
 const (
 	// minStallTime is below replyTimeout, after which a new connection may get a few replies from a hung disk.
 	minStallTime = 1500 * time.Millisecond

@@ -2,10 +2,6 @@ package reliable
 
 import (
 	"context"
-	"errors"
-	"io/fs"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -36,22 +32,4 @@ func (c *Client) RunWrite(ctx context.Context, request transport.Request) error 
 		return c.SendPipeline(ctx, []transport.Request{request})
 	})
 	return err
-}
-
-// CompleteRequests returns a reply to each of requests, none of which is a write. pipelined are the replies to the
-// leading ones, and the others are sent concurrently. A path that does not exist gets the zero reply.
-func (c *Client) CompleteRequests(ctx context.Context, requests []transport.Request, pipelined []transport.Reply,
-) ([]transport.Reply, error) {
-	replies := make([]transport.Reply, len(requests))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelRequestCount)
-	for index := copy(replies, pipelined); index < len(requests); index++ {
-		group.Go(func() (err error) {
-			if replies[index], err = transport.SendRequest(ctx, c, requests[index]); errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			return err
-		})
-	}
-	return replies, group.Wait()
 }
