@@ -139,4 +139,3 @@ A reset fails all writes in flight, so the evidence now counts only while less t
 
 - A fragmented slice is not resumed within itself after a kill. Parts are.
 - On a link of 20 KB/s without pipelining, concurrent appends can pass for stalled, and are then sent again as side files.
-- A move can encode a zero address, which nothing writes. Several walks still skip one.

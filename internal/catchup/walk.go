@@ -25,7 +25,7 @@ func (c Closure) IsComplete(address slice.Address) bool { return c[address].IsZe
 // ListLost returns the lost slices, sorted by location.
 func (c Closure) ListLost() (lost []slice.Address) {
 	for address, cause := range c {
-		if address == cause && !address.IsZero() {
+		if address == cause {
 			lost = append(lost, address)
 		}
 	}
@@ -41,7 +41,7 @@ func (w Walk) Run(ctx context.Context, roots []slice.Link) (Closure, error) {
 		links = slices.DeleteFunc(links, func(link slice.Link) bool {
 			_, isMet := closure[link.Address]
 			closure[link.Address] = slice.Address{}
-			return isMet || link.Address.IsZero()
+			return isMet
 		})
 		selected, err := w.SelectLinks(ctx, links)
 		if err != nil {

@@ -99,7 +99,7 @@ func DecodeUpdate(payload []byte) (Update, error) {
 	for index := range u.Moves {
 		move := ReadMove(decoder)
 		u.Moves[index] = move
-		if move.Kind == 0 || move.Head.IsZero() || (index > 0 && move.Sequence <= u.Moves[index-1].Sequence) {
+		if move.Kind == 0 || move.Head.IsZero() || move.Slice.IsZero() || (index > 0 && move.Sequence <= u.Moves[index-1].Sequence) {
 			decoder.Fail()
 		}
 	}

@@ -108,7 +108,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 				continue
 			}
 			for _, link := range header.Links {
-				if key := getKey(link.Address); !named.isQueued[key] && !link.Address.IsZero() {
+				if key := getKey(link.Address); !named.isQueued[key] {
 					named.isQueued[key], links = true, append(links, link)
 				}
 			}
@@ -168,7 +168,7 @@ func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, absent *cat
 				return nil
 			}
 			mutex.Lock()
-			if size -= move.Slice.Length + scrubbedMoveSize; !move.Slice.IsZero() && !absent.HasSlice(move.Slice) {
+			if size -= move.Slice.Length + scrubbedMoveSize; !absent.HasSlice(move.Slice) {
 				p.Pending = append(p.Pending, move.Slice)
 			}
 			mutex.Unlock()

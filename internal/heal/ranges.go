@@ -191,7 +191,7 @@ func (t *task) checkLastSlices(ctx context.Context, m *replica.Member) error {
 		return cmp.Or(err, absentErr)
 	}
 	addresses := sliceutil.Map(records, func(record replica.Record) slice.Address { return record.GetMove().Slice })
-	addresses = slices.DeleteFunc(addresses, func(address slice.Address) bool { return address.IsZero() || absent.HasSlice(address) })
+	addresses = slices.DeleteFunc(addresses, absent.HasSlice)
 	addresses = slices.Compact(slices.SortedFunc(slices.Values(addresses), catchup.CompareLocations))
 	headers, err := catchup.FindWholeSlices(ctx, t.Session, m, addresses, func(slice.Address) bool { return true })
 	for index, header := range headers {

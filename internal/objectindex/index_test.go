@@ -122,7 +122,7 @@ func TestLossOfAnyRunIsReportedAndRepaired(t *testing.T) {
 	}
 }
 
-func TestVerifyFindsDamagedDigests(t *testing.T) {
+func TestVerifyFindsADamagedLastByte(t *testing.T) {
 	t.Parallel()
 	record := testRecord{}
 	server, x := mustBuild(t, record, 2000, 2000)

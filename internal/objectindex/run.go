@@ -130,15 +130,6 @@ func (r *run) getLayout() bucket.Layout {
 	return layout
 }
 
-func (r *run) encodeFile(entries []byte) ([]byte, error) {
-	layout := r.getLayout()
-	data, err := bucket.Encode(layout, entries)
-	if err != nil {
-		return nil, err
-	}
-	return bucket.AppendDigests(layout, data, entries), nil
-}
-
 // writeRun stores sorted entries, which must be all those of the interval that lie in region.
 func (x *Index) writeRun(ctx context.Context, fromOffset int64, to Cursor, region bucket.Region, entries []byte) (*run, error) {
 	r := &run{fromOffset: fromOffset, to: to, region: region, entryCount: len(entries) / entrySize}
@@ -147,7 +138,7 @@ func (x *Index) writeRun(ctx context.Context, fromOffset int64, to Cursor, regio
 			r.entryCount, region.Depth, maxEntryCount)
 	}
 	r.setDigest, r.duplicateDigest = entryLayout.ComputeDigests(entries)
-	data, err := r.encodeFile(entries)
+	data, err := bucket.Encode(r.getLayout(), entries)
 	if err != nil {
 		return nil, err
 	}
@@ -178,51 +169,24 @@ func (x *Index) classifyError(r *run, err error) error {
 func (x *Index) isIntact(ctx context.Context, r *run) (bool, error) {
 	layout := r.getLayout()
 	runSize := layout.GetRunSize(r.entryCount)
-	// The digest section is smaller than the run.
-	data, err := x.readFile(ctx, r.getName(), 0, 2*runSize)
+	data, err := x.readFile(ctx, r.getName(), 0, runSize+1)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	entries, err := bucket.Decode(layout, data[:min(runSize, int64(len(data)))])
-	if err != nil {
-		return false, nil
-	}
-	expected, err := r.encodeFile(entries)
-	return err == nil && bytes.Equal(data, expected), nil
+	_, err = bucket.Decode(layout, data)
+	return err == nil && int64(len(data)) == runSize, nil
 }
 
-// bucketCache holds verified buckets of one run by index.
-type bucketCache map[int][]byte
-
-// readRegions returns the entries of r in each of regions, which are ascending and inside r.region.
-func readRegions(ctx context.Context, reader *bucket.RangeReader, cache bucketCache, regions []bucket.Region) ([][]byte, error) {
+// readRegion returns the entries in region, which is inside that of the run of reader.
+func readRegion(ctx context.Context, reader *bucket.RangeReader, region bucket.Region) ([]byte, error) {
 	var indexes []int
-	for _, region := range regions {
-		for index := reader.GetBucketIndex(region.Start); index <= reader.GetBucketIndex(region.GetLast()); index++ {
-			if _, found := cache[index]; !found {
-				indexes = append(indexes, index)
-			}
-		}
+	for index := reader.GetBucketIndex(region.Start); index <= reader.GetBucketIndex(region.GetLast()); index++ {
+		indexes = append(indexes, index)
 	}
-	indexes = slices.Compact(indexes)
 	buckets, err := reader.ReadBuckets(ctx, indexes)
-	if err != nil {
-		return nil, err
-	}
-	for i, index := range indexes {
-		cache[index] = buckets[i]
-	}
-	lists := make([][]byte, len(regions))
-	for i, region := range regions {
-		var parts [][]byte
-		for index := reader.GetBucketIndex(region.Start); index <= reader.GetBucketIndex(region.GetLast()); index++ {
-			parts = append(parts, reader.SelectRegion(cache[index], region))
-		}
-		lists[i] = slices.Concat(parts...)
-	}
-	return lists, nil
+	return reader.SelectRegion(slices.Concat(buckets...), region), err
 }
 
 // mapConcurrently calls apply for each of items, at most limit at a time, and stops at the first error.

@@ -177,11 +177,11 @@ func (x *Index) executeSteps(ctx context.Context, scanned *view, steps []mergeSt
 
 func (x *Index) executeStep(ctx context.Context, step mergeStep) (*run, error) {
 	lists, err := mapConcurrently(ctx, maxConcurrentRequests, step.inputs, func(ctx context.Context, r *run) ([]byte, error) {
-		lists, err := readRegions(ctx, x.newReader(r, 0), bucketCache{}, []bucket.Region{step.region})
+		entries, err := readRegion(ctx, x.newReader(r, 0), step.region)
 		if err != nil {
 			return nil, x.classifyError(r, err)
 		}
-		return lists[0], nil
+		return entries, nil
 	})
 	if err != nil {
 		return nil, err

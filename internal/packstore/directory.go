@@ -36,9 +36,6 @@ type File struct {
 // IsData reports whether f is a data file.
 func (f File) IsData() bool { return path.Ext(f.Path) == DataSuffix }
 
-// IsSide reports whether f is a side file.
-func (f File) IsSide() bool { return !f.IsData() && f.digest.IsZero() }
-
 // Pack is what a listing shows of one pack.
 type Pack struct {
 	Files []File

@@ -106,6 +106,16 @@ func (s *Session) RunOn(ctx context.Context, members []*Member, step Step) error
 	return s.checkUsable(ctx)
 }
 
+// RunFirst runs step on one usable member after another, in commit order, until it succeeds on one. Its error is that of RunOn.
+func (s *Session) RunFirst(ctx context.Context, step Step) error {
+	for _, m := range s.ListUsable() {
+		if err := s.RunOn(ctx, []*Member{m}, step); err != nil || m.GetError() == nil {
+			return err
+		}
+	}
+	return s.checkUsable(ctx)
+}
+
 func (s *Session) checkUsable(ctx context.Context) error {
 	if ctx.Err() != nil || len(s.ListUsable()) == 0 {
 		return s.GetFailure(ctx)

@@ -94,8 +94,6 @@ type Member struct {
 	hasRolledBack bool
 	// outdatedCheck was running when the epoch changed, so its positions may be those of the earlier one.
 	outdatedCheck *lossCheck
-	// packDirectory is the store directory that RunOnPacks has found.
-	packDirectory string
 	clock         *clockOffset
 	stateModTime  time.Time
 	check         *lossCheck

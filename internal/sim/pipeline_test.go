@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -33,7 +32,6 @@ func (c serialConnection) RunPipeline(ctx context.Context, requests []transport.
 			createsParent: next.CreatesParent, isUnsynced: next.IsUnsynced || isUnsyncedCreation, syncsEachPiece: next.SyncsEachHandle, isBulk: next.IsBulk,
 		})
 	}
-	start := time.Now()
 	c.sendRequest(first)
 	for r := first; r != nil; r = r.next {
 		result := c.waitForReply(r)
@@ -48,7 +46,7 @@ func (c serialConnection) RunPipeline(ctx context.Context, requests []transport.
 		case operationStat:
 			reply = transport.Reply{Info: result.entries[0]}
 		case operationAppend:
-			reply = transport.Reply{Info: transport.FileInfo{Size: r.initialSize}, Duration: time.Since(start)}
+			reply = transport.Reply{Info: transport.FileInfo{Size: r.initialSize}}
 			isAppend := func(next transport.Request) bool { return next.Operation == transport.OperationAppend }
 			if r == first && r.skipsEntrySync && r.initialSize == 0 && slices.ContainsFunc(requests[1:], isAppend) {
 				return []transport.Reply{reply}, errors.New("the requests ran before the directory entry of the first append was durable")

@@ -125,7 +125,10 @@ func DecodeHeader(address Address, data []byte) (*Header, error) {
 		CommitLength: decoder.ReadInt(), NodeLength: decoder.ReadInt(), BlobLength: decoder.ReadInt(), TableLength: decoder.ReadInt(),
 	}
 	for range decoder.ReadCount(2 * codec.IDSize) {
-		h.Links = append(h.Links, ReadLink(decoder))
+		link := ReadLink(decoder)
+		if h.Links = append(h.Links, link); link.Address.IsZero() {
+			decoder.Fail()
+		}
 	}
 	h.ReusePaths = readReusePaths(decoder)
 	if decoder.Len() > 0 {

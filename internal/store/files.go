@@ -172,16 +172,3 @@ func (s *Store) overwriteFile(path string, data []byte) error {
 	_, err = file.WriteAt(next.encodeSlot(data), next.getSlotOffset())
 	return err
 }
-
-// RemoveFile durably deletes the named side file, if it exists.
-func (s *Store) RemoveFile(name string) error {
-	unlock, err := s.lockSideFiles()
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	if err := s.fsys.Remove(s.getFilePath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return s.fsys.SyncDirectory(s.getPath(fileDirectory))
-}

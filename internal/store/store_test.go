@@ -196,10 +196,9 @@ func TestSideFileNamesAreDistinctAndContained(t *testing.T) {
 		if data, err := s.ReadFile(name); err != nil || string(data) != name {
 			t.Fatalf("ReadFile(%q) is %q, %v", name, data, err)
 		}
-		requireNoError(t, s.RemoveFile(name))
-		_, err := s.ReadFile(name)
-		requireErrorIs(t, err, fs.ErrNotExist)
 	}
+	_, err := s.ReadFile("absent")
+	requireErrorIs(t, err, fs.ErrNotExist)
 }
 
 func TestFileCountStaysSmall(t *testing.T) {

@@ -105,8 +105,6 @@ type Clone struct {
 // wholeHistory is the reader of a clone that defers nothing.
 type wholeHistory struct{ object.Reader }
 
-func (wholeHistory) EnsureHistory(context.Context, ...object.Hash) error { return nil }
-
 func (wholeHistory) EnsureHistoryUntil(_ context.Context, _, _ []object.Hash) error { return nil }
 
 func (wholeHistory) LacksHistoryUntil(_ context.Context, _, _ []object.Hash) (bool, error) {

@@ -29,7 +29,6 @@ type health struct {
 	state serverState
 	// silenceStart is when the server last progressed, or entered stateUnanswered.
 	silenceStart time.Time
-	lastRefusal  time.Time
 	// lastError is the latest transient error since it progressed, or nil.
 	lastError error
 	// replyWait estimates the longest wait that ends in progress, and lostWait the longest after which a

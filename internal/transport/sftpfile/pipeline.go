@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
@@ -93,7 +92,6 @@ func getAppendError(requests batch, replies []reply, openIndex int) error {
 // runAppend is RunPipeline for an append and the requests that follow it.
 func (t *Transport) runAppend(ctx context.Context, s *session, write transport.Request, following []transport.Request,
 ) (replies []transport.Reply, err error) {
-	start := time.Now()
 	isCached, _ := t.entries.getEntry(write.Path)
 	hasDurableEntry := isCached || write.HasDurableEntry
 	var initial transport.FileInfo
@@ -134,7 +132,7 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 			if err == nil && errors.Is(appendErr, fs.ErrNotExist) {
 				appendErr = errDeletedDuringAppend
 			}
-			return transport.Reply{Info: initial, Duration: time.Since(start)}, cmp.Or(appendErr, err,
+			return transport.Reply{Info: initial}, cmp.Or(appendErr, err,
 				getDirectorySyncError(requests[entrySyncIndex:], replies[entrySyncIndex:]))
 		}
 		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{len(requests), decodeReplies}}, write.WindowSize}, pipelined)
