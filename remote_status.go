@@ -61,7 +61,7 @@ type RepairProgress struct {
 	ReplicatedPercent int `json:"replicated_percent"`
 	// RemainingSeconds estimates how long the rest of that copy takes, or is 0.
 	RemainingSeconds int64 `json:"remaining_seconds,omitempty"`
-	// ScrubbedPercent is the part of the server's own length record whose objects the current scrub has hashed.
+	// ScrubbedPercent is the part of the server whose objects the current scrub has hashed.
 	ScrubbedPercent int `json:"scrubbed_percent"`
 	// LastScrubTime is when a scrub last completed, on the clock of the client that completed it.
 	LastScrubTime time.Time `json:"last_scrub_time,omitzero"`

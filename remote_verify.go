@@ -35,7 +35,7 @@ type RemoteVerifyResult struct {
 	RequestCount int64 `json:"request_count"`
 }
 
-// VerifyRemote checks one server, or the two of a pair, without a repository: the length record, every
+// VerifyRemote checks one server, or the two of a pair, without a repository: the records, every
 // object against its hash, and the closure of every head. It needs no write access. It returns the
 // problems along with ErrCorrupt, and ErrPartial if one of two servers is out of reach.
 func VerifyRemote(ctx context.Context, urls []string, options VerifyRemoteOptions, remoteOptions RemoteOptions) (RemoteVerifyResult, error) {

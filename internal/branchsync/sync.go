@@ -126,7 +126,7 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 				s.result.Status = backend.Unknown // the offer may still be merged
 				return mergeErr
 			} else if isMerged {
-				// This push moves no ref, and proves that the merge is durable on each server (I4, I8).
+				// This push moves no ref, and proves that the merge is durable on each server.
 				wasRefused, err = s.pushCommit(ctx, commit, false)
 			}
 		}

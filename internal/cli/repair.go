@@ -24,7 +24,9 @@ func newRepairCommand(a *app) *cobra.Command {
 		Short: "Bring a stale, empty or corrupt server up to date",
 		Long: `Bring a stale, empty or corrupt server up to date from the other server and from this clone, replace
 this clone's corrupt objects, and roll back abandoned pushes. Other machines keep working meanwhile.
-After an interruption, the same command continues. A split branch is reported, and never merged.`,
+After an interruption, the same command continues. A split branch is reported, and never merged.
+
+After a server is replaced, emptied or restored from a backup, the repair needs --admit or --start.`,
 		Example: `  bkv repair origin
   bkv repair origin --start`,
 		Args:              acceptArguments(0, 1),
@@ -33,7 +35,7 @@ After an interruption, the same command continues. A split branch is reported, a
 	command.Flags().BoolVar(&options.Quick, "quick", false, "hash a server's objects only if it is known to have lost data")
 	command.Flags().BoolVar(&options.Start, "start", false, "admit an empty server and return; the clients then fill it")
 	command.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "put a server back in service even if some heads cannot be restored")
-	command.Flags().BoolVar(&options.Admit, "admit", false, "make this clone's URLs the pair, even if another server has replaced one; that one is retired")
+	command.Flags().BoolVar(&options.Admit, "admit", false, "put a replaced or restored server in service, and retire the one that it replaces")
 	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = true }
 	command.RunE = a.withTransfer("Repairing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		options.Remote = getArgument(args, 0, "")

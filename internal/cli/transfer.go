@@ -56,7 +56,8 @@ func newPushCommand(a *app) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "push [REMOTE] [[REV:]BRANCH...]",
 		Short: "Save branches on a remote",
-		Long: `Save branches (default: the current one) on a remote, all or nothing on each server.
+		Long: `Save branches (default: the current one) on a remote. Every ref is checked before any moves. Each then
+moves separately, and has its own result.
 
 Exit code 0 means that every server has them durably. 3: the remote has commits that the branch lacks,
 so run ` + "`bkv sync`" + `. 5: only one server of the pair has them. 6: the outcome is unknown. After 5 and 6, push again.`,

@@ -6,7 +6,7 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-// A sync reads the entries that other labs append while it runs. So slow syncs keep each other slow, even at a rate
+// A sync reads the notes and offers that other labs append while it runs. So slow syncs keep each other slow, even at a rate
 // that the servers could sustain, until enough watchers pause. journal/overload.md has the measurements.
 const (
 	// minOverloadedSyncDuration exceeds the time that the replacement of a connection takes.

@@ -18,7 +18,7 @@ import (
 const graphBatchSize = 1 << 17
 
 // CompleteClosures checks that local.Store, which is r.Cache, holds the closure of heads, downloads whatever it lacks,
-// and only then makes the commits durable and adds them to the graph (I6a).
+// and only then makes the commits durable and adds them to the graph.
 func (r Reader) CompleteClosures(ctx context.Context, local backend.Local, heads []object.Hash) error {
 	commits, err := r.downloadClosures(ctx, local, heads)
 	if err != nil {

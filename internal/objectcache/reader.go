@@ -1,4 +1,4 @@
-// Package objectcache fills a cache with the objects of a remote of any format. It decodes deltas, checks closures, and
+// Package objectcache fills a cache with the objects of a remote. It decodes deltas, checks closures, and
 // holds objects that must not be stored. A Source finds and transfers the records.
 package objectcache
 

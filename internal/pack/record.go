@@ -19,7 +19,7 @@ import (
 //	length   varint: the payload's length
 //	payload  the body, its zstd frame, the columnar frame of a blob, or a Delta
 //
-// A standalone record is one that is not a delta. A plain record is not columnar either. Format 1 has no others.
+// A standalone record is one that is not a delta. A plain record is not columnar either.
 const (
 	zstdFlag     = 0x80
 	columnarFlag = 0x40

@@ -28,13 +28,13 @@ func (r *Remote) GlobFiles(index int, pattern string) []string {
 	return MustReturn(filepath.Glob(filepath.Join(r.Roots[index], pattern)))
 }
 
-// IsEntryAppend reports whether an append of data to path may move a ref: it goes to a length record, and is no barrier.
+// IsEntryAppend reports whether an append of data to path may move a ref: it goes to a record, and is no barrier.
 func IsEntryAppend(path string, data []byte) bool {
 	isRefRecord := strings.Contains(path, "/"+replica.BranchDirectory+"/") || strings.Contains(path, "/"+replica.TagDirectory+"/")
 	return isRefRecord && len(data) > 2*commitlog.WindowSize
 }
 
-// ReadHeads returns the head of each ref in the length records of the server at index, by full name.
+// ReadHeads returns the head of each ref in the records of the server at index, by full name.
 func (r *Remote) ReadHeads(index int) map[string]bkv.Hash {
 	heads := map[string]bkv.Hash{}
 	for _, directory := range []string{replica.BranchDirectory, replica.TagDirectory} {
@@ -79,7 +79,7 @@ func (r *Remote) ListStoredSlices(index int) (stored []StoredSlice) {
 	return stored
 }
 
-// GetRecordPath returns the path of the length record that has the existing ref name on the server at index.
+// GetRecordPath returns the path of the record that has the existing ref name on the server at index.
 func (r *Remote) GetRecordPath(index int, name string) string {
 	return r.GlobFiles(index, replica.StorePrefix+"*/*/*/"+commitlog.GetRefID(name).Digest.String())[0]
 }
