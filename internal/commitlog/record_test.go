@@ -139,7 +139,7 @@ func TestWindowRule(t *testing.T) {
 
 func FuzzDecodeUpdate(f *testing.F) {
 	update := Update{Name: "heads/main", Epoch: newNonce(1), IsOnPeer: true, Moves: []Move{
-		{Kind: MoveUpgrade, Sequence: 1, Head: object.Hash{1}},
+		{Kind: MoveUpgrade, Sequence: 1, Head: object.Hash{1}, Slice: slice.Address{Length: 500}},
 		{MovePush, 2, object.Hash{2}, 3, newNonce(4), slice.Address{Pack: newNonce(5), Length: 600, HeaderLength: 70}, true, 8, 9, -3, 1, 7, "lab"},
 	}}
 	if decoded, err := DecodeUpdate(update.Encode()); err != nil || !reflect.DeepEqual(decoded, update) {
