@@ -17,6 +17,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
@@ -36,7 +37,7 @@ func pushInSession(ctx context.Context, s *replica.Session, name string, number 
 		}); err != nil {
 			return err
 		}
-		update := commitlog.Update{Name: name, Moves: []commitlog.Move{s.NewMove(backend.Head{Name: name, Commit: newHead(number)}, int64(number), records[:]...)}}
+		update := commitlog.Update{Name: name, Moves: []commitlog.Move{newMove(s, name, number, records[:]...)}}
 		for _, m := range s.ListUsable() {
 			if err := s.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) (err error) {
 				records[m.GetIndex()], _, err = m.MoveRef(ctx, records[m.GetIndex()], func(base replica.Record) (*commitlog.Update, error) {
@@ -192,4 +193,13 @@ func newPartialClone(remote *replicatest.Remote, index int) *replicatest.Clone {
 	clone := remote.NewClone()
 	clone.Config.URLs, clone.Config.AllowPartial = remote.URLs[index:index+1], true
 	return clone
+}
+
+// testSlice is the address of every move. This package reads no slice.
+var testSlice = slice.Address{Length: 100}
+
+func newMove(s *replica.Session, name string, number int, records ...replica.Record) commitlog.Move {
+	move := s.NewMove(backend.Head{Name: name, Commit: newHead(number)}, int64(number), records...)
+	move.Slice = testSlice
+	return move
 }

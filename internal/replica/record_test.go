@@ -14,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
@@ -103,7 +102,7 @@ func TestRacingWritersEachSeeTheirPredecessor(t *testing.T) {
 					if err := inspect(clone, func(ctx context.Context, s *replica.Session) error {
 						_, _, err := s.Members[0].MoveRef(ctx, replica.Record{Ref: commitlog.GetRefID(mainName)}, func(base replica.Record) (*commitlog.Update, error) {
 							number := base.GetMove().Generation + 1
-							return &commitlog.Update{Name: mainName, Moves: []commitlog.Move{s.NewMove(backend.Head{Commit: newHead(int(number))}, number, base)}}, nil
+							return &commitlog.Update{Name: mainName, Moves: []commitlog.Move{newMove(s, "", int(number), base)}}, nil
 						})
 						return err
 					}); err != nil {
@@ -139,7 +138,7 @@ func writeLongRecord(t *testing.T, server *replicatest.Server, random *rand.Rand
 		base := commitlog.Position{Offset: int64(len(data)), Anchor: commitlog.GetAnchor(nonce)}
 		for range max(1, random.IntN(1000)-900) {
 			if number <= moveCount {
-				update.Moves = append(update.Moves, commitlog.Move{Kind: commitlog.MovePush, Sequence: int64(2 * number), Head: newHead(number)})
+				update.Moves = append(update.Moves, commitlog.Move{Kind: commitlog.MovePush, Sequence: int64(2 * number), Head: newHead(number), Slice: testSlice})
 				number++
 			}
 		}
@@ -147,7 +146,7 @@ func writeLongRecord(t *testing.T, server *replicatest.Server, random *rand.Rand
 			entry, err := commitlog.EncodeEntry(newNonce(), base, update.Encode())
 			MustSucceed(t, err)
 			data = append(data, entry...)
-			update.Moves = []commitlog.Move{{Kind: commitlog.MovePush, Sequence: 1, Head: newHead(0)}}
+			update.Moves = []commitlog.Move{{Kind: commitlog.MovePush, Sequence: 1, Head: newHead(0), Slice: testSlice}}
 		}
 		data = append(data, make([]byte, max(0, random.IntN(100_000)-95_000))...)
 	}
@@ -194,7 +193,7 @@ func TestFenceVoidsAnEntryInTransit(t *testing.T) {
 				_, err := s.Members[0].Fence(ctx, base.Ref)
 				return err
 			})))
-			update := commitlog.Update{Name: mainName, Moves: []commitlog.Move{s.NewMove(backend.Head{Commit: newHead(2)}, 2, base)}}
+			update := commitlog.Update{Name: mainName, Moves: []commitlog.Move{newMove(s, "", 2, base)}}
 			record, outcome, err := s.Members[0].Commit(ctx, base, update)
 			if outcome != replica.Void || record.GetMove().Head != newHead(1) {
 				t.Errorf("the outcome is %d, with %+v", outcome, record.Entry)

@@ -125,9 +125,8 @@ func DecodeHeader(address Address, data []byte) (*Header, error) {
 		CommitLength: decoder.ReadInt(), NodeLength: decoder.ReadInt(), BlobLength: decoder.ReadInt(), TableLength: decoder.ReadInt(),
 	}
 	for range decoder.ReadCount(2 * codec.IDSize) {
-		link := ReadLink(decoder)
-		if h.Links = append(h.Links, link); link.Address.IsZero() {
-			decoder.Fail()
+		if link := ReadLink(decoder); !link.Address.IsZero() { // No client writes another link, and it leads nowhere.
+			h.Links = append(h.Links, link)
 		}
 	}
 	h.ReusePaths = readReusePaths(decoder)

@@ -22,7 +22,7 @@ func generateSlice(t testing.TB, seed uint64) (*Slice, Header, []Record) {
 	}
 	header := Header{Nonce: codec.ID{1, byte(seed)}, ReusePaths: map[codec.ID]reuse.Path{{2}: {{3}, {4}}}, LinkedCommits: [][]byte{{5}, {6, 7}}, Links: []Link{
 		{Address: Address{Pack: codec.ID{5}, Offset: 6, Length: 700, HeaderLength: 8, CommitLength: 9}, Commit: codec.ID{1}, Ref: codec.ID{2}, Sequence: 3},
-		{Commit: codec.ID{7}},
+		{Address: Address{Length: 100}, Commit: codec.ID{7}},
 	}}
 	encoded, err := Encode(header, records)
 	if err != nil {
