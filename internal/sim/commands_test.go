@@ -182,7 +182,7 @@ func pushRefs(p *process, r *bkv.Repository, options bkv.PushOptions) error {
 		}
 		p.addCheck(func() {
 			for _, s := range p.world.servers {
-				s.layout.checkRefStatus(p, head, status)
+				s.auditor.checkRefStatus(p, head, status)
 			}
 		})
 	}

@@ -66,7 +66,7 @@ func runCorruptRecordSchedule(w *world) {
 
 func (h *raceHistory) listRecordLengths() (lengths []int) {
 	for _, s := range h.servers {
-		lengths = append(lengths, len(s.disk.getData(s.layout.getHeadPath(sharedRef))))
+		lengths = append(lengths, len(s.disk.getData(s.auditor.getHeadPath(sharedRef))))
 	}
 	return lengths
 }
@@ -84,7 +84,7 @@ func (h *raceHistory) runRace() {
 	h.runCommand(loser, "commit", switchTo(sharedBranch), h.commitKeys(1))
 	h.refused = append(h.refused, h.getLastCommit().commit)
 	p := h.startCommand(loser, "push", drawElement(h.world, []step{pushBranch}, []step{createTag, pushEverything})...)
-	held := h.holdRequest(p, func(r *request) bool { return r.server.layout.movesRef(r, sharedRef) })
+	held := h.holdRequest(p, func(r *request) bool { return r.server.auditor.movesRef(r, sharedRef) })
 	h.pauseProcess(p, h.retryTimeout/2)
 	h.winnerIndexes = append(h.winnerIndexes, len(h.saved))
 	h.savePush(winner)
@@ -102,7 +102,7 @@ func (h *raceHistory) corruptRecords() {
 	}
 	for _, s := range h.servers {
 		contents := s.disk.copyFiles()
-		record := contents.getData(s.layout.getHeadPath(sharedRef))
+		record := contents.getData(s.auditor.getHeadPath(sharedRef))
 		for _, push := range lost {
 			clear(record[push.starts[s.index]:push.ends[s.index]])
 		}

@@ -76,7 +76,7 @@ func skipMatches(count int, matches matcher) matcher {
 }
 
 // isCommitAppend matches the append of an entry that moves a ref.
-func isCommitAppend(r *request) bool { return r.server.layout.isCommitAppend(r) }
+func isCommitAppend(r *request) bool { return r.server.auditor.isCommitAppend(r) }
 
 // isServiceAppend matches an append to the record that says whether a server is in service.
 func isServiceAppend(r *request) bool {

@@ -61,7 +61,7 @@ func TestRepairReplacesADamagedSavedObject(t *testing.T) {
 		s := w.servers[0]
 		w.requireStatus(w.startPush(lab, 20), bkv.PushSaved)
 		s.replaceDisk(s.disk, 0)
-		clear(s.disk.getData(s.layout.locateUpload(sharedRef).path)[800:1300])
+		clear(s.disk.getData(s.auditor.locateUpload(sharedRef).path)[800:1300])
 		w.requireCorruption(w.startCommand(lab, "verify", verifyRemote))
 		w.runCommand(lab, "repair", repairRemote(false))
 		s.hasLostData = false
@@ -93,7 +93,7 @@ func TestSyncEndsIfTheRefusingHeadCannotBeFetched(t *testing.T) {
 		reconnect := w.refuseConnections(lab, w.servers[1])
 		w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
 		reconnect()
-		upload := s.layout.locateUpload(w.getLastCommit().name)
+		upload := s.auditor.locateUpload(w.getLastCommit().name)
 		s.replaceDisk(s.disk, 0)
 		upload.getBytes(s.disk)[10] ^= 1
 		p := w.waitForExit(w.startCommand(other, "commit, sync", w.commitKeys(1), syncBranch))

@@ -9,7 +9,7 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-// runBeforeEarlyCommit runs script on a pair with a checkpoint, on which the next push of author commits early.
+// runBeforeEarlyCommit runs script on a pair after maintenance, on which the next push of author commits early.
 func runBeforeEarlyCommit(t *testing.T, isSerial bool, script func(w *world, author *client)) {
 	t.Helper()
 	runDirected(t, 2, func(w *world, author *client) {

@@ -7,8 +7,8 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-// A format 1 slice is identified by its position and its header. After a pack has lost its end, the next push
-// can fill the same ranges with a slice whose header is equal too. Random sizes almost never cause that.
+// After a pack has lost its end, the next push can fill the same range with a slice of equal size.
+// Random sizes almost never cause that.
 
 const (
 	// siblingPrefix begins the names of branches that start at one parent, and have one commit each.
@@ -23,8 +23,7 @@ type pushShape struct {
 	hasParts            bool
 }
 
-// drawPushShape returns the shape of a push of one slice, or of one with a part for each value. Only the
-// first release gives equal parts equal headers.
+// drawPushShape returns the shape of a push of one slice, or of one with a part for each value.
 func (w *world) drawPushShape() *pushShape {
 	if w.drawBool(0.15) {
 		return &pushShape{keyCount: 4 + w.random.IntN(4), valueSize: w.sizes.Part, hasParts: true}

@@ -183,7 +183,7 @@ func (w *world) startPartition(c *client, s *server, duration time.Duration) {
 	c.partitions[s.index] = link
 }
 
-// damageDerivedFiles deletes, shortens or changes one checkpoint or index file, or all of them (I7).
+// damageDerivedFiles deletes, shortens or changes one derived file, or all of them.
 func (w *world) damageDerivedFiles(s *server) {
 	names := s.disk.listNonemptyFiles("buckets/")
 	if len(names) == 0 {

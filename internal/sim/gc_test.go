@@ -102,7 +102,7 @@ func (w *world) checkFreedObjects(p *process, freed []object.Hash) {
 		if len(freed) == 0 || s.lastProcessBeforeLoss >= p.number {
 			continue
 		}
-		stored := s.layout.(*storeAuditor).getDurable().getStoredObjects()
+		stored := s.auditor.getDurable().getStoredObjects()
 		for _, hash := range freed {
 			w.require(stored.Bit(w.history.getIndex(hash)) == 1, "gc: %s has freed %.8s, which %s lacks", p.name, hash, s.url)
 		}

@@ -45,7 +45,7 @@ func (w *world) checkHealing() {
 	}
 	w.checkRedundancy()
 	for _, s := range w.servers {
-		s.layout.checkHealed()
+		s.auditor.checkHealed()
 		s.hasLostData = false
 	}
 	if len(w.servers) == 2 && len(healers) > 0 && w.drawBool(0.2) {
@@ -53,7 +53,7 @@ func (w *world) checkHealing() {
 	}
 }
 
-func isLossUnnoticed(s *server) bool { return s.hasLostData && !s.layout.wasFlaggedAfterLoss() }
+func isLossUnnoticed(s *server) bool { return s.hasLostData && !s.auditor.wasFlaggedAfterLoss() }
 
 // checkRepairResult runs a full repair in c. If that succeeds, so must verify.
 func (w *world) checkRepairResult(c *client) {
@@ -133,7 +133,7 @@ func (w *world) runHealing(healers []*client) bool {
 }
 
 func (w *world) needsAdmission() bool {
-	return slices.ContainsFunc(w.servers, func(s *server) bool { return s.layout.needsAdmission() })
+	return slices.ContainsFunc(w.servers, func(s *server) bool { return s.auditor.needsAdmission() })
 }
 
 // findDefect returns why the servers are not verified copies of each other, or nil. Only a sync of its
@@ -143,7 +143,7 @@ func (w *world) findDefect(verifier *client) error {
 		return err
 	}
 	w.writeBackRecords()
-	first, last := w.servers[0].layout.getDurableHeads(), w.servers[len(w.servers)-1].layout.getDurableHeads()
+	first, last := w.servers[0].auditor.getDurableHeads(), w.servers[len(w.servers)-1].auditor.getDurableHeads()
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(first)), slices.Sorted(maps.Keys(last))) {
 		switch firstHead, lastHead := first[name], last[name]; {
 		case firstHead == lastHead:
@@ -223,7 +223,7 @@ func (w *world) checkFetchedHeadsAreKept() {
 
 // hasRecovered reports whether a branch of s below recovered/ contains head.
 func (s *server) hasRecovered(head savedHead) bool {
-	for name, recovered := range s.layout.getDurableHeads() {
+	for name, recovered := range s.auditor.getDurableHeads() {
 		isRecovered := strings.HasPrefix(name, backend.BranchPrefix+"recovered/")
 		if isRecovered && s.world.history.containsCommit(recovered, head.commit) {
 			return true

@@ -47,7 +47,7 @@ func runLastCopySchedule(w *world) {
 func (w *world) checkLostRecordEnds(operator *client, seen disk) {
 	w.countEvent("fault: lost end of the record")
 	s, analyst := w.servers[0], w.addClone(true)
-	saved, heads := w.newStoreView(s.disk.copyFiles(), false), s.layout.getDurableHeads()
+	saved, heads := w.newStoreView(s.disk.copyFiles(), false), s.auditor.getDurableHeads()
 	contents, isTruncated := s.disk.copyFiles(), w.drawBool(0.5)
 	for _, name := range contents.listPaths() {
 		record, minLength := contents[name], len(seen.getData(name))
@@ -135,7 +135,7 @@ func (v storeView) listReachedRecords() []storedRecord {
 // returns those.
 func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
 	w.countEvent("fault: objects lost on every server")
-	heads, records := w.servers[0].layout.getDurableHeads(), w.newStoreView(w.servers[0].disk, false).listReachedRecords()
+	heads, records := w.servers[0].auditor.getDurableHeads(), w.newStoreView(w.servers[0].disk, false).listReachedRecords()
 	isLost := map[object.Hash]bool{}
 	for range 1 + w.random.IntN(3) {
 		isLost[drawElement(w, records...).Hash] = true
@@ -175,12 +175,12 @@ func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
 		w.checkSavedBytes(s, saved[index])
 		stored := w.newStoreView(s.disk, true).getStoredObjects()
 		hasRecord := func(hash object.Hash) bool { return stored.Bit(w.history.getIndex(hash)) == 1 }
-		isReachable := w.walkCommits(s.layout.getDurableHeads(), hasRecord)
+		isReachable := w.walkCommits(s.auditor.getDurableHeads(), hasRecord)
 		for _, commit := range intact {
 			w.require(isReachable[commit], "accepted loss: no ref of server%d reaches the intact commit %.8s", index, commit)
 			w.require(w.hasWholeTree(commit, hasRecord), "accepted loss: server%d lacks an object of the intact commit %.8s", index, commit)
 		}
-		w.require(maps.Equal(s.layout.getDurableHeads(), w.servers[0].layout.getDurableHeads()), "accepted loss: the servers have different heads")
+		w.require(maps.Equal(s.auditor.getDurableHeads(), w.servers[0].auditor.getDurableHeads()), "accepted loss: the servers have different heads")
 		for name, head := range heads {
 			w.require(!slices.Contains(intact, head) || s.getDurableHead(name) == head, "accepted loss: %s on server%d has moved from its intact commit", name, index)
 		}

@@ -199,7 +199,7 @@ func TestMaintenanceThatOverlapsARepairReportsNoCorruption(t *testing.T) {
 
 // The step stores its feed cursors, which must not pass the notes of the push.
 func TestReplicationCopiesAPushThatLandsDuringAStep(t *testing.T) {
-	isRefRequest := func(r *request) bool { return r.server.index == 1 && r.server.layout.showsHeads(r.path) }
+	isRefRequest := func(r *request) bool { return r.server.index == 1 && r.server.auditor.showsHeads(r.path) }
 	forEachRequest(t, 2, isRefRequest, func(w *world, lab *client, hold func(*process) *request) {
 		w.killsBackgroundSteps = true
 		maintainer := w.addClone(false)
@@ -216,7 +216,7 @@ func TestReplicationCopiesAPushThatLandsDuringAStep(t *testing.T) {
 		})
 		w.requireSuccess(p)
 		w.runCommand(maintainer, "maintenance step", runUpkeepStep)
-		w.require(maps.Equal(w.servers[0].layout.getDurableHeads(), w.servers[1].layout.getDurableHeads()), "the servers have different heads")
+		w.require(maps.Equal(w.servers[0].auditor.getDurableHeads(), w.servers[1].auditor.getDurableHeads()), "the servers have different heads")
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 // requireMergeRestored zeroes the slice of the head of s, which a repair in the clone of leader must restore.
 func (w *world) requireMergeRestored(s *server, leader *client) {
 	w.runUntilIdle()
-	merged, upload := s.getDurableHead(sharedRef), s.layout.locateUpload(sharedRef)
+	merged, upload := s.getDurableHead(sharedRef), s.auditor.locateUpload(sharedRef)
 	s.replaceDisk(s.disk, 0)
 	clear(upload.getBytes(s.disk))
 	w.loseClientPower(leader)
@@ -52,7 +52,7 @@ func TestLazySyncDownloadsNothingForAServerThatFailedItsPull(t *testing.T) {
 		}
 		defer w.refuseConnections(lab, w.servers[1])()
 		w.runCommand(lab, "pull, commit", pullBranches(""), w.commitKeys(1))
-		isDownload := matchRequest(operationRead, w.servers[0].layout.locateUpload(sharedRef).path)
+		isDownload := matchRequest(operationRead, w.servers[0].auditor.locateUpload(sharedRef).path)
 		p := w.startCommand(lab, "sync", syncBranch)
 		w.intercept = func(r *request) bool {
 			// A push reads the trailer of the slice that it links to, which holds no object.

@@ -36,7 +36,7 @@ func TestCloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt(t *testing.T) {
 			s, expected := w.servers[0], w.servers[1].getDurableHead(sharedRef)
 			reconnect := w.refuseConnections(lab, w.servers[1])
 			w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
-			unsaved := s.layout.locateUpload(sharedRef)
+			unsaved := s.auditor.locateUpload(sharedRef)
 			// A lazy fetch downloads the newest slice while it is provisional, so the corrupt one must be older.
 			w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
 			w.runUntilIdle()

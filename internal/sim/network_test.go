@@ -122,7 +122,7 @@ func (w *world) acceptRequest(r *request) {
 	p.requestCount++
 	r.number = p.requestCount
 	w.require(r.offset >= 0 && r.length >= 0, "unexpected request: %s has offset %d and length %d", r, r.offset, r.length)
-	r.server.layout.recordRequest(r)
+	r.server.auditor.recordRequest(r)
 	w.tracef("%s offset=%d length=%d data=%d", r, r.offset, r.length, len(r.data))
 	fields := binary.AppendVarint(binary.AppendVarint(append(append(w.hashInput.AvailableBuffer(), r.operation...), r.path...), r.offset), r.length)
 	w.addToHash(fields)
@@ -232,7 +232,7 @@ func (w *world) sendReply(r *request, plan delivery, result reply) {
 		w.tracef("  %s: reply of %d bytes, %d entries, error %v", r, len(result.data), len(result.entries), result.err)
 		store, _, _ := strings.Cut(r.path, "/")
 		isAbsentInStore := errors.Is(result.err, fs.ErrNotExist) && strings.HasPrefix(store, storePrefix) && r.server.disk[store] != nil
-		if r.operation == operationRead && r.server.layout.showsHeads(r.path) && (result.err == nil || len(result.data) > 0 || isAbsentInStore) {
+		if r.operation == operationRead && r.server.auditor.showsHeads(r.path) && (result.err == nil || len(result.data) > 0 || isAbsentInStore) {
 			r.process.hasReadRecord[r.server.index] = true
 		}
 		if r.session != nil && r.ctx.Err() != nil && result.err == nil && !r.isPing {

@@ -140,7 +140,7 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 		overlapsFetch: slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
 	}
 	p.mustAdmit = slices.ContainsFunc(w.servers, func(s *server) bool {
-		return s.layout.needsAdmitOption() || (w.admitsEachRestore && s.hasLostData)
+		return s.auditor.needsAdmitOption() || (w.admitsEachRestore && s.hasLostData)
 	})
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())

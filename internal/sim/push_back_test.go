@@ -18,7 +18,7 @@ func (w *world) checkHeadsArePushedBack(p *process, read readResult) {
 		if isTag(head.name) || !strings.HasPrefix(head.name, read.prefix) {
 			continue
 		}
-		hasHead := func(s *server) bool { return s.holdsHead(head) || s.layout.hasAcceptedCommit(head.commit) }
+		hasHead := func(s *server) bool { return s.holdsHead(head) || s.auditor.hasAcceptedCommit(head.commit) }
 		isFailureWarning := func(warning string) bool {
 			return strings.Contains(warning, head.commit.String()[:12]) && strings.Contains(warning, "tries to push it back")
 		}

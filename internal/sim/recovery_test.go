@@ -111,7 +111,7 @@ func (w *world) corruptPartialPush(c *client) {
 	w.requireStatus(w.startPush(c, 3), bkv.PushPartial)
 	w.runUntilIdle()
 	reconnect()
-	upload := s.layout.locateUpload(w.getLastCommit().name)
+	upload := s.auditor.locateUpload(w.getLastCommit().name)
 	s.replaceDisk(s.disk, 0)
 	clear(upload.getBytes(s.disk))
 }

@@ -16,7 +16,7 @@ func (w *world) checkRedundancy() {
 			}
 			w.require(s.reachesCommit(head.commit), "I8: no ref of the healed server%d leads to %s at %.8s, which was saved",
 				s.index, head.name, head.commit)
-			isRestoredFromPeer := w.hasIntactServer() && s.hasLostData && s.layout.wasFlaggedAfterLoss()
+			isRestoredFromPeer := w.hasIntactServer() && s.hasLostData && s.auditor.wasFlaggedAfterLoss()
 			w.require(w.isSplit(head.name) && !isRestoredFromPeer,
 				"I9: server%d is in service, and its %s lacks %.8s, which was saved", s.index, head.name, head.commit)
 		}
@@ -25,7 +25,7 @@ func (w *world) checkRedundancy() {
 
 // reachesCommit reports whether any durable ref of s leads to commit.
 func (s *server) reachesCommit(commit object.Hash) bool {
-	for _, head := range s.layout.getDurableHeads() {
+	for _, head := range s.auditor.getDurableHeads() {
 		if s.world.history.containsCommit(head, commit) {
 			return true
 		}

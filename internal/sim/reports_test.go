@@ -150,7 +150,7 @@ func checkSavedStatus(p *process, r *bkv.Repository) error {
 		w, head := p.world, savedHead{backend.BranchPrefix + status.Branch, status.Commit}
 		w.countEvent(fmt.Sprintf("report: status (saved: %t)", status.IsSaved))
 		for _, s := range w.servers {
-			// A checkpoint hides the corruption of the entries before it.
+			// A status sends no request, and so cannot see a later corruption of the record.
 			w.require(!status.IsSaved || status.Commit.IsZero() || s.holdsHead(head) || s.hasHadCorruptRecord,
 				"report: the status of %s is saved, and server%d lacks %s at %.8s", p.name, s.index, head.name, head.commit)
 		}

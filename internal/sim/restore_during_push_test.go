@@ -177,6 +177,6 @@ func TestCheckOfASavedPushRequiresItsOwnUpload(t *testing.T) {
 		p := w.startCommand(copied, "push", pushBranch)
 		w.requireStatus(p, bkv.PushSaved)
 		clear(s.getSliceBytes(s.getHeadAddress(sharedRef)))
-		w.require(!s.layout.(*storeAuditor).hasOwnUploads(p, w.getLastCommit()), "hasOwnUploads accepts a disk without the upload of %s", p.name)
+		w.require(!s.auditor.hasOwnUploads(p, w.getLastCommit()), "hasOwnUploads accepts a disk without the upload of %s", p.name)
 	})
 }

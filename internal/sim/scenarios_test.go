@@ -187,7 +187,7 @@ func TestZeroedPackIsReportedWithFileAndObject(t *testing.T) {
 		s := w.servers[0]
 		w.requireStatus(w.startPush(lab, 20), bkv.PushSaved)
 		s.replaceDisk(s.disk, 0)
-		name := s.layout.locateUpload(sharedRef).path
+		name := s.auditor.locateUpload(sharedRef).path
 		data := s.disk.getData(name)
 		zeroed := data[820:1320] // behind the commit, which the lazy clone needs
 		w.require(!bytes.Equal(zeroed, make([]byte, 500)), "%s is zero already", name)

@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	seedsFlag         = flag.String("seeds", fmt.Sprintf("%d:%d", firstFormat3Seed, firstFormat3Seed+200), "the seeds of TestSchedules, as FIRST:END with END excluded")
+	seedsFlag         = flag.String("seeds", fmt.Sprintf("%d:%d", firstDefaultSeed, firstDefaultSeed+200), "the seeds of TestSchedules, as FIRST:END with END excluded")
 	workersFlag       = flag.Int("workers", max(2, runtime.GOMAXPROCS(0)/4), "the number of worker processes of TestSchedules")
 	seedFlag          = flag.Int64("seed", -1, "the seed whose trace TestTrace prints")
 	workerTimeoutFlag = flag.Duration("worker-timeout", 10*time.Minute, "the real time after which a batch of seeds counts as a crash")

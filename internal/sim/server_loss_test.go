@@ -141,12 +141,12 @@ func (w *world) restoreServer(s *server, contents disk) {
 	if s.hasEverLostData {
 		w.countEvent("fault: repeated loss")
 	}
-	for name, head := range s.layout.getDurableHeads() {
+	for name, head := range s.auditor.getDurableHeads() {
 		if isTag(name) && w.hasOnlyFullClones { // clones keep a saved tag even if every server reuses its name
 			s.rivalTags = append(s.rivalTags, savedHead{name, head})
 		}
 	}
-	contents = s.layout.prepareRestore(contents)
+	contents = s.auditor.prepareRestore(contents)
 	s.lostDisks = append(s.lostDisks, lostDisk{s.disk, w.processCount})
 	bootCount := s.bootCount
 	downtime := drawElement(w, 0, w.drawDuration(time.Millisecond, 4*time.Second))
@@ -179,13 +179,13 @@ func (d disk) listNonemptyFiles(prefixes ...string) []string {
 // corruptFiles returns the contents of s with a few changed ranges in the files that cannot be recomputed.
 func (w *world) corruptFiles(s *server) disk {
 	contents := s.disk.copyFiles()
-	names := contents.listNonemptyFiles(s.layout.listPrimaryPrefixes()...)
+	names := contents.listNonemptyFiles(s.auditor.listPrimaryPrefixes()...)
 	for range min(1+w.random.IntN(3), len(names)) {
 		name := drawElement(w, names...)
 		data := contents[name].data
 		offset := w.random.IntN(len(data))
 		w.tracef("FAULT bit rot at %d of %s", offset, name)
-		s.hasHadCorruptRecord = s.hasHadCorruptRecord || s.layout.showsHeads(name)
+		s.hasHadCorruptRecord = s.hasHadCorruptRecord || s.auditor.showsHeads(name)
 		data[offset] ^= 1 << w.random.IntN(8)
 		if w.drawBool(0.5) {
 			clear(data[offset:min(offset+500, len(data))])

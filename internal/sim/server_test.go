@@ -14,12 +14,12 @@ import (
 
 // server is a file server with its true bytes.
 type server struct {
-	world  *world
-	index  int
-	url    string
-	disk   disk
-	layout layout
-	// holdsHead reports whether the durable bytes have a head. It depends on the layout.
+	world   *world
+	index   int
+	url     string
+	disk    disk
+	auditor *storeAuditor
+	// holdsHead reports whether the durable bytes have a head. The textbook test replaces it.
 	holdsHead func(savedHead) bool
 
 	// isSerial makes the server behave like OpenSSH. Clients then also probe it.
@@ -63,7 +63,7 @@ func (w *world) addServer() *server {
 		world: w, index: len(w.servers), url: fmt.Sprintf("sim://server%d", len(w.servers)), disk: newDisk(),
 		latency: 10 * time.Millisecond, syncLatency: 5 * time.Millisecond, capacity: math.MaxInt,
 	}
-	s.layout = newStoreAuditor(s)
+	s.auditor = newStoreAuditor(s)
 	s.holdsHead = func(head savedHead) bool { return w.history.includesHead(s.getDurableHead(head.name), head) }
 	w.servers = append(w.servers, s)
 	return s
@@ -97,7 +97,7 @@ func (s *server) applyRequest(r *request) (result reply) {
 		if len(r.data) > s.getFreeBytes() {
 			return reply{err: transport.ErrNoSpace}
 		}
-		s.layout.checkReplace(r)
+		s.auditor.checkReplace(r)
 		next := &file{data: bytes.Clone(r.data), durableLength: len(r.data), hasUnsyncedEntry: r.isUnsynced, isReplacement: true, replaced: f}
 		if result.err = s.disk.setEntry(r.path, next, s.getTime()); result.err == nil && !r.isUnsynced {
 			s.disk.syncEntries(r.path)
@@ -122,18 +122,18 @@ func (s *server) applyRequest(r *request) (result reply) {
 		rest := f.data[min(r.offset, int64(len(f.data))):]
 		result.data = bytes.Clone(rest[:min(r.length, int64(len(rest)))])
 	case r.operation == operationTruncate:
-		s.layout.checkTruncate(r, r.length)
+		s.auditor.checkTruncate(r, r.length)
 		size := int(r.length)
 		f.data = append(f.data, make([]byte, max(size-len(f.data), 0))...)[:size]
 		f.durableLength, f.modTime = min(f.durableLength, size), s.getTime()
 	case f.isDirectory && len(s.disk.listDirectory(r.path)) > 0:
 		result.err = fs.ErrExist
 	default:
-		s.layout.checkTruncate(r, 0)
+		s.auditor.checkTruncate(r, 0)
 		result.err = s.disk.setEntry(r.path, nil, s.getTime())
 	}
 	if r.isWrite() && r.operation != operationMkdir && result.err == nil {
-		s.layout.checkOverwrite(r)
+		s.auditor.checkOverwrite(r)
 	}
 	return result
 }
@@ -167,7 +167,7 @@ func (s *server) appendPiece(r *request, byteCount int) (err error) {
 	}
 	r.file.data, r.file.modTime = append(r.file.data, r.data[r.writtenCount:][:byteCount]...), s.getTime()
 	r.writtenCount, r.endOffset = r.writtenCount+byteCount, len(r.file.data)
-	s.layout.checkAppend(r, byteCount)
+	s.auditor.checkAppend(r, byteCount)
 	return err
 }
 
@@ -189,7 +189,7 @@ func (s *server) syncAppend(r *request) error {
 }
 
 // getDurableHead returns the head that the ref name would have after a power loss.
-func (s *server) getDurableHead(name string) object.Hash { return s.layout.getDurableHead(name) }
+func (s *server) getDurableHead(name string) object.Hash { return s.auditor.getDurableHead(name) }
 
 // losePower restarts the server after downtime. random is the argument of disk.loseUnsynced.
 func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
@@ -203,7 +203,7 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 		s.world.countEvent("fault: unsynced bytes lost")
 	}
 	s.awaitsRemount = false
-	s.layout.restartAudit()
+	s.auditor.restartAudit()
 }
 
 // replaceDisk restarts the server, after downtime, with other contents.
@@ -211,6 +211,6 @@ func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
 	s.world.tracef("FAULT server%d is back in %s with another disk", s.index, downtime)
 	s.hasLostData, s.hasEverLostData, s.hasUntrackedLoss, s.awaitsRemount, s.lockChanges = true, true, true, false, nil
 	s.lastProcessBeforeLoss = s.world.processCount
-	s.layout.setDisk(replacement)
+	s.auditor.setDisk(replacement)
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
 }

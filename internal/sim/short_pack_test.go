@@ -33,7 +33,7 @@ func (w *world) startContendedPush(c *client, changeDisk func(), steps ...step) 
 func TestImmediateRestoreOfAPushsOwnPackIsNoticed(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		s := w.servers[0]
-		path := s.layout.locateUpload(sharedRef).path
+		path := s.auditor.locateUpload(sharedRef).path
 		backup := s.disk.copyFiles()
 		restoreDataFile := func() {
 			s.replaceDisk(s.disk, 0)

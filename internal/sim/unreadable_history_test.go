@@ -32,7 +32,7 @@ func TestReadsUseTheOtherServerIfAnUnsavedAncestorIsMissing(t *testing.T) {
 		other, lister := w.addClone(false), w.addClone(false)
 		reconnectLab, reconnectOther := w.refuseConnections(lab, w.servers[1]), w.refuseConnections(other, w.servers[1])
 		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
-		unsaved := s.layout.locateUpload(sharedRef)
+		unsaved := s.auditor.locateUpload(sharedRef)
 		w.waitForExit(w.startCommand(other, "pull", pullBranches(sharedBranch)))
 		w.requireStatus(w.startPush(other, 1), bkv.PushPartial)
 		w.runUntilIdle()

@@ -63,7 +63,7 @@ type world struct {
 	tagRate float64
 	// forbidsLosses keeps a schedule from changing a disk.
 	forbidsLosses bool
-	// admitsEachRestore makes each repair after a loss an admission, as the manual of format 3 asks of an operator who knows of it.
+	// admitsEachRestore makes each repair after a loss an admission, as the manual asks of an operator who knows of it.
 	admitsEachRestore bool
 	// announcementRate is the probability that a restore gives the store directory a new name.
 	announcementRate float64

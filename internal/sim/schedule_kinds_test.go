@@ -9,21 +9,21 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-// The first seeds of the schedules of format 3.
+// The first seeds of the schedules.
 const (
-	firstFormat3Seed              = 5_000_000_000_000
-	firstFormat3FailedSyncSeed    = 6_000_000_000_000
-	firstFormat3LossSeed          = 7_000_000_000_000
-	firstFormat3ReportSeed        = 8_000_000_000_000
-	firstFormat3RestoreReportSeed = 8_500_000_000_000
-	firstFormat3LastCopySeed      = 9_000_000_000_000
-	firstFormat3CorruptRecordSeed = 9_500_000_000_000
+	firstDefaultSeed       = 5_000_000_000_000
+	firstFailedSyncSeed    = 6_000_000_000_000
+	firstLossSeed          = 7_000_000_000_000
+	firstReportSeed        = 8_000_000_000_000
+	firstRestoreReportSeed = 8_500_000_000_000
+	firstLastCopySeed      = 9_000_000_000_000
+	firstCorruptRecordSeed = 9_500_000_000_000
 )
 
-// listFormat3Schedules returns the kinds of schedule of format 3, by ascending first seed.
-func listFormat3Schedules() []scheduleKind {
+// listScheduleKinds returns the kinds of schedule, by ascending first seed.
+func listScheduleKinds() []scheduleKind {
 	return []scheduleKind{
-		{0, format3Faults{}.wrapScript(runSchedule), []string{
+		{0, faultSelection{}.wrapScript(runSchedule), []string{
 			"entry: void", "entry: repeat", "protocol: move copied", "protocol: pack file rolled back", "protocol: side or range file written",
 			"protocol: index file written", "protocol: split heads fetched", "protocol: offer file appended", "protocol: unsaved upload collected",
 			"command: push (partial)", "command: push (unknown)", "command: read (partial)", "command: clone (lazy: true)",
@@ -32,60 +32,60 @@ func listFormat3Schedules() []scheduleKind {
 			"fault: zeroed reply", "fault: copied repository", "fault: serial connection dead", "fault: hung disk", "fault: derived files damaged",
 			"format: delta record committed", "reuse: copied value omitted", "merge: conflict", "recovery: maintenance after an idle day",
 		}, quickSeedCount},
-		{firstFormat3FailedSyncSeed, format3Faults{failsSyncs: true}.wrapScript(runSchedule),
+		{firstFailedSyncSeed, faultSelection{failsSyncs: true}.wrapScript(runSchedule),
 			[]string{"fault: failed fsync", "protocol: member flagged", "protocol: member returned to service"}, quickSeedCount},
-		{firstFormat3LossSeed, format3Faults{losesData: true}.wrapScript(runSchedule), []string{
+		{firstLossSeed, faultSelection{losesData: true}.wrapScript(runSchedule), []string{
 			"fault: announced restore", "fault: restore under open connections", "fault: no server intact", "fault: " + lossOldDisk,
 			"fault: " + lossEmptyDisk, "fault: " + lossBitRot, "fault: " + lossCopiedFiles, "fault: " + lossOldPacks, "fault: " + lossShortPack,
 			"recovery: healed by a new clone", "recovery: server destroyed after healing",
 		}, quickSeedCount},
-		{firstFormat3ReportSeed, format3Faults{losesData: true}.wrapScript(runReportSchedule), reportCoverage, quickSeedCount},
-		{firstFormat3RestoreReportSeed, format3Faults{losesData: true}.wrapScript(runRestoreReportSchedule), reportCoverage, quickSeedCount},
-		{firstFormat3LastCopySeed, format3Faults{losesData: true}.wrapScript(runLastCopySchedule),
+		{firstReportSeed, faultSelection{losesData: true}.wrapScript(runReportSchedule), reportCoverage, quickSeedCount},
+		{firstRestoreReportSeed, faultSelection{losesData: true}.wrapScript(runRestoreReportSchedule), reportCoverage, quickSeedCount},
+		{firstLastCopySeed, faultSelection{losesData: true}.wrapScript(runLastCopySchedule),
 			[]string{"fault: lost end of the record", "fault: objects lost on every server"}, quickSeedCount},
-		{firstFormat3CorruptRecordSeed, format3Faults{losesData: true}.wrapScript(runCorruptRecordSchedule), []string{"fault: corrupt record on every server"}, 1},
-		{firstGCSeed, func(w *world) { format3Faults{losesData: w.drawBool(0.6)}.wrapScript(runGCSchedule)(w) }, gcCoverage, quickSeedCount},
+		{firstCorruptRecordSeed, faultSelection{losesData: true}.wrapScript(runCorruptRecordSchedule), []string{"fault: corrupt record on every server"}, 1},
+		{firstGCSeed, func(w *world) { faultSelection{losesData: w.drawBool(0.6)}.wrapScript(runGCSchedule)(w) }, gcCoverage, quickSeedCount},
 	}
 }
 
 // quickSeedCount is the number of seeds from which a run must reach the required coverage of its kind.
 const quickSeedCount = 100
 
-func TestFormat3FailedSyncSchedules(t *testing.T) {
-	runSchedules(t, firstFormat3FailedSyncSeed, firstFormat3FailedSyncSeed+200)
+func TestFailedSyncSchedules(t *testing.T) {
+	runSchedules(t, firstFailedSyncSeed, firstFailedSyncSeed+200)
 }
 
-func TestFormat3LossSchedules(t *testing.T) {
-	runSchedules(t, firstFormat3LossSeed, firstFormat3LossSeed+400)
+func TestLossSchedules(t *testing.T) {
+	runSchedules(t, firstLossSeed, firstLossSeed+400)
 }
 
-func TestFormat3ReportSchedules(t *testing.T) {
-	runSchedules(t, firstFormat3ReportSeed, firstFormat3ReportSeed+200)
+func TestReportSchedules(t *testing.T) {
+	runSchedules(t, firstReportSeed, firstReportSeed+200)
 }
 
-func TestFormat3RestoreReportSchedules(t *testing.T) {
-	runSchedules(t, firstFormat3RestoreReportSeed, firstFormat3RestoreReportSeed+30)
+func TestRestoreReportSchedules(t *testing.T) {
+	runSchedules(t, firstRestoreReportSeed, firstRestoreReportSeed+30)
 }
 
-func TestFormat3LastCopySchedules(t *testing.T) {
-	runSchedules(t, firstFormat3LastCopySeed, firstFormat3LastCopySeed+200)
+func TestLastCopySchedules(t *testing.T) {
+	runSchedules(t, firstLastCopySeed, firstLastCopySeed+200)
 }
 
-func TestFormat3CorruptRecordSchedules(t *testing.T) {
-	runSchedules(t, firstFormat3CorruptRecordSeed, firstFormat3CorruptRecordSeed+100)
+func TestCorruptRecordSchedules(t *testing.T) {
+	runSchedules(t, firstCorruptRecordSeed, firstCorruptRecordSeed+100)
 }
 
-func TestReplayOfFormat3(t *testing.T) {
-	checkReplay(t, firstFormat3LossSeed, firstFormat3LossSeed+20)
+func TestReplayOfLosses(t *testing.T) {
+	checkReplay(t, firstLossSeed, firstLossSeed+20)
 }
 
-var omittedFaultsFlag = flag.String("omit", "", "zeroed-reply omits that fault from the schedules of format 3, to find the cause of a failure")
+var omittedFaultsFlag = flag.String("omit", "", "zeroed-reply omits that fault from the schedules, to find the cause of a failure")
 
-// format3Faults selects the faults that a schedule has beside those of single requests, processes and links.
-type format3Faults struct{ failsSyncs, losesData bool }
+// faultSelection selects the faults that a schedule has beside those of single requests, processes and links.
+type faultSelection struct{ failsSyncs, losesData bool }
 
-// wrapScript returns script on a remote of format 3.
-func (f format3Faults) wrapScript(script func(*world)) func(*world) {
+// wrapScript returns script with the selected faults.
+func (f faultSelection) wrapScript(script func(*world)) func(*world) {
 	return func(w *world) {
 		w.forbidsLosses, w.adjustWorkload = !f.losesData, f.adjustWorkload
 		w.announcementRate = drawElement(w, 0, 0.5, 1)
@@ -93,7 +93,7 @@ func (f format3Faults) wrapScript(script func(*world)) func(*world) {
 	}
 }
 
-func (f format3Faults) adjustWorkload(load *workload) {
+func (f faultSelection) adjustWorkload(load *workload) {
 	w := load.world
 	w.rates.unsyncedReplace = w.rates.unsynced
 	if strings.Contains(*omittedFaultsFlag, "zeroed-reply") {

@@ -17,6 +17,7 @@ import (
 
 // This file answers the format-neutral checks from the bytes of a store, and checks what a push has reported.
 
+// getDurableHead returns the head that the ref name would have after a power loss, and getDurableHeads those of all refs.
 func (a *storeAuditor) getDurableHead(name string) object.Hash { return a.getDurable().getHead(name) }
 
 func (a *storeAuditor) getDurableHeads() map[string]object.Hash {
@@ -29,18 +30,21 @@ func (a *storeAuditor) getDurableHeads() map[string]object.Hash {
 	return heads
 }
 
+// locateUpload returns where the pack records of the last slice of the ref name begin.
 func (a *storeAuditor) locateUpload(name string) uploadLocation {
 	entries := a.getDurable().listEntries(name)
 	address := entries[len(entries)-1].update.GetLastMove().Slice
 	return uploadLocation{a.store + "/" + getPackStem(address.Pack) + ".data", address.Offset + address.GetRecordsOffset()}
 }
 
+// hasAcceptedCommit reports whether a visible entry has given any ref a head that contains commit.
 func (a *storeAuditor) hasAcceptedCommit(commit object.Hash) bool {
 	return slices.ContainsFunc(a.getVisible().listAllEntries(), func(entry acceptedEntry) bool {
 		return a.world.history.containsCommit(entry.update.GetLastMove().Head, commit)
 	})
 }
 
+// hasCompletedPush reports whether the push of head by p is complete on the server, or was so before a loss that overlapped p.
 func (a *storeAuditor) hasCompletedPush(p *process, head savedHead) bool {
 	h, overlapsLoss := a.world.history, p.number <= a.lastProcessBeforeLoss
 	if p.status != bkv.PushPartial && !isTag(head.name) {
@@ -108,6 +112,7 @@ func (a *storeAuditor) checkNote(p *process, head savedHead) {
 		"promise 1: %s has saved %s at %.8s without a durable note", p.name, head.name, head.commit)
 }
 
+// checkRefStatus checks the status that the push of p has reported for one ref.
 func (a *storeAuditor) checkRefStatus(p *process, head savedHead, status bkv.PushStatus) {
 	w, overall := a.world, p.status
 	p.status = status
@@ -127,8 +132,11 @@ func (a *storeAuditor) checkRefStatus(p *process, head savedHead, status bkv.Pus
 	}
 }
 
+// wasFlaggedAfterLoss reports whether the server has been taken out of service since it last lost data.
 func (a *storeAuditor) wasFlaggedAfterLoss() bool { return a.isFlagged }
 
+// needsAdmission reports whether only an operator's repair can return the server to service, and needsAdmitOption whether
+// that needs RepairOptions.Admit.
 func (a *storeAuditor) needsAdmission() bool { return a.needsAdmitOption() }
 
 // needsAdmitOption reports whether the newest snapshot that counts does not name the store directory.
@@ -144,6 +152,7 @@ func (*storeAuditor) isCommitAppend(r *request) bool {
 	return r.operation == operationAppend && isRecordPath(r.path) && len(r.data) > 2*windowSize
 }
 
+// getHeadPath returns the path of the record of the ref name, and movesRef matches the append of an entry that moves that ref.
 func (a *storeAuditor) getHeadPath(name string) string { return a.store + "/" + getRecordPath(name) }
 
 func (a *storeAuditor) movesRef(r *request, name string) bool {
@@ -179,7 +188,7 @@ func (a *storeAuditor) checkRecoveredRemote(reader *client) {
 		w.checkCollection(reader)
 	}
 	for _, s := range w.servers {
-		a := s.layout.(*storeAuditor)
+		a := s.auditor
 		a.restartAudit()
 		for _, lock := range a.getVisible().listFiles("locks/") {
 			id, _ := codec.ParseID(path.Base(lock))

@@ -9,10 +9,10 @@ import (
 	"testing"
 )
 
-func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
+func TestChecksCatchEachMutation(t *testing.T) {
 	const push, packs = "internal/transfer/push/", "internal/packstore/"
 	runMutations(t, map[uint64][]mutation{
-		firstFormat3Seed: {
+		firstDefaultSeed: {
 			{"window: accept an entry behind its window", "^promise [123]: ",
 				"internal/commitlog/record.go", "entry.End = entry.Start +", "entry.Base.Offset = max(entry.Base.Offset, entry.Start); " +
 					"entry.End = entry.Start + 2*length + AnchorSize; contents.Accepted = append(contents.Accepted, entry); continue"},
@@ -67,13 +67,13 @@ func TestChecksCatchEachMutationOfFormat3(t *testing.T) {
 			{"date: ignore the latest time of a move", "^date: ",
 				"internal/transfer/reflog/date.go", "func precedes", "return true"},
 		},
-		firstFormat3FailedSyncSeed: {
+		firstFailedSyncSeed: {
 			{"slice: sync only the last handle", "^I[35]: ",
 				packs + "write.go", "if s.Client.CanPipeline() {", "requests[0].SyncsEachHandle = false"},
 			{"repair: heal a server before its remount", "^I4: .* no remount",
 				"internal/heal/step.go", "func canReturn", "return isStale(m) && m.GetPeer() != nil && m.GetPeer().GetError() == nil"},
 		},
-		firstFormat3LossSeed: {
+		firstLossSeed: {
 			{"fetch: do not push a lost head back", "^I6: .* has not pushed it back",
 				"internal/tracking/recovery.go", "return fetched.IsCompared &&", "return false"},
 			{"membership: use a stale member", "^(I9|promise 1): ",

@@ -80,7 +80,7 @@ func TestCloneFindsAnObjectThatOnlyAnEarlierMoveReaches(t *testing.T) {
 		w.runCommand(lab, "commit, push", w.commitKeys(1), pushBranch)
 		w.runCommand(lab, "commit, push", switchTo("child"), w.commitKeys(1), pushBranch)
 		w.runUntilIdle()
-		contents, record := combineDisks(s.disk, backup), s.layout.getHeadPath("heads/base")
+		contents, record := combineDisks(s.disk, backup), s.auditor.getHeadPath("heads/base")
 		contents[record] = backup[record]
 		w.restoreServer(s, contents)
 		w.stopFaults()
@@ -114,13 +114,13 @@ func TestStepFlagsTheServerThatHasLostTheHistoryOfItsDivergedHead(t *testing.T) 
 		reconnect()
 		reconnect = w.refuseConnections(lab, w.servers[0])
 		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
-		upload := s.layout.locateUpload(sharedRef)
+		upload := s.auditor.locateUpload(sharedRef)
 		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
 		reconnect()
 		s.replaceDisk(s.disk, 0)
 		clear(upload.getBytes(s.disk))
 		w.waitForExit(w.startCommand(operator, "maintenance step", runUpkeepStep))
-		w.require(s.layout.wasFlaggedAfterLoss(), "the step has not flagged server1")
+		w.require(s.auditor.wasFlaggedAfterLoss(), "the step has not flagged server1")
 	})
 }
 
@@ -129,7 +129,7 @@ func TestPushDetectsASliceThatLosesTheEndOfItsTrailer(t *testing.T) {
 		s, p := w.servers[1], w.startPush(lab, 1)
 		held := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) })
 		contents := s.disk.copyFiles()
-		data := contents[s.layout.locateUpload(sharedRef).path]
+		data := contents[s.auditor.locateUpload(sharedRef).path]
 		data.data, data.durableLength = data.data[:len(data.data)-1], len(data.data)-1
 		s.replaceDisk(contents, 0)
 		w.deliverRequest(held, delivery{})
@@ -147,7 +147,7 @@ func TestSyncIsNotSavedIfAPartOfItsOfferIsLost(t *testing.T) {
 		held := w.holdRequest(p, matchRequest(operationAppend, "offers/"))
 		s.replaceDisk(w.omitParts(s.disk, p), 0)
 		w.deliverRequest(held, delivery{})
-		w.require(w.waitForExit(p).status != bkv.PushSaved || s.layout.wasFlaggedAfterLoss(), "%s is saved without a part of its upload", p.name)
+		w.require(w.waitForExit(p).status != bkv.PushSaved || s.auditor.wasFlaggedAfterLoss(), "%s is saved without a part of its upload", p.name)
 	})
 }
 
@@ -156,7 +156,7 @@ func TestReturnToServiceCopiesASliceWhoseMarkerIsReadAsZeros(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		source, target := w.servers[0], w.servers[1]
-		stem := trimStore(strings.TrimSuffix(source.layout.locateUpload(sharedRef).path, "data"))
+		stem := trimStore(strings.TrimSuffix(source.auditor.locateUpload(sharedRef).path, "data"))
 		source.disk = source.disk.omitFiles(stem + "index")
 		operator := w.addClone(false)
 		w.pushOwnBranch(operator)
@@ -203,13 +203,13 @@ func TestRepairFindsAZeroedEntryThatALaterOneFollows(t *testing.T) {
 		runDirected(t, serverCount, func(w *world, lab *client) {
 			w.killsBackgroundSteps = true
 			w.runUntilIdle()
-			length := len(w.servers[0].disk.getData(w.servers[0].layout.getHeadPath(sharedRef)))
+			length := len(w.servers[0].disk.getData(w.servers[0].auditor.getHeadPath(sharedRef)))
 			operator := w.addClone(false)
 			w.requireStatus(w.startPush(operator, 1), bkv.PushSaved)
 			w.runUntilIdle()
 			for _, s := range w.servers {
 				s.replaceDisk(s.disk, 0)
-				clear(s.disk.getData(s.layout.getHeadPath(sharedRef))[:length-windowSize/8])
+				clear(s.disk.getData(s.auditor.getHeadPath(sharedRef))[:length-windowSize/8])
 				s.hasHadBitRot = true
 			}
 			w.admitsEachRestore = false
@@ -241,7 +241,7 @@ func TestFetchPushesBackAPartialPushThatItHasReadBeforeItsNote(t *testing.T) {
 		w.runUntilIdle()
 		backup, p := s.disk.copyFiles(), w.startCommand(reader, "fetch", fetchEverything)
 		held := w.holdRequest(p, func(r *request) bool {
-			return r.operation == operationRead && r.length > anchorSize && r.path == s.layout.getHeadPath(sharedRef)
+			return r.operation == operationRead && r.length > anchorSize && r.path == s.auditor.getHeadPath(sharedRef)
 		})
 		w.pauseProcess(p, 2*time.Second)
 		reconnect := w.refuseConnections(lab, w.servers[1])
@@ -290,7 +290,7 @@ func TestSyncIsNotSavedIfAnEarlierUploadThatItsOfferLinksToIsLost(t *testing.T) 
 		held := w.holdRequest(p, matchRequest(operationAppend, "offers/"))
 		s.replaceDisk(w.omitParts(s.disk, earlier), 0)
 		w.deliverRequest(held, delivery{})
-		w.require(w.waitForExit(p).status != bkv.PushSaved || s.layout.wasFlaggedAfterLoss(), "%s is saved without a part that its offer reaches", p.name)
+		w.require(w.waitForExit(p).status != bkv.PushSaved || s.auditor.wasFlaggedAfterLoss(), "%s is saved without a part that its offer reaches", p.name)
 	})
 }
 
