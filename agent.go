@@ -39,7 +39,7 @@ func (r *Repository) RunAgent(ctx context.Context, options AgentOptions) error {
 	return r.connections.RunAgent(ctx, config)
 }
 
-func (r *Repository) listServerURLs() (urls []string, _ error) {
+func (r *remoteAccess) listServerURLs() (urls []string, _ error) {
 	remotes, err := r.ListRemotes()
 	for _, target := range remotes {
 		urls = append(urls, target.URLs...)

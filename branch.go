@@ -30,7 +30,7 @@ const (
 	remoteNamespace = repo.RemoteNamespace
 )
 
-func (r *Repository) listRefs(namespace string) ([]Ref, error) {
+func (r *localRepository) listRefs(namespace string) ([]Ref, error) {
 	return publishRefs(r.core.ListRefs(namespace))
 }
 
@@ -93,7 +93,7 @@ func (r *Repository) CreateTag(ctx context.Context, name, revision string) (Ref,
 }
 
 // createRef creates the ref fullName at commit. The caller holds the write lock.
-func (r *Repository) createRef(ctx context.Context, fullName string, commit Hash, options ...store.UpdateOption) error {
+func (r *localRepository) createRef(ctx context.Context, fullName string, commit Hash, options ...store.UpdateOption) error {
 	if err := r.objects.DownloadUnsaved(ctx, commit); err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (r *Repository) createRef(ctx context.Context, fullName string, commit Hash
 }
 
 // prepareRef checks that name is valid and unused in namespace, and resolves revision.
-func (r *Repository) prepareRef(ctx context.Context, namespace, name, revision string) (Ref, error) {
+func (r *localRepository) prepareRef(ctx context.Context, namespace, name, revision string) (Ref, error) {
 	if err := r.checkNameUnused(namespace, name); err != nil {
 		return Ref{}, err
 	}
@@ -109,7 +109,7 @@ func (r *Repository) prepareRef(ctx context.Context, namespace, name, revision s
 	return Ref{Name: name, Commit: commit}, err
 }
 
-func (r *Repository) checkNameUnused(namespace, name string) error {
+func (r *localRepository) checkNameUnused(namespace, name string) error {
 	if err := refname.Validate(name); err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (r *Repository) Switch(ctx context.Context, name string) (Ref, error) {
 }
 
 // findRemoteBranch returns the commit of the remote branches called name, or zero if there are none.
-func (r *Repository) findRemoteBranch(name string) (commit Hash, err error) {
+func (r *localRepository) findRemoteBranch(name string) (commit Hash, err error) {
 	refs, err := r.listRefs(remoteNamespace)
 	for _, ref := range refs {
 		if _, branch, _ := strings.Cut(ref.Name, "/"); branch != name {
@@ -221,7 +221,7 @@ func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) 
 
 // isInAnyHead reports whether one of heads contains commit. A lazy clone downloads its deferred history, in bulk, only if
 // the commits that it has do not show that.
-func (r *Repository) isInAnyHead(ctx context.Context, commit Hash, heads []Hash) (bool, error) {
+func (r *localRepository) isInAnyHead(ctx context.Context, commit Hash, heads []Hash) (bool, error) {
 	var undecided []Hash
 	for _, head := range heads {
 		isAncestor, err := r.graph.IsAncestor(lazy.WithoutDownloads(ctx), commit, head)

@@ -63,7 +63,7 @@ func (r *Repository) DiffStaged(ctx context.Context, prefix string) iter.Seq2[Ch
 	return r.diffTrees(ctx, head.Tree, head.StagedTree, prefix)
 }
 
-func (r *Repository) diffTrees(ctx context.Context, oldRoot, newRoot Hash, prefix string) iter.Seq2[Change, error] {
+func (r *localRepository) diffTrees(ctx context.Context, oldRoot, newRoot Hash, prefix string) iter.Seq2[Change, error] {
 	return pipeline.Convert(segment.Diff(ctx, segment.NewReader(r.objects, oldRoot), segment.NewReader(r.objects, newRoot), prefix), describeChange)
 }
 

@@ -15,7 +15,7 @@ import (
 // nothing referred, at a repair. The store deletes no record, so this list keeps Verify from reporting them.
 const discardedObjectsName = "discarded-objects"
 
-func (r *Repository) readDiscardedObjects() (map[Hash]bool, error) {
+func (r *localRepository) readDiscardedObjects() (map[Hash]bool, error) {
 	data, err := r.store.ReadFile(discardedObjectsName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrCorrupt) { // the next repair writes it again
 		return nil, err

@@ -49,7 +49,7 @@ func (r *Repository) CollectGarbage(ctx context.Context, options GCOptions) (GCR
 // MeasureSize returns the total size of the repository's files, which GCOptions.MaxSize limits.
 func (r *Repository) MeasureSize() int64 { return r.store.MeasureSize() }
 
-func (r *Repository) storeLazyFlag(ctx context.Context) error {
+func (r *remoteAccess) storeLazyFlag(ctx context.Context) error {
 	return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
 		config.IsLazy = true
 		return nil, nil
@@ -83,7 +83,7 @@ func (r *Repository) readGCRoots(ctx context.Context) (roots gc.Roots, err error
 }
 
 // lockEveryRemote also excludes the transfers of a remote that is added meanwhile.
-func (r *Repository) lockEveryRemote(ctx context.Context) (unlock func(), _ error) {
+func (r *remoteAccess) lockEveryRemote(ctx context.Context) (unlock func(), _ error) {
 	var unlocks []func()
 	unlock = func() {
 		for _, release := range slices.Backward(unlocks) {
@@ -108,7 +108,7 @@ func (r *Repository) lockEveryRemote(ctx context.Context) (unlock func(), _ erro
 	return unlock, nil
 }
 
-func (r *Repository) listUnreadable(ctx context.Context, batches [][]Hash) (unreadable []Hash, _ error) {
+func (r *remoteAccess) listUnreadable(ctx context.Context, batches [][]Hash) (unreadable []Hash, _ error) {
 	remotes, err := r.ListRemotes()
 	for index := 0; err == nil && index < len(remotes); index++ {
 		err = r.runSession(ctx, remotes[index].Name, agent.Background, func(ctx context.Context, remote backend.Session) error {

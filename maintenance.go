@@ -74,7 +74,7 @@ func (r *Repository) RunMaintenance(ctx context.Context, remoteName string, onFa
 	return r.runMaintenanceLoop(ctx, remoteName, onFailure)
 }
 
-func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner {
+func (r *remoteAccess) newMaintenanceRunner(remoteName string) *maintenance.Runner {
 	return &maintenance.Runner{
 		Store:        r.store,
 		TransferLock: tracking.GetLockName(remoteName),
@@ -98,7 +98,7 @@ func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner
 
 // scheduleMaintenance follows each transfer, and arranges for a step if one is due. A failure is only a
 // warning, as it loses nothing.
-func (r *Repository) scheduleMaintenance(ctx context.Context, remoteName string, need backend.MaintenanceNeed) {
+func (r *remoteAccess) scheduleMaintenance(ctx context.Context, remoteName string, need backend.MaintenanceNeed) {
 	runner, options := r.newMaintenanceRunner(remoteName), r.options.Remote
 	if message := runner.TakeFailure(); message != "" {
 		options.warn("background maintenance has failed, and will be repeated: " + message)
@@ -122,7 +122,7 @@ func (r *Repository) scheduleMaintenance(ctx context.Context, remoteName string,
 	}
 }
 
-func (r *Repository) runMaintenanceSteps(ctx context.Context, remoteName string) error {
+func (r *remoteAccess) runMaintenanceSteps(ctx context.Context, remoteName string) error {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return err
@@ -135,7 +135,7 @@ func (r *Repository) runMaintenanceSteps(ctx context.Context, remoteName string)
 	return err
 }
 
-func (r *Repository) runMaintenanceLoop(ctx context.Context, remoteName string, onFailure func(error)) error {
+func (r *remoteAccess) runMaintenanceLoop(ctx context.Context, remoteName string, onFailure func(error)) error {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return err
@@ -151,7 +151,7 @@ func (r *Repository) runMaintenanceLoop(ctx context.Context, remoteName string, 
 	return nil
 }
 
-func (r *Repository) runFullMaintenance(ctx context.Context, remoteName string) (counters TransferCounters, err error) {
+func (r *remoteAccess) runFullMaintenance(ctx context.Context, remoteName string) (counters TransferCounters, err error) {
 	remotes, err := r.ListRemotes()
 	if remoteName != "" {
 		remotes = make([]Remote, 1)

@@ -142,7 +142,7 @@ func (c *contentComparison) compareChanges(ctx context.Context, changes iter.Seq
 	}
 }
 
-func (r *Repository) readStoredRules(ctx context.Context, root Hash) (*Rules, error) {
+func (r *localRepository) readStoredRules(ctx context.Context, root Hash) (*Rules, error) {
 	ref, _, err := tree.Get(ctx, r.objects, root, []byte(RulesKey))
 	if err != nil {
 		return nil, err

@@ -118,7 +118,7 @@ func validateResolution(resolution Resolution) error {
 	return nil
 }
 
-func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptions) (mergecommand.Options, error) {
+func (r *localRepository) convertMergeOptions(ctx context.Context, options MergeOptions) (mergecommand.Options, error) {
 	converted := merge.Options{
 		Rules:             options.Rules.getSet(),
 		Resolutions:       map[string]merge.Resolution{},
@@ -167,7 +167,7 @@ func addPartialResolution(earlier merge.Resolution, resolution Resolution) (merg
 }
 
 // storeResolvedValue stores the value that resolution supplies, if any.
-func (r *Repository) storeResolvedValue(ctx context.Context, resolution Resolution) (value.Ref, error) {
+func (r *localRepository) storeResolvedValue(ctx context.Context, resolution Resolution) (value.Ref, error) {
 	if resolution.Value != nil {
 		return value.WriteBytes(r.objects, resolution.Value)
 	}

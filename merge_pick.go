@@ -56,7 +56,7 @@ func (r *Repository) RevertSelection(ctx context.Context, selection CommitSelect
 	})
 }
 
-func (r *Repository) runPick(ctx context.Context, options PickOptions, pick func(mergecommand.PickOptions) (mergecommand.Result, error)) (MergeResult, error) {
+func (r *localRepository) runPick(ctx context.Context, options PickOptions, pick func(mergecommand.PickOptions) (mergecommand.Result, error)) (MergeResult, error) {
 	if len(options.Exclude) > 0 || options.FastForwardOnly {
 		return MergeResult{}, failure.Errorf(ErrInvalid, "Exclude and FastForwardOnly apply only to a merge")
 	}

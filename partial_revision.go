@@ -27,7 +27,7 @@ func deferPartialRevision(ctx context.Context) (_ context.Context, getPartialErr
 }
 
 // reportPartialRevision handles the ErrPartial of a revision, and returns it if the method must fail.
-func (r *Repository) reportPartialRevision(ctx context.Context, err error) error {
+func (r *localRepository) reportPartialRevision(ctx context.Context, err error) error {
 	if report := r.options.Remote.OnPartialRevision; report != nil {
 		report(err)
 	} else if partialErr, isDeferred := ctx.Value(partialRevisionKey{}).(*atomic.Pointer[error]); isDeferred {

@@ -64,7 +64,7 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 }
 
 // lockIfUnused takes the write lock, unless another command holds it or has stored a ref or a staged change. It then returns nil.
-func (r *Repository) lockIfUnused() (unlock func()) {
+func (r *localRepository) lockIfUnused() (unlock func()) {
 	unlock, err := r.store.TryLock(repo.WriteLock)
 	if err != nil {
 		return nil
@@ -77,14 +77,14 @@ func (r *Repository) lockIfUnused() (unlock func()) {
 }
 
 // isEmpty reports whether r has neither a ref nor a staged change.
-func (r *Repository) isEmpty() (bool, error) {
+func (r *localRepository) isEmpty() (bool, error) {
 	refs, refsErr := r.store.ListRefs("")
 	head, headErr := r.core.ReadHeadRef()
 	return len(refs) == 0 && head.StagedTree.IsZero(), errors.Join(refsErr, headErr)
 }
 
 // checkCloneIsFinished fails while the branch may be empty only because Clone has not set it.
-func (r *Repository) checkCloneIsFinished() error {
+func (r *remoteAccess) checkCloneIsFinished() error {
 	config, err := r.readConfig()
 	if err == nil && config.IsCloning {
 		return failure.Errorf(ErrInvalid, "the clone in %s is unfinished; wait for `bkv clone`, or run it again", r.directory)
@@ -166,7 +166,7 @@ func getCloneBranch(origin Remote) string {
 }
 
 // renameUnbornBranch makes name the current branch, unless the current branch has a commit.
-func (r *Repository) renameUnbornBranch(ctx context.Context, name string) error {
+func (r *localRepository) renameUnbornBranch(ctx context.Context, name string) error {
 	head, unlock, err := r.core.LockHead(ctx)
 	if err != nil {
 		return err

@@ -53,7 +53,7 @@ func (c *remoteConfig) findIndex(name string) int {
 	return slices.IndexFunc(c.Remotes, func(remote Remote) bool { return remote.Name == name })
 }
 
-func (r *Repository) readConfig() (config remoteConfig, err error) {
+func (r *remoteAccess) readConfig() (config remoteConfig, err error) {
 	encoded, err := r.store.GetMetadata(configMetadata)
 	if err == nil && encoded != nil {
 		err = json.Unmarshal(encoded, &config)
@@ -62,7 +62,7 @@ func (r *Repository) readConfig() (config remoteConfig, err error) {
 }
 
 // updateConfig applies change, and the ref updates that it returns, in one durable step.
-func (r *Repository) updateConfig(ctx context.Context, change func(*remoteConfig) ([]store.RefUpdate, error)) error {
+func (r *remoteAccess) updateConfig(ctx context.Context, change func(*remoteConfig) ([]store.RefUpdate, error)) error {
 	unlock, err := r.core.AcquireLock(ctx, configLock)
 	if err != nil {
 		return err
@@ -84,13 +84,13 @@ func (r *Repository) updateConfig(ctx context.Context, change func(*remoteConfig
 }
 
 // ListRemotes returns the remotes in the order in which they were added.
-func (r *Repository) ListRemotes() ([]Remote, error) {
+func (r *remoteAccess) ListRemotes() ([]Remote, error) {
 	config, err := r.readConfig()
 	return config.Remotes, err
 }
 
 // newLazyStore returns the reader and writer that all of the repository's objects go through.
-func (r *Repository) newLazyStore() *lazy.Store {
+func (r *remoteAccess) newLazyStore() *lazy.Store {
 	return lazy.NewStore(r.store, lazy.Config{
 		IsLazy: func() bool {
 			config, _ := r.readConfig() // the caller's next read of the store reports the error
@@ -112,7 +112,7 @@ func (r *Repository) newLazyStore() *lazy.Store {
 }
 
 // GetRemote returns the named remote. The empty name stands for DefaultRemote, or for the only remote.
-func (r *Repository) GetRemote(name string) (Remote, error) {
+func (r *remoteAccess) GetRemote(name string) (Remote, error) {
 	config, err := r.readConfig()
 	if err != nil {
 		return Remote{}, err
@@ -216,7 +216,7 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 }
 
 // changeURLs prepares the change of a remote's URLs from previous to next, and returns the ref updates that go with it.
-func (r *Repository) changeURLs(ctx context.Context, name string, previous, next []string) ([]store.RefUpdate, error) {
+func (r *remoteAccess) changeURLs(ctx context.Context, name string, previous, next []string) ([]store.RefUpdate, error) {
 	config := r.getBackendConfig(Remote{Name: name, URLs: previous})
 	change, err := upgrade.ChangeURLs(ctx, config, next)
 	isRemoved := func(url string) bool { return !slices.Contains(next, url) }
@@ -226,13 +226,13 @@ func (r *Repository) changeURLs(ctx context.Context, name string, previous, next
 	return tracking.ListURLChangeUpdates(r.store, name, change)
 }
 
-func (r *Repository) readSeenState(target Remote) (backend.SeenState, error) {
+func (r *remoteAccess) readSeenState(target Remote) (backend.SeenState, error) {
 	config := r.getBackendConfig(target)
 	return upgrade.ReadSeenState(config)
 }
 
 // changeRemote is updateConfig for an existing remote, once its transfers have ended.
-func (r *Repository) changeRemote(ctx context.Context, name string, change func(*remoteConfig, int) ([]store.RefUpdate, error)) error {
+func (r *remoteAccess) changeRemote(ctx context.Context, name string, change func(*remoteConfig, int) ([]store.RefUpdate, error)) error {
 	unlock, err := r.lockRemote(ctx, name)
 	if err != nil {
 		return err

@@ -137,7 +137,7 @@ func runOnURLs(ctx context.Context, urls []string, options RemoteOptions, run se
 }
 
 // getBackendConfig returns the part of the configuration of a session that a read of its stored state needs.
-func (r *Repository) getBackendConfig(target Remote) backend.Config {
+func (r *remoteAccess) getBackendConfig(target Remote) backend.Config {
 	return backend.Config{
 		Name: target.Name, URLs: target.URLs, Files: r.store, AllowPartial: r.options.Remote.AllowPartial,
 		Local: backend.Local{Store: r.store, Graph: r.graph, Reader: r.objects, IsLazy: r.objects.IsLazy()},
@@ -146,7 +146,7 @@ func (r *Repository) getBackendConfig(target Remote) backend.Config {
 
 // getSessionConfig returns the configuration of a session with the named remote that waits for no other. The class
 // agent.Background keeps bulk work off the connections of a push.
-func (r *Repository) getSessionConfig(remoteName string, class agent.Class) (backend.Config, error) {
+func (r *remoteAccess) getSessionConfig(remoteName string, class agent.Class) (backend.Config, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return backend.Config{}, err
@@ -157,7 +157,7 @@ func (r *Repository) getSessionConfig(remoteName string, class agent.Class) (bac
 }
 
 // openSession returns a session that waits for no other.
-func (r *Repository) openSession(remoteName string, class agent.Class) (backend.Session, error) {
+func (r *remoteAccess) openSession(remoteName string, class agent.Class) (backend.Session, error) {
 	config, err := r.getSessionConfig(remoteName, class)
 	if err != nil {
 		return nil, err
@@ -166,7 +166,7 @@ func (r *Repository) openSession(remoteName string, class agent.Class) (backend.
 }
 
 // runSession calls run with a session that waits for no other, and stores only the evidence of a data loss.
-func (r *Repository) runSession(ctx context.Context, remoteName string, class agent.Class, run sessionFunc) error {
+func (r *remoteAccess) runSession(ctx context.Context, remoteName string, class agent.Class, run sessionFunc) error {
 	config, err := r.getSessionConfig(remoteName, class)
 	if err == nil {
 		_, err = runInSession(ctx, config, run)
@@ -176,7 +176,7 @@ func (r *Repository) runSession(ctx context.Context, remoteName string, class ag
 
 // listExpectedHeads is tracking.ListHeads and ListIncompleteHeads for the named remote, or the default one if remoteName is
 // empty.
-func (r *Repository) listExpectedHeads(remoteName string) ([]backend.Head, error) {
+func (r *remoteAccess) listExpectedHeads(remoteName string) ([]backend.Head, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return nil, err
@@ -197,12 +197,12 @@ type transfer struct {
 	tracker    *tracking.Session
 }
 
-func (r *Repository) newTracker(session backend.Session, remoteName string) *tracking.Session {
+func (r *remoteAccess) newTracker(session backend.Session, remoteName string) *tracking.Session {
 	return &tracking.Session{Remote: session, RemoteName: remoteName, Store: r.objects, Warn: r.options.Remote.warn}
 }
 
 // lockRemote waits until the other transfers with the named remote have ended.
-func (r *Repository) lockRemote(ctx context.Context, remoteName string) (unlock func(), _ error) {
+func (r *remoteAccess) lockRemote(ctx context.Context, remoteName string) (unlock func(), _ error) {
 	return tracking.Lock{
 		Store: r.store, Directory: r.directory, RemoteName: remoteName, RetryTimeout: r.options.Remote.RetryTimeout,
 	}.Acquire(ctx)

@@ -56,7 +56,10 @@ type Options struct {
 func (o Options) getFileSystem() vfs.FS { return cmp.Or[vfs.FS](o.fileSystem, vfs.OS) }
 
 // Repository is an open local repository. It is safe for concurrent use.
-type Repository struct {
+type Repository struct{ remoteAccess }
+
+// localRepository has the objects, refs and staged changes of a Repository. It does not know the remotes.
+type localRepository struct {
 	directory string
 	store     *store.Store
 	graph     *graph.Graph
@@ -67,6 +70,11 @@ type Repository struct {
 	revisions *rev.Resolver
 	worktree  *worktree.Worktree
 	merger    *mergecommand.Merger
+}
+
+// remoteAccess has the remotes of a Repository: their configuration, sessions and maintenance.
+type remoteAccess struct {
+	localRepository
 	scheduler *maintenance.Scheduler
 	// connections outlive the operations that opened them.
 	connections *agent.Pool
@@ -103,7 +111,8 @@ func Open(directory string, options Options) (*Repository, error) {
 	if options.GetTime == nil {
 		options.GetTime = time.Now
 	}
-	r := &Repository{directory: directory, store: localStore, options: options, scheduler: maintenance.NewScheduler()}
+	r := &Repository{}
+	r.directory, r.store, r.options, r.scheduler = directory, localStore, options, maintenance.NewScheduler()
 	lock := tracking.Lock{Store: localStore, Directory: directory, RetryTimeout: options.Remote.RetryTimeout}
 	localStore.SetWaitOptions(lock.GetWaitOptions("a write"))
 	r.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))

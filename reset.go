@@ -50,7 +50,7 @@ func (r *Repository) ResetTo(ctx context.Context, revision string, options Reset
 }
 
 // resolveResetTarget returns the commit of revision, or zero for the parent of the first commit of head.
-func (r *Repository) resolveResetTarget(ctx context.Context, head Hash, revision string) (Hash, error) {
+func (r *localRepository) resolveResetTarget(ctx context.Context, head Hash, revision string) (Hash, error) {
 	target, err := r.revisions.ReadSourceCommit(ctx, revision)
 	if errors.Is(err, ErrRevisionNotFound) && !head.IsZero() {
 		current, loadErr := r.core.LoadCommit(ctx, head)
@@ -62,7 +62,7 @@ func (r *Repository) resolveResetTarget(ctx context.Context, head Hash, revision
 }
 
 // checkDroppedCommits returns the number of commits that head has and target lacks. Either may be zero.
-func (r *Repository) checkDroppedCommits(ctx context.Context, head, target Hash, options ResetOptions) (droppedCount int, err error) {
+func (r *remoteAccess) checkDroppedCommits(ctx context.Context, head, target Hash, options ResetOptions) (droppedCount int, err error) {
 	var bases, dropped []Hash
 	if !head.IsZero() && !target.IsZero() {
 		bases, err = r.revisions.FindMergeBases(ctx, head, target)

@@ -57,7 +57,7 @@ func (s *Snapshot) describeKeys(ctx context.Context, keys []string) ([]Entry, er
 }
 
 // describeContent returns the Entry of key, which has the value stored in the tree root, and may be segmented.
-func (r *Repository) describeContent(ctx context.Context, root Hash, key string, stored value.Ref) (Entry, error) {
+func (r *localRepository) describeContent(ctx context.Context, root Hash, key string, stored value.Ref) (Entry, error) {
 	if stored.Size != segment.ManifestSize {
 		return Entry{Key: key, Size: stored.Size, Hash: stored.Hash}, nil
 	}

@@ -16,7 +16,7 @@ import (
 const publishedHeadsFile = "published-heads"
 
 // storePublishedHeads keeps the published commits known after the refs and the state of a remote are deleted.
-func (r *Repository) storePublishedHeads() error {
+func (r *remoteAccess) storePublishedHeads() error {
 	_, published, err := r.listOwnAndPublishedHeads()
 	if err != nil {
 		return err
@@ -31,7 +31,7 @@ func (r *Repository) storePublishedHeads() error {
 
 // areUnpublished reports whether the commits that heads add to bases are in local branches, and no remote can have had them.
 // No lost commit of a remote then descends from them.
-func (r *Repository) areUnpublished(ctx context.Context, heads, bases []Hash) (bool, error) {
+func (r *remoteAccess) areUnpublished(ctx context.Context, heads, bases []Hash) (bool, error) {
 	own, published, err := r.listOwnAndPublishedHeads()
 	if err != nil {
 		return false, err
@@ -53,7 +53,7 @@ func (r *Repository) areUnpublished(ctx context.Context, heads, bases []Hash) (b
 
 // listOwnAndPublishedHeads returns the heads of the local branches, and the stored commits that this clone has seen on a
 // remote, or for which it has sent an entry.
-func (r *Repository) listOwnAndPublishedHeads() (own, published []Hash, err error) {
+func (r *remoteAccess) listOwnAndPublishedHeads() (own, published []Hash, err error) {
 	encoded, err := r.store.ReadFile(publishedHeadsFile)
 	if err == nil {
 		err = json.Unmarshal(encoded, &published)

@@ -18,7 +18,7 @@ var unknownCommitTime = time.Unix(0, 0).UTC()
 
 // listUnsavedCommits returns the ancestors of head, inclusive, that none of state.SeenHeads contains. isComplete is false if a
 // lazy clone may lack some of them.
-func (r *Repository) listUnsavedCommits(
+func (r *localRepository) listUnsavedCommits(
 	ctx context.Context, head Hash, state backend.SavedState,
 ) (unsaved []Hash, isComplete bool, err error) {
 	saved := state.SeenHeads
@@ -35,7 +35,7 @@ func (r *Repository) listUnsavedCommits(
 
 // listLocalUnsavedCommits is listUnsavedCommits for a deferred history. It visits the local commits in descending order
 // of generation. isComplete is false if an unsaved one has an absent parent that is not known to be saved.
-func (r *Repository) listLocalUnsavedCommits(
+func (r *localRepository) listLocalUnsavedCommits(
 	ctx context.Context, head Hash, saved []Hash, deferredAncestors map[Hash]Hash,
 ) (unsaved []Hash, isComplete bool, err error) {
 	var queue []repo.Commit
@@ -80,7 +80,7 @@ func (r *Repository) listLocalUnsavedCommits(
 
 // countDeferredUnsaved returns a lower bound on the number of ancestors of head, inclusive, that none of saved contains. head has
 // an ancestor of every lower generation, so the bound is exact for a linear history.
-func (r *Repository) countDeferredUnsaved(ctx context.Context, head Hash, saved []Hash) (int, error) {
+func (r *localRepository) countDeferredUnsaved(ctx context.Context, head Hash, saved []Hash) (int, error) {
 	commit, err := r.core.LoadCommit(ctx, head)
 	count := commit.Generation
 	for _, hash := range saved {
@@ -96,7 +96,7 @@ func (r *Repository) countDeferredUnsaved(ctx context.Context, head Hash, saved 
 }
 
 // findOldestTime returns the earliest time at which one of commits can have been made, or zero if there is none.
-func (r *Repository) findOldestTime(ctx context.Context, commits []Hash) (oldest time.Time, err error) {
+func (r *localRepository) findOldestTime(ctx context.Context, commits []Hash) (oldest time.Time, err error) {
 	isListed := make(map[Hash]bool, len(commits))
 	for _, hash := range commits {
 		isListed[hash] = true
@@ -120,7 +120,7 @@ func (r *Repository) findOldestTime(ctx context.Context, commits []Hash) (oldest
 }
 
 // loadCommitOrGap is loadCommit. For a commit whose loss has been accepted, it returns no time, and its known ancestors as parents.
-func (r *Repository) loadCommitOrGap(ctx context.Context, hash Hash) (repo.Commit, error) {
+func (r *localRepository) loadCommitOrGap(ctx context.Context, hash Hash) (repo.Commit, error) {
 	if gap, isGap := r.graph.GetLosses().FindGap(hash); isGap {
 		return repo.Commit{Hash: hash, Parents: gap.Ancestors}, nil
 	}
@@ -128,7 +128,7 @@ func (r *Repository) loadCommitOrGap(ctx context.Context, hash Hash) (repo.Commi
 }
 
 // findNewestTime returns the latest time among parents. For a merge, which has no time, it uses that merge's parents.
-func (r *Repository) findNewestTime(ctx context.Context, parents []Hash) (time.Time, error) {
+func (r *localRepository) findNewestTime(ctx context.Context, parents []Hash) (time.Time, error) {
 	newest, isVisited := unknownCommitTime, map[Hash]bool{}
 	for queue := slices.Clone(parents); len(queue) > 0; queue = queue[1:] {
 		if isVisited[queue[0]] {

@@ -131,7 +131,7 @@ func (m *Member) CheckCachedEntries(ctx context.Context) error {
 const maxWitnessReadSize = 1 << 20
 
 // ReadWitnessedPositions returns the position on subject, in its current epoch, of the newest recent witness of each ref on m.
-func (m *Member) ReadWitnessedPositions(ctx context.Context, subject *Member) (map[commitlog.RefID]commitlog.Position, error) {
+func (m *serverFiles) ReadWitnessedPositions(ctx context.Context, subject *Member) (map[commitlog.RefID]commitlog.Position, error) {
 	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
 	var extent commitlog.Extent
 	if err == nil {

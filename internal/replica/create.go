@@ -89,7 +89,7 @@ func (s *Session) WriteFirstSnapshot(ctx context.Context, snapshot commitlog.Sna
 func (m *Member) SetNewDirectory(name string) { m.setDirectory(name, logView{}) }
 
 // listRoot returns the store directories of a server, and fails if it has any file that is no part of a remote.
-func (m *Member) listRoot(ctx context.Context) (directories []string, hasFormat bool, _ error) {
+func (m *serverFiles) listRoot(ctx context.Context) (directories []string, hasFormat bool, _ error) {
 	entries, err := m.Client.List(ctx, ".")
 	if err := ignoreError(err, fs.ErrNotExist); err != nil {
 		return nil, false, err

@@ -19,7 +19,7 @@ import (
 // MaxParallelCount bounds the records, or directories, that one call reads from a server at a time.
 const MaxParallelCount = 128
 
-func (m *Member) newNoteAppend(feed int, note commitlog.Note, mayCreate bool) transport.Request {
+func (m *serverFiles) newNoteAppend(feed int, note commitlog.Note, mayCreate bool) transport.Request {
 	note.Nonce = m.GenerateID()
 	return transport.Request{
 		Operation: transport.OperationAppend, Path: m.GetFeedPath(feed), Data: note.Encode(),
@@ -109,7 +109,7 @@ func (m *Member) readFeeds(ctx context.Context, cursors Cursors, maxNoteCount in
 	return changes, nil
 }
 
-func (m *Member) findEndOfFeed(ctx context.Context, index int) (cursor commitlog.Cursor, _ error) {
+func (m *serverFiles) findEndOfFeed(ctx context.Context, index int) (cursor commitlog.Cursor, _ error) {
 	feedPath := m.GetFeedPath(index)
 	replies, err := m.RunBatch(ctx, 0, newOptionalStat(feedPath))
 	for span := int64(2 * commitlog.NoteSize); err == nil; span *= 16 {
@@ -123,7 +123,7 @@ func (m *Member) findEndOfFeed(ctx context.Context, index int) (cursor commitlog
 }
 
 // findLastNote searches a feed backwards for a note of ref whose entry was acknowledged. The result is zero if there is none.
-func (m *Member) findLastNote(ctx context.Context, ref commitlog.RefID) (last commitlog.Note, _ error) {
+func (m *serverFiles) findLastNote(ctx context.Context, ref commitlog.RefID) (last commitlog.Note, _ error) {
 	feedPath := m.GetFeedPath(ref.GetFeed())
 	replies, err := m.RunBatch(ctx, 0, newOptionalStat(feedPath))
 	if err != nil {
@@ -142,7 +142,7 @@ func (m *Member) findLastNote(ctx context.Context, ref commitlog.RefID) (last co
 }
 
 // ListRecords returns the size and modification time of the record of each branch, or of each tag. A record may have no accepted entry.
-func (m *Member) ListRecords(ctx context.Context, isTag bool) (map[commitlog.RefID]transport.FileInfo, error) {
+func (m *serverFiles) ListRecords(ctx context.Context, isTag bool) (map[commitlog.RefID]transport.FileInfo, error) {
 	root := m.GetPath(getRefDirectory(isTag))
 	directories, err := m.Client.List(ctx, root)
 	if errors.Is(err, fs.ErrNotExist) {

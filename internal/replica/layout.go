@@ -55,18 +55,18 @@ func getRefDirectory(isTag bool) string {
 }
 
 // GetRecordPath returns the path of a ref's record.
-func (m *Member) GetRecordPath(ref commitlog.RefID) string {
+func (m *serverFiles) GetRecordPath(ref commitlog.RefID) string {
 	name := ref.Digest.String()
 	return m.GetPath(path.Join(getRefDirectory(ref.IsTag), name[:2], name))
 }
 
 // GetFeedPath returns the path of the change feed at index.
-func (m *Member) GetFeedPath(index int) string {
+func (m *serverFiles) GetFeedPath(index int) string {
 	return m.GetPath(fmt.Sprintf("%s/%x-%d", FeedDirectory, index, m.session.GetSnapshot().FeedGeneration))
 }
 
 // GetWitnessPath returns the path of the witness file.
-func (m *Member) GetWitnessPath() string {
+func (m *serverFiles) GetWitnessPath() string {
 	return m.GetPath(fmt.Sprintf("%s/witness-%d", FeedDirectory, m.session.GetSnapshot().FeedGeneration))
 }
 
@@ -85,14 +85,14 @@ func EncodeFormat(repository codec.ID) []byte {
 }
 
 // readFormat returns the format file, which is empty if it is absent or unreadable.
-func (m *Member) readFormat(ctx context.Context) ([]byte, error) {
+func (m *serverFiles) readFormat(ctx context.Context) ([]byte, error) {
 	data, err := m.Client.ReadReplaceable(ctx, FormatPath, 0, 4<<10)
 	return data, ignoreError(err, fs.ErrNotExist)
 }
 
 // HasIntactFormat reports whether the server has the format file of the snapshot's repository, or the one that a late request of its
 // upgrade has written. A reply can be corrupt too, so two must agree.
-func (m *Member) HasIntactFormat(ctx context.Context) (bool, error) {
+func (m *serverFiles) HasIntactFormat(ctx context.Context) (bool, error) {
 	var previous []byte
 	for readCount := 0; ; readCount++ {
 		data, err := m.readFormat(ctx)
@@ -108,7 +108,7 @@ func (m *Member) HasIntactFormat(ctx context.Context) (bool, error) {
 const maxFormatReadCount = 8
 
 // RestoreFormat writes the format file of the snapshot's repository, unless the server has exactly that.
-func (m *Member) RestoreFormat(ctx context.Context) error {
+func (m *serverFiles) RestoreFormat(ctx context.Context) error {
 	expected := EncodeFormat(m.session.GetSnapshot().Repository)
 	if data, err := m.readFormat(ctx); err != nil || slices.Equal(data, expected) {
 		return err
@@ -139,10 +139,12 @@ func (m *Member) RestoreLayout(ctx context.Context) error {
 }
 
 // RestoreReserve writes the reserve file if a full disk has used it up, or if its writer was interrupted.
-func (m *Member) RestoreReserve(ctx context.Context) error { return m.RestoreReserveForRecords(ctx, 0) }
+func (m *serverFiles) RestoreReserve(ctx context.Context) error {
+	return m.RestoreReserveForRecords(ctx, 0)
+}
 
 // RestoreReserveForRecords is RestoreReserve with further room for what `remote gc` appends to each of recordCount records.
-func (m *Member) RestoreReserveForRecords(ctx context.Context, recordCount int) error {
+func (m *serverFiles) RestoreReserveForRecords(ctx context.Context, recordCount int) error {
 	reservePath, size := m.GetPath(ReservePath), m.session.Config.Environment.Sizes.Reserve
 	if size == 0 {
 		size = defaultReserveSize
@@ -165,7 +167,7 @@ func (m *Member) RestoreReserveForRecords(ctx context.Context, recordCount int) 
 }
 
 // UseReserve runs write, and again after deleting the reserve file if the disk is full.
-func (m *Member) UseReserve(ctx context.Context, write func() error) error {
+func (m *serverFiles) UseReserve(ctx context.Context, write func() error) error {
 	if err := write(); !errors.Is(err, transport.ErrNoSpace) {
 		return err
 	}
@@ -177,7 +179,7 @@ func (m *Member) UseReserve(ctx context.Context, write func() error) error {
 
 // ProbeStorage checks that the server's storage is safe for appends, unless this clone has done so. It must precede the first
 // write. The methods of this package call it themselves.
-func (m *Member) ProbeStorage(ctx context.Context) error {
+func (m *serverFiles) ProbeStorage(ctx context.Context) error {
 	select {
 	case m.probeTurn <- struct{}{}:
 		defer func() { <-m.probeTurn }()

@@ -64,7 +64,7 @@ func (s *Session) discover(ctx context.Context) error {
 }
 
 // findDirectory returns the store directory with the newest snapshot that names it, or else the only one.
-func (m *Member) findDirectory(ctx context.Context) (directory string, state logView, _ error) {
+func (m *serverFiles) findDirectory(ctx context.Context) (directory string, state logView, _ error) {
 	entries, err := m.Client.List(ctx, ".")
 	if err := ignoreError(err, fs.ErrNotExist); err != nil {
 		return "", state, err
@@ -116,7 +116,7 @@ func listStoreDirectories(entries []transport.FileInfo) (names []string) {
 }
 
 // checkFormat fails if a server without a snapshot has the format file of another version, or of another repository.
-func (m *Member) checkFormat(ctx context.Context) error {
+func (m *serverFiles) checkFormat(ctx context.Context) error {
 	data, err := m.readFormat(ctx)
 	var format formatFile
 	known := m.session.GetSnapshot().Repository

@@ -135,7 +135,7 @@ func (m *Member) runStep(ctx context.Context, step Step) error {
 
 // CheckDirectory returns ErrChanged if the store directory has gone, as after a restore. It must follow a reply that an
 // optional file is absent, before that absence is relied on.
-func (m *Member) CheckDirectory(ctx context.Context) error {
+func (m *serverFiles) CheckDirectory(ctx context.Context) error {
 	_, err := m.Client.Stat(ctx, m.GetPath("."))
 	if errors.Is(err, fs.ErrNotExist) {
 		defer m.lock()()
@@ -147,7 +147,7 @@ func (m *Member) CheckDirectory(ctx context.Context) error {
 
 // CheckFeatures returns an error only if the server now requires a feature that this program lacks, which explains undecodable bytes.
 // It changes nothing that an operation sees.
-func (m *Member) CheckFeatures(ctx context.Context) error {
+func (m *serverFiles) CheckFeatures(ctx context.Context) error {
 	if _, _, err := m.findDirectory(ctx); errors.Is(err, transport.ErrRejected) {
 		return err
 	}

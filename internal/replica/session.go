@@ -70,8 +70,8 @@ type Session struct {
 	pastTime atomic.Int64
 }
 
-// Member is the server at one URL. It may be out of service, or no member of the snapshot.
-type Member struct {
+// serverFiles names, reads and writes the files of the server at one URL, whether or not that is in service.
+type serverFiles struct {
 	URL    string
 	Client *reliable.Client
 	// Random is separate for each member, so that a simulation does not depend on the order of their goroutines.
@@ -79,9 +79,14 @@ type Member struct {
 
 	session *Session
 	// probeTurn is held during the probe. Unlike a mutex, it lets a cancelled step stop waiting.
-	probeTurn    chan struct{}
-	witnessCount atomic.Int64
+	probeTurn chan struct{}
 	serverState
+}
+
+// Member is the server at one URL. It may be out of service, or no member of the snapshot.
+type Member struct {
+	serverFiles
+	witnessCount atomic.Int64
 	// failure excludes the server from the rest of the operation, and staleness says why the snapshots exclude it.
 	failure, staleness error
 	// finding is a loss that this clone has found in the member's epoch.
@@ -136,9 +141,8 @@ func (s *Session) Fork() *Session {
 	fork.Config.IsExclusive = false
 	for _, m := range s.Members {
 		fork.Members = append(fork.Members, &Member{
-			probeTurn: make(chan struct{}, 1),
-			URL:       m.URL, Client: m.Client, Random: m.Random, session: fork,
-			serverState: m.clone(), failure: m.failure, staleness: m.staleness, finding: m.finding,
+			serverFiles: serverFiles{URL: m.URL, Client: m.Client, Random: m.Random, session: fork, probeTurn: make(chan struct{}, 1), serverState: m.clone()},
+			failure:     m.failure, staleness: m.staleness, finding: m.finding,
 		})
 	}
 	return fork
@@ -200,25 +204,25 @@ func (m *Member) getMembership() commitlog.Membership {
 }
 
 // GetDirectory returns the name of the store directory. It is empty until an operation of this clone has found one.
-func (m *Member) GetDirectory() string {
+func (m *serverFiles) GetDirectory() string {
 	defer m.lock()()
 	return m.directory
 }
 
 // GetPath returns the path of a file in the store directory.
-func (m *Member) GetPath(name string) string { return path.Join(m.GetDirectory(), name) }
+func (m *serverFiles) GetPath(name string) string { return path.Join(m.GetDirectory(), name) }
 
 // GetPacks returns the packs in the store directory.
-func (m *Member) GetPacks() packstore.Store {
+func (m *serverFiles) GetPacks() packstore.Store {
 	return packstore.Store{Client: m.Client, Directory: m.GetDirectory()}
 }
 
 // Warnf reports a problem of m that does not make the operation fail.
-func (m *Member) Warnf(format string, args ...any) {
+func (m *serverFiles) Warnf(format string, args ...any) {
 	m.session.Config.Environment.OnWarning(m.URL + ": " + fmt.Sprintf(format, args...))
 }
 
-func (m *Member) lock() (unlock func()) {
+func (m *serverFiles) lock() (unlock func()) {
 	m.session.mutex.Lock()
 	return m.session.mutex.Unlock
 }

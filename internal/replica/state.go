@@ -190,7 +190,7 @@ func loadSession(config backend.Config) (*Session, error) {
 	}
 	s.storedFindings = readLossFile(config).Findings
 	for _, url := range config.URLs {
-		m := &Member{URL: url, session: s, probeTurn: make(chan struct{}, 1), serverState: newServerState(url)}
+		m := &Member{serverFiles: serverFiles{URL: url, session: s, probeTurn: make(chan struct{}, 1), serverState: newServerState(url)}}
 		if index := slices.IndexFunc(s.storedServers, func(server serverState) bool { return server.url == url }); index >= 0 {
 			m.serverState = s.storedServers[index].clone()
 		}

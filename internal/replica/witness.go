@@ -337,7 +337,7 @@ func (s *Session) SendWitness(records ...Record) {
 }
 
 // AppendUnsynced sends one append in the background, which may outlive the operation. It gets no fsync and no retry.
-func (m *Member) AppendUnsynced(path string, data []byte) {
+func (m *serverFiles) AppendUnsynced(path string, data []byte) {
 	m.session.writes.Go(func() {
 		ctx, cancel := context.WithTimeout(m.session.writes.ctx, optionalWriteTimeout)
 		defer cancel()
@@ -351,7 +351,7 @@ func (s *Session) finishWrites() {
 }
 
 // newActivityCheck returns a function that reports whether, since its previous call, a push has been saved on both m and its peer.
-func (m *Member) newActivityCheck() func(context.Context) (bool, error) {
+func (m *serverFiles) newActivityCheck() func(context.Context) (bool, error) {
 	checkedSize := int64(math.MaxInt64)
 	return func(ctx context.Context) (bool, error) {
 		info, err := m.Client.Stat(ctx, m.GetWitnessPath())

@@ -188,10 +188,10 @@ func (s *Store) RemoveObjects(ctx context.Context, inventory Inventory, isRemove
 }
 
 // MeasureSize returns the total size of the files of the store.
-func (s *Store) MeasureSize() int64 { return s.measurePath(s.directory) }
+func (s *storeFiles) MeasureSize() int64 { return s.measurePath(s.directory) }
 
 // measurePath counts a file that cannot be examined, such as one that has just been deleted, as empty.
-func (s *Store) measurePath(path string) (size int64) {
+func (s *storeFiles) measurePath(path string) (size int64) {
 	info, _ := s.fsys.Stat(path)
 	if !info.IsDirectory {
 		return info.Size
@@ -204,6 +204,6 @@ func (s *Store) measurePath(path string) (size int64) {
 }
 
 // MeasureOverhead returns the size of the files other than the packs and the index runs.
-func (s *Store) MeasureOverhead() int64 {
+func (s *storeFiles) MeasureOverhead() int64 {
 	return s.MeasureSize() - s.measurePath(s.getPath(packDirectory)) - s.measurePath(s.getPath(indexDirectory)) + s.measurePath(s.getManifestCopyPath())
 }

@@ -175,7 +175,7 @@ func (s *Store) rewriteManifest(current *manifest, t *transaction) error {
 
 // getRetainedPackLengths returns the pack lengths for the snapshot that follows current. Unless current
 // is mirrored, it may lack edits, so the lengths include every byte that those could refer to.
-func (s *Store) getRetainedPackLengths(current *manifest) ([]int64, error) {
+func (s *storeFiles) getRetainedPackLengths(current *manifest) ([]int64, error) {
 	if current.isMirrored {
 		return current.packLengths, nil
 	}

@@ -62,13 +62,13 @@ func findNewestVersion(file []byte) (newest fileVersion, found, isLatest bool) {
 	return newest, false, false
 }
 
-func (s *Store) getFilePath(name string) string {
+func (s *storeFiles) getFilePath(name string) string {
 	return filepath.Join(s.directory, fileDirectory, escapeName(name)+".data")
 }
 
 // ReadFile returns the contents of the named side file. The error matches fs.ErrNotExist if the
 // file is missing, and failure.ErrCorrupt if it is torn, corrupt or unreadable.
-func (s *Store) ReadFile(name string) ([]byte, error) {
+func (s *storeFiles) ReadFile(name string) ([]byte, error) {
 	path := s.getFilePath(name)
 	var previous []byte
 	for isRetry := false; ; isRetry = true {
@@ -113,7 +113,7 @@ func (s *Store) writeOwnFile(name string, data []byte) error {
 	return s.writeLockedFile(name, data, false)
 }
 
-func (s *Store) writeLockedFile(name string, data []byte, durable bool) error {
+func (s *storeFiles) writeLockedFile(name string, data []byte, durable bool) error {
 	path := s.getFilePath(name)
 	if !durable {
 		if err := s.overwriteFile(path, data); !errors.Is(err, fs.ErrNotExist) && !vfs.IsMediaError(err) {
@@ -145,7 +145,7 @@ const maxUnusedFileSize = 64 << 10
 
 // overwriteFile adds a version in place. It returns fs.ErrNotExist if the file must be replaced
 // instead, because it has no valid version or is mostly unused.
-func (s *Store) overwriteFile(path string, data []byte) error {
+func (s *storeFiles) overwriteFile(path string, data []byte) error {
 	file, err := s.fsys.OpenFile(path, os.O_RDWR)
 	if err != nil {
 		return err

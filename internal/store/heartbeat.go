@@ -61,7 +61,7 @@ func (s *Store) waitUnlessPaused(ctx context.Context, name string, options WaitO
 }
 
 // waitForMissingHeartbeat returns an error once the heartbeat of the lock name has stopped changing, or ctx is done.
-func (s *Store) waitForMissingHeartbeat(ctx context.Context, name string, options WaitOptions) error {
+func (s *storeFiles) waitForMissingHeartbeat(ctx context.Context, name string, options WaitOptions) error {
 	timeout := max(options.Timeout, minHeartbeatTimeout)
 	var lastHeartbeat []byte
 	var silentTime time.Duration

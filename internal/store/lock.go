@@ -85,7 +85,7 @@ func (s *Store) tryLockInternal(name string) (unlock func(), err error) {
 	return s.startHeartbeat(name, unlock), nil
 }
 
-func (s *Store) tryLockWithoutHeartbeat(name string) (unlock func(), err error) {
+func (s *storeFiles) tryLockWithoutHeartbeat(name string) (unlock func(), err error) {
 	unlockFile, err := s.fsys.TryLock(s.getLockPath(name))
 	if err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func (s *Store) tryLockWithoutHeartbeat(name string) (unlock func(), err error) 
 
 // addNameLock completes one of the store's own locks, whose file is locked, and calls unlockFile after an error. The file
 // excludes other hosts and earlier releases. The name lock excludes a holder whose file has been deleted.
-func (s *Store) addNameLock(name string, unlockFile func()) (unlock func(), err error) {
+func (s *storeFiles) addNameLock(name string, unlockFile func()) (unlock func(), err error) {
 	unlockName, err := s.fsys.TryLockName(s.directory, name)
 	if err != nil {
 		unlockFile()
@@ -107,7 +107,7 @@ func (s *Store) addNameLock(name string, unlockFile func()) (unlock func(), err 
 	}, nil
 }
 
-func (s *Store) getLockPath(fileName string) string {
+func (s *storeFiles) getLockPath(fileName string) string {
 	return filepath.Join(s.directory, lockDirectory, fileName)
 }
 

@@ -77,7 +77,7 @@ func (m *manifest) describesFile(info vfs.Info) bool {
 }
 
 // statManifest describes the primary file. The result is zero if the file is missing.
-func (s *Store) statManifest() (vfs.Info, error) {
+func (s *storeFiles) statManifest() (vfs.Info, error) {
 	info, err := s.fsys.Stat(s.getPath(manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return vfs.Info{}, nil
@@ -135,7 +135,7 @@ func (s *Store) replayNewEdits() *manifest {
 
 // readTail returns the bytes of the file at path from current.end. It returns none, and a zero Info, if the file does
 // not have current's snapshot and last edit, or cannot be read.
-func (s *Store) readTail(path string, current *manifest) ([]byte, vfs.Info) {
+func (s *storeFiles) readTail(path string, current *manifest) ([]byte, vfs.Info) {
 	file, info, err := vfs.OpenCurrent(s.fsys, path)
 	if err != nil {
 		return nil, vfs.Info{}
@@ -182,7 +182,7 @@ func (s *Store) reloadManifest() (*manifest, error) {
 }
 
 // loadManifest reads the whole manifest, and opens the runs that previous does not have open.
-func (s *Store) loadManifest(previous *manifest) (*manifest, error) {
+func (s *storeFiles) loadManifest(previous *manifest) (*manifest, error) {
 	for {
 		loaded, descriptors, err := s.readManifest()
 		if err != nil {

@@ -79,7 +79,7 @@ func (s *Store) mergeRuns(ctx context.Context, descriptors []runDescriptor) erro
 }
 
 // writeMergeOutput is writeRun for the described runs.
-func (s *Store) writeMergeOutput(ctx context.Context, descriptors []runDescriptor, isOmitted func(object.Hash) bool) (entryCount int64, _ error) {
+func (s *storeFiles) writeMergeOutput(ctx context.Context, descriptors []runDescriptor, isOmitted func(object.Hash) bool) (entryCount int64, _ error) {
 	runs, err := s.openRuns(descriptors, nil)
 	if err != nil {
 		return 0, err
@@ -96,12 +96,12 @@ func (s *Store) writeMergeOutput(ctx context.Context, descriptors []runDescripto
 	return s.writeRun(ctx, s.getMergeOutputPath(), sources, expectedCount, isOmitted)
 }
 
-func (s *Store) getMergeOutputPath() string {
+func (s *storeFiles) getMergeOutputPath() string {
 	return filepath.Join(s.directory, indexDirectory, mergeOutputName)
 }
 
 // applyReplacement is called with manifestLock held.
-func (s *Store) applyReplacement(next *snapshot, replacement *runReplacement) error {
+func (s *storeFiles) applyReplacement(next *snapshot, replacement *runReplacement) error {
 	if len(replacement.removed) == 0 {
 		return nil
 	}
@@ -124,7 +124,7 @@ func (s *Store) applyReplacement(next *snapshot, replacement *runReplacement) er
 // removeObsoleteRuns deletes merged runs and those of interrupted commits. The caller holds
 // manifestLock, and has made the manifest that lists live durable. Errors are ignored, because the
 // next rewrite tries again.
-func (s *Store) removeObsoleteRuns(live []runDescriptor) {
+func (s *storeFiles) removeObsoleteRuns(live []runDescriptor) {
 	names, _ := s.fsys.ListDirectory(s.getPath(indexDirectory))
 	for _, name := range names {
 		isLive := slices.ContainsFunc(live, func(run runDescriptor) bool { return formatNumber(run.number) == name })

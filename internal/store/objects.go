@@ -220,7 +220,7 @@ func readValidRecord(file vfs.File, destination []byte, hash object.Hash, stored
 	return nil
 }
 
-func (s *Store) newDamageError(hash object.Hash, stored location, problem string) error {
+func (s *storeFiles) newDamageError(hash object.Hash, stored location, problem string) error {
 	return failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s %s; restore it from a remote or a backup",
 		hash, stored.offset, s.getNumberedPath(packDirectory, stored.pack), problem)
 }
@@ -248,7 +248,7 @@ func (s *Store) getPackReader(number uint32) vfs.File {
 }
 
 // openPack opens a pack for reading, with its current size.
-func (s *Store) openPack(number uint32) (vfs.File, error) {
+func (s *storeFiles) openPack(number uint32) (vfs.File, error) {
 	file, _, err := vfs.OpenCurrent(s.fsys, s.getNumberedPath(packDirectory, number))
 	return file, err
 }

@@ -42,11 +42,16 @@ type limits struct {
 	mergeEntries   int64 // a merge of this many entries is cheap enough to follow any Flush
 }
 
-// Store is an open local repository. It is safe for concurrent use.
-type Store struct {
+// storeFiles names, reads and writes the files of a store. It caches nothing, and holds no lock between calls.
+type storeFiles struct {
 	fsys      vfs.FS
 	directory string
-	limits    limits
+}
+
+// Store is an open local repository. It is safe for concurrent use.
+type Store struct {
+	storeFiles
+	limits limits
 	// directoryInfo identifies the directory that was opened.
 	directoryInfo vfs.Info
 	waitOptions   WaitOptions
@@ -80,8 +85,7 @@ var errClosed = fmt.Errorf("local store: %w", fs.ErrClosed)
 
 func newStore(fsys vfs.FS, directory string) *Store {
 	return &Store{
-		fsys:            fsys,
-		directory:       directory,
+		storeFiles:      storeFiles{fsys, directory},
 		waitOptions:     WaitOptions{Directory: directory, Activity: "a write"},
 		commitSemaphore: make(chan struct{}, 1),
 		// Most descriptors are left for connections to servers.
@@ -158,7 +162,7 @@ func Open(fsys vfs.FS, directory string) (*Store, error) {
 
 // explainMissingManifest distinguishes a store that was never created, for which the error matches
 // fs.ErrNotExist, from one that has lost its manifest.
-func (s *Store) explainMissingManifest() error {
+func (s *storeFiles) explainMissingManifest() error {
 	packNames, err := s.fsys.ListDirectory(s.getPath(packDirectory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -186,17 +190,17 @@ func (s *Store) Close() error {
 }
 
 // GetPackDirectory returns the path of the directory that holds the packs.
-func (s *Store) GetPackDirectory() string { return s.getPath(packDirectory) }
+func (s *storeFiles) GetPackDirectory() string { return s.getPath(packDirectory) }
 
 // GetNamedLockPath returns the path of the file that the first call of Lock with name creates.
-func (s *Store) GetNamedLockPath(name string) string {
+func (s *storeFiles) GetNamedLockPath(name string) string {
 	return s.getLockPath(escapeName(name) + ".lock")
 }
 
-func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
+func (s *storeFiles) getPath(name string) string { return filepath.Join(s.directory, name) }
 
 // getNumberedPath returns the path of a pack or an index run.
-func (s *Store) getNumberedPath(directory string, number uint32) string {
+func (s *storeFiles) getNumberedPath(directory string, number uint32) string {
 	return filepath.Join(s.directory, directory, formatNumber(number))
 }
 
