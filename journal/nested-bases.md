@@ -5,7 +5,8 @@ that several labs edit (GR1). A conflict in those bases also recurs with each up
 one merge at 204 s on day 365 with a branch for each analyst, and at 733 s on day 30 between labs.
 
 **Decision.** [Version 2](../docs/format/merge.md#algorithm-version-2) decides a key from the commits that some base lacks. It changes the
-hashes of nested merges, so `Options.AllowsVersion2` is off until a remote's format fences out older releases. GR1 and GR2 stay open until then.
+hashes of nested merges, so it was off until format 3 fenced out older releases. The sections up to "Changed tests" describe its first form, which
+merged the bases in every key. [Its base tree now follows from one side's own commits.](#a-base-from-the-own-commits)
 
 ## Options
 
@@ -81,14 +82,65 @@ newest value, with and without a rule, and also requires that a kept value confl
 remain expected failures without it. The model test accepts a merge that the older model of the check of replaced fields refuses, if it
 equals the unchecked fold; that check is the same in both versions.
 
+## A base from the own commits
+
+**Problem.** All figures above are for 40 labs. With the user's 600, one analyst's merge on day 5 took 53 s in version 2 and 76 s in version 1. A profile
+showed why: each of its 360 steps has other bases, and those differ in every key that the fleet wrote in a day. The cost was the labs times the fleet's keys.
+
+| option | outcome |
+|---|---|
+| Skip the subtrees that one commit has added | Keeps the results. With 100 to 200 keys for each lab and day, nearly every leaf is at a boundary, so it would gain little. Not built. |
+| Verify once that every base has the values that the writes predict, along a spanning tree of the bases | Keeps the results, but reads the commits that some base lacks. If one lab never pulls, that is the whole history. Not built. |
+| Decide the keys with one chain of writes on the heads, and merge the rest on projected trees | The same flaw. Not built. |
+| **Undo one side's own commits on its tree, and merge the bases only in the keys where that fails** | Chosen. A step costs what its head has changed. It changes some results, which no release has produced. |
+
+The rejected prototype also replayed commits, and applied again an equal change that a merge had dropped. Here the replay is strict (`tree.Patch`): it must
+lead from the other side's value to the own side's, and an equal change is a mismatch. An unbranched run of commits counts as one change, so a lab's 23 pushes of a day cost as much as one.
+
+Seconds for one merge, lowest to highest of three runs, old and new alternating, on 4 cores of a machine with a load of about 60 (`BenchmarkDailyMerge`):
+
+| history | merging the bases in every key | own commits |
+|---|---|---|
+| 40 labs, 1,000 keys a commit, day 10: analysts; labs merge each other | 2.35-2.65; 2.12-2.58 | 0.08-0.10; 0.05-0.06 |
+| 40 labs, 17,000 keys a commit, day 4 | 39.6-44.3 | 0.26-0.35 |
+| 40 labs, one shared table, day 10: analysts; labs | 0.52-0.69; 0.27-0.32 | 0.58-0.59; 0.25-0.38 |
+| 600 labs, 100 keys a commit, day 5 | 53 (one run) | 4.2-4.7 |
+| 150 labs that all edit one table of 150 rows, and add 100 keys, day 5 (one run each) | 34 | 23 |
+
+### An oracle without bases
+
+The model tests compare the code with the specification, so they cannot find a wrong specification. `TestLastWriteOfKeysWithTwoValuesIsNeverLost` states what users
+expect instead: a write that descends from every other write and resolution of its key gives the result. With two values for each key, it found these in about a million cases:
+
+| found | cause | change |
+|---|---|---|
+| 9 in version 1, also in 0.4 | The check of [RA1](bugs/bug-RA1-repeated-change-is-lost.md) required the write to descend from a base. It is enough that it has seen that base's value. | The check is wider. |
+| 1 in version 2 | I had kept the plain base for a step with one. A side that has merged a revert, and then writes the old value again, equals that base. | Every step of version 2 uses the own commits. |
+| 18 in version 2 | The merge of the bases had the value of the own side's last write, which then looked like no change. | Such a base is a conflict, which the heads' current writes settle. |
+
+The last change has a price: if two labs write the same value and a third replaces it after seeing only one of them, a nested merge now conflicts with two heads, as every merge does with three. In that
+workload, where half of all writes are equal, conflicts rose from 4.8 to 12.8 for each history.
+
+Two kinds remain, with 7 cases in 2 million. In version 1, a side that has the value of all its bases counts as unchanged, as in any three-way merge; finding its write would read
+every own commit of every merge. And a resolution that keeps a value is no write, so a side whose value only comes from another order of merges can replace it. Treating it as a write made
+a resolution conflict again as soon as a third head still had the discarded value, by reasoning.
+
+### Segments
+
+`TestNestedMergesKeepSegmentsWithTheirManifest` gives labs the same contents in different segments. It found merges whose segments were not those of their manifest, in three ways: two sides changed the
+manifest or one segment equally, so nothing was contended; a merge of bases mixed segments; and the own commits do not show the segments that an earlier merge has replaced. The first two were in version 1 as well.
+The fold now sees equal changes, so it reads a subtree that two heads have added equally. 5,000 seeds pass.
+
+### Deleted and changed tests
+
+The shortcuts of version 1 for nested bases are deleted. Three tests compared them with the full recursion; two are now the oracle above, and one checks that the index of writes changes no result.
+Two directed tests need histories with wrong merges of earlier releases, which they now build with the model of that recursion, since today's merge refuses or corrects those.
+
 ## Left to do
 
-- Set the option from the remote's format, also in the merge queue, and then remove GR1 and GR2 from the known issues.
-- Once every remote has it, delete `write_chain.go`, the write sequences of `writes.go`, and the partial bases of `base.go`: about 400 lines.
-  A merge without nested bases needs only the plain fold.
-- The work follows the number of keys in which the bases differ, and skips no subtree of new keys. So a short history of very large
-  commits is much slower than in version 1 (the table's last row), and a shared table beside 1,000 keys a commit took 6 s. Taking the union
-  of the bases' trees for keys that were only added would skip subtrees, but has the prototype's flaw, unless each base is checked against it.
+- With 600 labs, most of the 4 s is the check of coincidental bases: one search for merge bases for each head.
+- A table that hundreds of labs edit daily spends its time in the check of replaced edits, which compares each head with each of its bases against the first head.
+- A contended key still reads the commits that some base lacks. If some labs never pull while others merge each other, that is the whole history.
 - A rule's replay fails while two concurrent edits of one element are among the commits that some base lacks, and the fold then recurses
   through those days. A table with a conflict every day is still slow, by reading. So is a table whose rows have no key.
 - A key under a rule does not get the guard for recent resolutions, since a conflict of the base would prevent resolving by cell.

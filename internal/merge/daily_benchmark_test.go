@@ -15,11 +15,9 @@ import (
 
 var (
 	growthDayCount = flag.Int("daily-days", 30, "length of the histories of BenchmarkDailyMerge in days")
-	growthKeyCount = flag.Int("daily-keys", 1000, "number of keys that a commit adds in the histories of BenchmarkDailyMerge without a table")
-	growthVersion  = flag.Int("daily-version", 2, "version of the algorithm in BenchmarkDailyMerge")
+	growthKeyCount = flag.Int("daily-keys", 1000, "number of keys that a commit adds in BenchmarkDailyMerge, except in the case \"table\"")
+	growthLabCount = flag.Int("daily-labs", 40, "number of labs in BenchmarkDailyMerge")
 )
-
-const growthLabCount = 40
 
 var growthRules = rules.Set{{Pattern: "*.csv", Strategy: rules.CSV, KeyColumns: []string{"lab"}}}
 
@@ -27,33 +25,38 @@ var growthRules = rules.Set{{Pattern: "*.csv", Strategy: rules.CSV, KeyColumns: 
 // commit of a lab adds keyCount keys and, if hasTable, edits the lab's row of one shared table.
 type growthHistory struct {
 	*fixture
-	keyCount int
-	hasTable bool
-	clocks   map[object.Hash][growthLabCount]int
+	labCount, dayCount, keyCount int
+	hasTable                     bool
+	clocks                       map[object.Hash][]int
 }
 
-func (h *growthHistory) writeCommit(clock [growthLabCount]int, parents ...object.Hash) object.Hash {
+func (h *growthHistory) writeCommit(clock []int, parents ...object.Hash) object.Hash {
 	commit := object.Commit{Tree: tree.EmptyRoot, Generation: 1, Parents: parents, Message: "run"}
-	var previous [growthLabCount]int
+	previous, previousSum := make([]int, len(clock)), 0
 	for _, parent := range parents {
-		stored := h.readCommit(parent)
-		commit.Tree, commit.Generation, previous = stored.Tree, max(commit.Generation, stored.Generation+1), h.clocks[parent]
+		stored, sum := h.readCommit(parent), 0
+		for _, count := range h.clocks[parent] {
+			sum += count
+		}
+		if commit.Generation = max(commit.Generation, stored.Generation+1); sum >= previousSum {
+			commit.Tree, previous, previousSum = stored.Tree, h.clocks[parent], sum
+		}
 	}
 	var entries []tree.Entry
 	if h.hasTable {
 		table := "lab,gain\n"
 		for lab, count := range clock {
-			table += fmt.Sprintf("L%02d,%d.%04d\n", lab, lab, count)
+			table += fmt.Sprintf("L%04d,%d.%04d\n", lab, lab, count)
 		}
 		entries = append(entries, tree.Entry{Key: []byte("gains.csv"), Value: h.writeValue(table)})
 	}
 	result := h.writeValue("result")
 	for lab, count := range clock {
 		for index := previous[lab] * h.keyCount; index < count*h.keyCount; index++ {
-			entries = append(entries, tree.Entry{Key: fmt.Appendf(nil, "lab/%02d/%08d", lab, index), Value: result})
+			entries = append(entries, tree.Entry{Key: fmt.Appendf(nil, "lab/%04d/%08d", lab, index), Value: result})
 		}
 		if count > previous[lab] {
-			entries = append(entries, tree.Entry{Key: fmt.Appendf(nil, "lab/%02d/latest", lab), Value: h.writeValue(strconv.Itoa(count))})
+			entries = append(entries, tree.Entry{Key: fmt.Appendf(nil, "lab/%04d/latest", lab), Value: h.writeValue(strconv.Itoa(count))})
 		}
 	}
 	var err error
@@ -73,7 +76,7 @@ func (h *growthHistory) writeCommit(clock [growthLabCount]int, parents ...object
 }
 
 func (h *growthHistory) commitLab(head object.Hash, lab int) object.Hash {
-	clock := h.clocks[head]
+	clock := slices.Clone(h.clocks[head])
 	clock[lab]++
 	return h.writeCommit(clock, head)
 }
@@ -81,7 +84,7 @@ func (h *growthHistory) commitLab(head object.Hash, lab int) object.Hash {
 func (h *growthHistory) writeMerge(heads ...object.Hash) object.Hash {
 	heads = slices.Compact(slices.SortedFunc(slices.Values(heads), object.Hash.Compare))
 	var parents []object.Hash
-	var clock [growthLabCount]int
+	clock := make([]int, h.labCount)
 	for index, head := range heads {
 		isAncestor, err := h.graph.IsAncestorOfAny(h.Context(), head, slices.Concat(heads[:index], heads[index+1:]))
 		if h.check(err); !isAncestor {
@@ -98,13 +101,13 @@ func (h *growthHistory) writeMerge(heads ...object.Hash) object.Hash {
 }
 
 // writeDays returns the first merge of the last day. With isMesh, each lab merges three others daily. Otherwise three
-// analysts each merge 24 labs into their own branch, and each lab commits again and pulls one of those.
+// analysts each merge 60% of the labs into their own branch, and each lab commits again and pulls one of those.
 func (h *growthHistory) writeDays(isMesh bool) object.Hash {
-	random, root := rand.New(rand.NewPCG(1, 2)), h.writeCommit([growthLabCount]int{})
-	labs, analysts := slices.Repeat([]object.Hash{root}, growthLabCount), []object.Hash{root, root, root}
+	random, root := rand.New(rand.NewPCG(1, 2)), h.writeCommit(make([]int, h.labCount))
+	labs, analysts := slices.Repeat([]object.Hash{root}, h.labCount), []object.Hash{root, root, root}
 	mergeLabs := func(ours object.Hash, count int) object.Hash {
 		heads := []object.Hash{ours}
-		for _, lab := range random.Perm(growthLabCount)[:count] {
+		for _, lab := range random.Perm(h.labCount)[:count] {
 			heads = append(heads, labs[lab])
 		}
 		return h.writeMerge(heads...)
@@ -113,12 +116,12 @@ func (h *growthHistory) writeDays(isMesh bool) object.Hash {
 		for lab := range labs {
 			labs[lab] = h.commitLab(labs[lab], lab)
 		}
-		merged, count := analysts, 24
+		merged, count := analysts, h.labCount*3/5
 		if isMesh {
 			merged, count = slices.Clone(labs), 3
 		}
 		for index := range merged {
-			if merged[index] = mergeLabs(merged[index], count); day == *growthDayCount {
+			if merged[index] = mergeLabs(merged[index], count); day == h.dayCount {
 				return merged[index]
 			}
 		}
@@ -134,14 +137,14 @@ func (h *growthHistory) writeDays(isMesh bool) object.Hash {
 
 func BenchmarkDailyMerge(b *testing.B) {
 	for _, topology := range []string{"analysts", "mesh"} {
-		for _, data := range []string{"table", "keys"} {
+		for _, data := range []string{"table", "keys", "both"} {
 			b.Run(topology+"/"+data, func(b *testing.B) {
-				h := &growthHistory{newFixture(b), *growthKeyCount, data == "table", map[object.Hash][growthLabCount]int{}}
-				if h.hasTable {
+				h := &growthHistory{newFixture(b), *growthLabCount, *growthDayCount, *growthKeyCount, data != "keys", map[object.Hash][]int{}}
+				if data == "table" {
 					h.keyCount = 5
 				}
 				expected := h.readCommit(h.writeDays(topology == "mesh"))
-				options := Options{Rules: growthRules, AllowsVersion2: *growthVersion == nestedVersion, DryRun: true}
+				options := Options{Rules: growthRules, DryRun: true}
 				for b.Loop() {
 					if result, err := h.runMerge(options, expected.Parents[0], expected.Parents[1:]...); err != nil || result.Tree != expected.Tree {
 						b.Fatalf("merge = %+v, %v; expected the tree %s", result, err, expected.Tree)

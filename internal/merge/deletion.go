@@ -85,10 +85,5 @@ func (m *merger) readDeletedValue(
 		}
 	}
 	slices.SortFunc(commitsWithKey, object.Hash.Compare)
-	root, err := m.getBaseTree(ctx, slices.Compact(commitsWithKey))
-	if err != nil {
-		return value.Ref{}, err
-	}
-	ref, _, err := tree.Get(ctx, m.objects, root, []byte(key))
-	return ref, err
+	return m.readBaseValue(ctx, slices.Compact(commitsWithKey), key)
 }

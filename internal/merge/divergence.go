@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -21,10 +23,8 @@ type divergence struct {
 	isLacking map[object.Hash][]bool
 	// unindexed lists those of the commits whose writes are not in nestedState.writes.
 	unindexed []object.Hash
-	// cursors has, while keys are visited in order, the diff of each of unindexed against its first parent.
-	cursors []diffCursor
-	// steps is nil until foldKey plans the merge of members, and folded memoizes mergeKey.
-	steps  []step
+	// rules memoizes readCurrentRules, and folded mergeKey.
+	rules  *rules.Set
 	folded map[foldedKey]value.Ref
 }
 
@@ -36,63 +36,79 @@ type nestedState struct {
 	isIndexed map[object.Hash]bool
 	// conflict is the value of a key that has no single current value.
 	conflict value.Ref
-	// isResolved has the keys of findResolvedKeys, and mayAllBeResolved is set if a record does not list its keys.
+	// isResolved is nil, or has the keys of mayBeResolved. mayAllBeResolved is set if a record does not list its keys.
 	isResolved       map[string]bool
 	mayAllBeResolved bool
+	// ownChanges memoizes findOwnChanges.
+	ownChanges map[string]*ownChanges
 	editCache
 }
 
-// selectVersion sets m.nested if the options allow version 2, and the bases of one of steps are nested: a step of their
-// own merge has several bases.
-func (m *merger) selectVersion(ctx context.Context, steps []step) error {
-	hasSeveralBases := func(candidate step) bool { return len(candidate.bases) > 1 }
-	for _, outer := range steps {
-		if !m.options.AllowsVersion2 || !hasSeveralBases(outer) {
-			continue
-		}
-		inner, err := m.planSteps(ctx, outer.bases)
-		if err != nil {
-			return err
-		} else if slices.ContainsFunc(inner, hasSeveralBases) {
-			m.indexedGraph = m.graph.Fork(m.objects)
-			m.nested = &nestedState{
-				divergences: map[string]*divergence{}, writes: map[string][]keyWrite{}, isIndexed: map[object.Hash]bool{},
-				conflict: m.newSentinel(), isResolved: map[string]bool{}, editCache: newEditCache(),
-			}
-			return m.findResolvedKeys(ctx, steps)
-		}
+func newNestedState(conflict value.Ref) nestedState {
+	return nestedState{
+		divergences: map[string]*divergence{}, writes: map[string][]keyWrite{}, isIndexed: map[object.Hash]bool{},
+		conflict: conflict, ownChanges: map[string]*ownChanges{}, editCache: newEditCache(),
 	}
-	return nil
 }
 
-// findResolvedKeys reads the resolutions of the merges that some head of steps lacks.
-func (m *merger) findResolvedKeys(ctx context.Context, steps []step) error {
+// selectVersion sets m.isVersion2 if the bases of one of steps are nested. Few bases are quicker to examine than many.
+func (m *merger) selectVersion(ctx context.Context, steps []step) (err error) {
+	m.heads = listHeads(steps)
+	for _, outer := range slices.SortedStableFunc(slices.Values(steps), func(a, b step) int { return cmp.Compare(len(a.bases), len(b.bases)) }) {
+		if m.isVersion2, err = m.usesVersion2(ctx, outer.bases); m.isVersion2 || err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// listOwnCommits returns the ancestors of heads that otherHeads lack, parents first.
+func (m *merger) listOwnCommits(ctx context.Context, heads, otherHeads []object.Hash) ([]object.Hash, error) {
 	// ListNew is exact only for indexed commits, and no result may depend on what this clone has indexed.
-	heads := listHeads(steps)
-	common, err := heads[:1], m.indexedGraph.Add(ctx, heads...)
-	for index := 1; index < len(heads) && len(common) > 0 && err == nil; index++ {
-		common, err = m.indexedGraph.FindMergeBasesOfSets(ctx, common, heads[index:index+1])
+	if m.indexedGraph == nil {
+		m.indexedGraph = m.graph.Fork(m.objects)
 	}
-	var commits []object.Hash
-	if err == nil {
-		commits, _, err = m.indexedGraph.ListNew(ctx, heads, common)
+	if err := m.indexedGraph.Add(ctx, slices.Concat(heads, otherHeads)...); err != nil {
+		return nil, err
+	}
+	commits, _, err := m.indexedGraph.ListNew(ctx, heads, otherHeads)
+	return commits, err
+}
+
+// readDivergentCommits reads and returns the commits that some, but not all, of members contain, parents first.
+func (m *merger) readDivergentCommits(ctx context.Context, members []object.Hash) (commits []object.Hash, err error) {
+	common := members[:1]
+	for index := 1; index < len(members) && len(common) > 0 && err == nil; index++ {
+		common, err = m.graph.FindMergeBasesOfSets(ctx, common, members[index:index+1])
 	}
 	if err == nil {
-		err = m.readCommits(ctx, commits)
+		commits, err = m.listOwnCommits(ctx, members, common)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, hash := range commits {
-		if commit := m.commits[hash]; len(commit.Parents) > 1 {
-			keys, _, isComplete := decodeRecord(commit.MergeRecord)
-			m.nested.mayAllBeResolved = m.nested.mayAllBeResolved || !isComplete
-			for _, key := range keys {
-				m.nested.isResolved[key] = true
+	return commits, m.readCommits(ctx, commits)
+}
+
+// mayBeResolved reports whether a merge that some head lacks may have resolved key.
+func (m *merger) mayBeResolved(ctx context.Context, key string) (bool, error) {
+	if m.nested.isResolved == nil {
+		commits, err := m.readDivergentCommits(ctx, m.heads)
+		if err != nil {
+			return false, err
+		}
+		m.nested.isResolved = map[string]bool{}
+		for _, hash := range commits {
+			if commit := m.commits[hash]; len(commit.Parents) > 1 {
+				keys, _, isComplete := decodeRecord(commit.MergeRecord)
+				m.nested.mayAllBeResolved = m.nested.mayAllBeResolved || !isComplete
+				for _, key := range keys {
+					m.nested.isResolved[key] = true
+				}
 			}
 		}
 	}
-	return nil
+	return m.nested.mayAllBeResolved || m.nested.isResolved[key], nil
 }
 
 func listHeads(steps []step) (heads []object.Hash) {
@@ -116,21 +132,29 @@ func (m *merger) findDivergence(ctx context.Context, members []object.Hash) (*di
 		return found, nil
 	}
 	d := &divergence{members: members, isLacking: map[object.Hash][]bool{}, folded: map[foldedKey]value.Ref{}}
-	var commits []object.Hash
-	for index := range members {
-		lacking, _, err := m.indexedGraph.ListNew(ctx, members, members[index:index+1])
-		if err != nil {
-			return nil, err
-		}
-		for _, commit := range lacking {
-			if d.isLacking[commit] == nil {
-				d.isLacking[commit], commits = make([]bool, len(members)), append(commits, commit)
-			}
-			d.isLacking[commit][index] = true
+	commits, err := m.readDivergentCommits(ctx, members)
+	if err == nil {
+		err = m.readWriteSets(ctx, commits)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, commit := range commits {
+		d.isLacking[commit] = slices.Repeat([]bool{true}, len(members))
+	}
+	for index, member := range members {
+		if isLacking := d.isLacking[member]; isLacking != nil {
+			isLacking[index] = false
 		}
 	}
-	if err := m.readWriteSets(ctx, commits); err != nil {
-		return nil, err
+	for _, commit := range slices.Backward(commits) {
+		lacksChild := d.isLacking[commit]
+		for _, parent := range m.commits[commit].Parents {
+			lacksParent := d.isLacking[parent]
+			for index := range lacksParent {
+				lacksParent[index] = lacksParent[index] && lacksChild[index]
+			}
+		}
 	}
 	for _, commit := range commits {
 		if set := m.writeSets[commit]; set.hasAllKeys {
@@ -153,36 +177,22 @@ func (m *merger) listWrites(ctx context.Context, d *divergence, key string) (wri
 			writes = append(writes, write)
 		}
 	}
-	keyBytes := []byte(key)
-	for index, commit := range d.unindexed {
-		if d.cursors != nil {
-			change, found, err := d.cursors[index].seekKey(keyBytes)
-			if err != nil {
-				return nil, err
-			} else if !found {
-				continue
-			} else if len(m.commits[commit].Parents) < 2 {
-				writes = append(writes, keyWrite{commit, change.New, []value.Ref{change.Old}})
-				continue
-			}
-		}
-		refs, err := tree.GetInTrees(ctx, m.objects, append([]object.Hash{m.getTree(commit)}, m.listParentTrees(commit)...), keyBytes)
+	for _, commit := range d.unindexed {
+		refs, err := tree.GetInTrees(ctx, m.objects, append([]object.Hash{m.getTree(commit)}, m.listParentTrees(commit)...), []byte(key))
 		if err != nil {
 			return nil, err
 		}
 		writes = append(writes, keyWrite{commit, refs[0], refs[1:]})
 	}
 	writes = slices.DeleteFunc(writes, func(write keyWrite) bool { return slices.Contains(write.replaced, write.value) })
-	slices.SortFunc(writes, func(a, b keyWrite) int {
-		return cmp.Or(cmp.Compare(m.commits[a.commit].Generation, m.commits[b.commit].Generation), a.commit.Compare(b.commit))
-	})
+	slices.SortFunc(writes, func(a, b keyWrite) int { return m.compareCommits(a.commit, b.commit) })
 	return writes, nil
 }
 
 // findCurrentValue returns the value of key on which the members of d agree, or else that of its current writes, or else
 // m.nested.conflict. values has the key's value in each member.
 func (m *merger) findCurrentValue(ctx context.Context, d *divergence, key string, values []value.Ref) (value.Ref, error) {
-	if !slices.ContainsFunc(values, func(ref value.Ref) bool { return ref != values[0] }) {
+	if areAllEqual(values) {
 		return values[0], nil
 	}
 	writes, err := m.listWrites(ctx, d, key)
@@ -220,9 +230,5 @@ func (m *merger) findCurrentValue(ctx context.Context, d *divergence, key string
 
 // readKeyOfMembers returns the value of key in each of members.
 func (m *merger) readKeyOfMembers(ctx context.Context, members []object.Hash, key string) ([]value.Ref, error) {
-	roots := make([]object.Hash, len(members))
-	for index, member := range members {
-		roots[index] = m.getTree(member)
-	}
-	return tree.GetInTrees(ctx, m.objects, roots, []byte(key))
+	return tree.GetInTrees(ctx, m.objects, sliceutil.Map(members, m.getTree), []byte(key))
 }

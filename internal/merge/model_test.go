@@ -29,13 +29,18 @@ type fixture struct {
 	conflictCount int
 	// isVersion2 selects the model of version 2 for the bases of a merge.
 	isVersion2 bool
-	// isResolved has, for that model, the keys of the resolutions that some head lacks.
-	isResolved map[string]bool
+	// heads are those of the modelled merge.
+	heads []object.Hash
+	// resolvedKeys has an entry for each merge that has a record, as those of mustMerge do.
+	resolvedKeys map[object.Hash][]string
 }
 
 func newFixture(t testing.TB) *fixture {
 	objects := &object.Memory{}
-	return &fixture{TB: t, objects: objects, graph: graph.New(objects), contents: map[object.Hash]contents{}, ancestors: map[object.Hash]map[object.Hash]bool{}}
+	return &fixture{
+		TB: t, objects: objects, graph: graph.New(objects), contents: map[object.Hash]contents{},
+		ancestors: map[object.Hash]map[object.Hash]bool{}, resolvedKeys: map[object.Hash][]string{},
+	}
 }
 
 func (f *fixture) check(err error) {
@@ -121,6 +126,10 @@ func (f *fixture) mustMerge(options Options, ours object.Hash, others ...object.
 	if err != nil || result.Status == StatusConflict {
 		f.Fatalf("merge: %+v, %v", result.Conflicts, err)
 	}
+	if result.Status == StatusMerged {
+		isUnused := func(key string) bool { return slices.Contains(result.UnusedResolutions, key) }
+		f.resolvedKeys[result.Commit] = slices.DeleteFunc(slices.Collect(maps.Keys(options.Resolutions)), isUnused)
+	}
 	return f.recordCommit(result.Commit)
 }
 
@@ -150,8 +159,8 @@ func (f *fixture) findBases(head object.Hash, others []object.Hash) []object.Has
 // starts with "!".
 func (f *fixture) mergeByBruteForce(heads []object.Hash, set rules.Set) contents {
 	result, ordered := contents{}, f.orderHeads(heads)
-	for index, head := range ordered {
-		base, side := f.mergeBasesByBruteForce(f.findBases(head, ordered[:index]), set), f.contents[head]
+	for index, base := range f.listStepBases(ordered, set) {
+		side := f.contents[ordered[index]]
 		for _, key := range slices.Concat(slices.Collect(maps.Keys(base)), slices.Collect(maps.Keys(side))) {
 			if side[key] != base[key] {
 				result[key] = f.mergeKey(set.Find(key), base[key], result[key], side[key])
@@ -178,11 +187,12 @@ func (f *fixture) orderHeads(heads []object.Hash) (ordered []object.Hash) {
 // mergeHeadsByBruteForce is mergeByBruteForce, with a conflict for each key of which a step replaces an equal
 // change that its head does not share with every head that made it.
 func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) contents {
+	f.isVersion2, f.heads = f.hasNestedBases(heads), f.dropAncestors(heads)
+	defer func() { f.isVersion2 = false }()
 	result, ordered := f.mergeByBruteForce(heads, set), f.orderHeads(heads)
-	keys, bases := contents{}, make([]contents, len(ordered))
-	for index, head := range ordered {
+	keys, bases := contents{}, f.listStepBases(ordered, set)
+	for _, head := range ordered {
 		maps.Copy(keys, f.contents[head])
-		bases[index] = f.mergeBasesByBruteForce(f.findBases(head, ordered[:index]), set)
 	}
 	for key := range keys {
 		current, changeCount, isReplaced, isContended := "", 0, false, false
@@ -199,7 +209,7 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 				break
 			}
 			if changeCount > 1 && slices.ContainsFunc(ordered[:index], func(earlier object.Hash) bool {
-				return f.contents[earlier][key] == current && f.mergeBasesByBruteForce(f.findBases(head, []object.Hash{earlier}), set)[key] != current
+				return f.contents[earlier][key] == current && f.findPairBase(head, earlier, set)[key] != current
 			}) {
 				isReplaced = true
 			}
@@ -238,7 +248,7 @@ func (f *fixture) hasReplacedField(ordered []object.Hash, bases []contents, set 
 		for index := 1; index < len(ordered); index++ {
 			base, side := getField(bases[index][key]), getField(f.contents[ordered[index]][key])
 			if base != side && wasSet[base] && slices.ContainsFunc(ordered[:index], func(earlier object.Hash) bool {
-				shared := f.mergeBasesByBruteForce(f.findBases(ordered[index], []object.Hash{earlier}), set)[key]
+				shared := f.findPairBase(ordered[index], earlier, set)[key]
 				return isConflict(shared) || getField(f.contents[earlier][key]) == base && getField(shared) != base
 			}) {
 				return true
@@ -345,7 +355,7 @@ func (f *fixture) generateCrissCross(random *rand.Rand, set rules.Set, roundCoun
 }
 
 func TestMergeMatchesBruteForce(t *testing.T) {
-	defer func(count int) { maxProjectedKeyCount = count }(maxProjectedKeyCount)
+	defer func(count int) { maxIndexedWriteCount = count }(maxIndexedWriteCount)
 	defer func(limit int) { batchSizeLimit = limit }(batchSizeLimit)
 	counts, batchSizeLimits := map[Status]int{}, []int{batchSizeLimit, 0, 1000, batchSizeLimit}
 	for seed := range uint64(5000) {
@@ -355,7 +365,7 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 			options.Rules = rules.Set{{Pattern: "json*", Strategy: rules.JSON}}
 		}
 		window := 3 + random.IntN(6)
-		if maxProjectedKeyCount = []int{0, 1, 100, 100, 100}[seed%5]; seed%3 == 0 {
+		if maxIndexedWriteCount = []int{0, 1, 100, 100, 100}[seed%5]; seed%3 == 0 {
 			f.generateCrissCross(random, options.Rules, window/2+1, 2+random.IntN(2))
 		} else {
 			f.generateHistory(random, options.Rules, 5+random.IntN(22), window)

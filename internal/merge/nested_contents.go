@@ -195,18 +195,17 @@ func (c *contentMerger) mergeKey(ctx context.Context, d *divergence, values []va
 
 // foldKey merges values in the steps of version 1. The recursion ends at the first level of bases that needs no fold.
 func (c *contentMerger) foldKey(ctx context.Context, d *divergence, values []value.Ref) (merged value.Ref, err error) {
-	if d.steps == nil {
-		if d.steps, err = c.planSteps(ctx, d.members); err != nil {
-			return merged, err
-		}
+	steps, err := c.planBaseSteps(ctx, d.members)
+	if err != nil {
+		return merged, err
 	}
-	merged = values[slices.Index(d.members, d.steps[0].head)]
-	for _, step := range d.steps[1:] {
+	merged = values[slices.Index(d.members, steps[0].head)]
+	for _, step := range steps[1:] {
 		side := values[slices.Index(d.members, step.head)]
 		if side == merged {
 			continue
 		}
-		base, err := c.readBaseValue(ctx, step.bases)
+		base, err := c.mergeBaseValues(ctx, step.bases)
 		if err == nil {
 			merged, err = c.mergeValues(ctx, base, merged, side)
 		}
@@ -217,12 +216,12 @@ func (c *contentMerger) foldKey(ctx context.Context, d *divergence, values []val
 	return merged, nil
 }
 
-// readBaseValue returns the key's value in the virtual base of any number of bases.
-func (c *contentMerger) readBaseValue(ctx context.Context, bases []object.Hash) (value.Ref, error) {
+// mergeBaseValues returns the key's value in the virtual base of any number of bases.
+func (c *contentMerger) mergeBaseValues(ctx context.Context, bases []object.Hash) (value.Ref, error) {
 	values, err := c.readKeyOfMembers(ctx, bases, c.key)
 	if err != nil || len(bases) == 0 {
 		return value.Ref{}, err
-	} else if !slices.ContainsFunc(values, func(ref value.Ref) bool { return ref != values[0] }) {
+	} else if areAllEqual(values) {
 		return values[0], nil
 	}
 	d, err := c.findDivergence(ctx, bases)

@@ -115,7 +115,7 @@ func (m *merger) checkRelated(steps []step) error {
 // prefetchSteps downloads, in a few batches, the nodes that the steps would otherwise miss one step
 // after another. A single tree.Merge batches its own reads.
 func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
-	if len(steps) < 3 || !m.options.IsLazy {
+	if len(steps) < 3 && !m.isVersion2 || !m.options.IsLazy {
 		return nil
 	}
 	// The prediction is most exact for the destination, so that is the head which has probably changed the most keys.
@@ -123,8 +123,20 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 		left, right := m.commits[a.head], m.commits[b.head]
 		return cmp.Or(cmp.Compare(len(left.Parents), len(right.Parents)), cmp.Compare(left.Generation, right.Generation))
 	}).head
-	sides := append([]step{{steps[0].head, steps[1].bases}}, steps[1:]...)
 	var pairs []tree.RootPair
+	sides := []step{{steps[0].head, steps[1].bases}}
+	for index, current := range steps[1:] {
+		if !m.isVersion2 || len(current.bases) == 0 {
+			sides = append(sides, current)
+			continue
+		}
+		own, err := m.findOwnChanges(ctx, current, listHeads(steps[:index+1]))
+		if err != nil {
+			return err
+		} else if pairs = append(pairs, own.runs...); index == 0 {
+			sides = nil
+		}
+	}
 	for _, step := range slices.DeleteFunc(sides, func(side step) bool { return side.head == destination }) {
 		if len(step.bases) == 0 {
 			pairs = append(pairs, tree.RootPair{Base: tree.EmptyRoot, Side: m.getTree(step.head)})

@@ -17,18 +17,13 @@ import (
 func (m *merger) readChangeSince(ctx context.Context, key string, head, otherHead object.Hash) (change, error) {
 	m.sideMutex.Lock()
 	defer m.sideMutex.Unlock()
-	heads := [2]object.Hash{head, otherHead}
-	baseTree, isCached := m.pairBaseTrees[heads]
-	err := m.readCommits(ctx, heads[:])
-	if otherHead.IsZero() {
-		baseTree = tree.EmptyRoot
-	} else if err == nil && !isCached {
+	baseTree, err := tree.EmptyRoot, m.readCommits(ctx, []object.Hash{head})
+	if err == nil && !otherHead.IsZero() {
 		baseTree, err = m.findBaseTree(ctx, head, otherHead)
 	}
 	if err != nil {
 		return change{}, err
 	}
-	m.pairBaseTrees[heads] = baseTree
 	refs, err := tree.GetInTrees(ctx, m.objects, []object.Hash{baseTree, m.getTree(head)}, []byte(key))
 	if err != nil {
 		return change{}, err

@@ -14,10 +14,10 @@ import (
 // other head seems to have replaced a value that it has never written. This file finds those keys.
 
 // listReappliedKeys returns the keys in which step index keeps the value of one of its bases, which that side has not
-// written, over a value that the other side has written after that base. roots has the result of the fold before and after the step.
+// written, over a value that the other side has written after seeing that one. roots has the result of the fold before and after the step.
 func (m *merger) listReappliedKeys(ctx context.Context, folded *fold, index int, roots [2]object.Hash) (keys [][]byte, _ error) {
 	current, pair := folded.steps[index], folded.trees[index-1]
-	if len(current.bases) < 2 || m.nested != nil { // the base tree of version 2 has a conflict for such a key
+	if len(current.bases) < 2 || m.isVersion2 { // the base tree of version 2 has a conflict for such a key
 		return nil, nil
 	}
 	keepOurs := func(_ []byte, _, ours, _ value.Ref) (value.Ref, error) { return ours, nil }
@@ -59,23 +59,16 @@ func (m *merger) listReappliedKeys(ctx context.Context, folded *fold, index int,
 
 // readOwnCommits returns the ancestors of heads that otherHeads lack, and loads them into m.writeSets.
 func (m *merger) readOwnCommits(ctx context.Context, heads, otherHeads []object.Hash) ([]object.Hash, error) {
-	// ListNew is exact only for indexed commits, and no result may depend on what this clone has indexed.
-	if m.indexedGraph == nil {
-		m.indexedGraph = m.graph.Fork(m.objects)
-	}
-	if err := m.indexedGraph.Add(ctx, slices.Concat(heads, otherHeads)...); err != nil {
-		return nil, err
-	}
-	commits, _, err := m.indexedGraph.ListNew(ctx, heads, otherHeads)
+	commits, err := m.listOwnCommits(ctx, heads, otherHeads)
 	if err != nil {
 		return nil, err
 	}
 	return commits, m.readWriteSets(ctx, commits)
 }
 
-// hasWrite reports whether one of commits, which m.writeSets has, may have written ref to key. Unless ancestor is zero,
-// only its descendants count.
-func (m *merger) hasWrite(ctx context.Context, commits []object.Hash, key []byte, ref value.Ref, ancestor object.Hash) (bool, error) {
+// hasWrite reports whether one of commits, which m.writeSets has, may have written ref to key. Unless base is zero,
+// only a commit that has seen its value counts.
+func (m *merger) hasWrite(ctx context.Context, commits []object.Hash, key []byte, ref value.Ref, base object.Hash) (bool, error) {
 	for _, commit := range commits {
 		write, isWritten := m.writeSets[commit].writes[string(key)]
 		if m.writeSets[commit].hasAllKeys {
@@ -87,12 +80,25 @@ func (m *merger) hasWrite(ctx context.Context, commits []object.Hash, key []byte
 		}
 		if !isWritten || write.value != ref {
 			continue
-		} else if ancestor.IsZero() {
+		} else if base.IsZero() {
 			return true, nil
 		}
-		if isDescendant, err := m.indexedGraph.IsAncestor(ctx, ancestor, commit); isDescendant || err != nil {
-			return isDescendant, err
+		if hasSeen, err := m.hasSeenValue(ctx, commit, base, key, func(a, b value.Ref) bool { return a != b }); hasSeen || err != nil {
+			return hasSeen, err
 		}
 	}
 	return false, nil
+}
+
+// hasSeenValue reports whether a merge base of commit and other has key as other has it.
+func (m *merger) hasSeenValue(ctx context.Context, commit, other object.Hash, key []byte, areDifferent func(a, b value.Ref) bool) (bool, error) {
+	shared, err := m.indexedGraph.FindMergeBases(ctx, commit, other)
+	if err == nil {
+		err = m.readCommits(ctx, shared)
+	}
+	var refs []value.Ref
+	if err == nil {
+		refs, err = m.readKeyOfMembers(ctx, append(shared, other), string(key))
+	}
+	return err == nil && slices.ContainsFunc(refs[:len(shared)], func(ref value.Ref) bool { return !areDifferent(ref, refs[len(shared)]) }), err
 }

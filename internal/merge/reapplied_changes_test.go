@@ -24,10 +24,10 @@ func (f *fixture) addRevertedEqualChange(options Options, original, changed stri
 }
 
 func TestChangeThatIsMadeAgainAfterItsRevertIsNotLost(t *testing.T) {
-	defer func(count int) { maxProjectedKeyCount = count }(maxProjectedKeyCount)
+	defer func(count int) { maxIndexedWriteCount = count }(maxIndexedWriteCount)
 	for seed := range 24 { // the hashes decide the order of the steps
-		maxProjectedKeyCount = []int{100, 100, 0}[seed%3]
-		f, options := newFixture(t), Options{AllowsVersion2: seed%2 == 0}
+		maxIndexedWriteCount = []int{100, 100, 0}[seed%3]
+		f, options := newFixture(t), Options{}
 		original, changed := fmt.Sprint("ok ", seed), []string{"faulty", ""}[seed/12]
 		heads := f.addRevertedEqualChange(options, original, changed)
 		edited := f.addCommit(contents{"k": changed}, heads[0])
@@ -54,7 +54,7 @@ func TestFieldThatIsChangedAgainAfterItsRevertIsNotLost(t *testing.T) {
 		if seed%4 >= 2 {
 			rule, format = rules.Rule{Pattern: "k", Strategy: rules.CSV, KeyColumns: []string{"id"}}, "id,a,b,c\nx,%s,%d,%d\n"
 		}
-		f, options := newFixture(t), Options{Rules: rules.Set{rule}, AllowsVersion2: seed%2 == 0}
+		f, options := newFixture(t), Options{Rules: rules.Set{rule}}
 		heads := f.addRevertedEqualChange(options, fmt.Sprintf(format, "ok", 0, seed), fmt.Sprintf(format, "faulty", 0, seed))
 		addEdit := func(head int, a string, b, c int) object.Hash {
 			return f.addCommit(contents{"k": fmt.Sprintf(format, a, b, c)}, heads[head])

@@ -15,7 +15,7 @@ import (
 // edits hide the case from a comparison of whole values. previousRoot is the result of the fold before step index.
 func (m *merger) listReappliedElementKeys(ctx context.Context, folded *fold, index int, previousRoot object.Hash) (keys [][]byte, _ error) {
 	current, pair := folded.steps[index], folded.trees[index-1]
-	if len(current.bases) < 2 || m.nested != nil {
+	if len(current.bases) < 2 || m.isVersion2 {
 		return nil, nil
 	}
 	set, _, err := m.getRules(ctx, folded)
@@ -75,7 +75,7 @@ func (f *elementFinder) findEdits(ctx context.Context, rule *rules.Rule, before,
 }
 
 // losesElement reports whether one side has an element as in base without having written it, while the other side has
-// written the element after base, and has it as in the base tree. change leads from base to the base tree.
+// written the element after seeing that, and has it as in the base tree. change leads from base to the base tree.
 func (f *elementFinder) losesElement(ctx context.Context, rule *rules.Rule, change tree.Change, base, previousRoot object.Hash) (bool, error) {
 	refs, err := tree.GetInTrees(ctx, f.objects, []object.Hash{f.getTree(f.heads[0][0]), previousRoot}, change.Key)
 	if err == nil && isSentinel(refs[1]) { // the earlier heads contend, so each of their values counts
@@ -115,9 +115,9 @@ func (f *elementFinder) losesElement(ctx context.Context, rule *rules.Rule, chan
 }
 
 // hasElementWrite reports whether a commit that only side has gives key a value for which hasEdit holds against each
-// parent's. Unless ancestor is zero, only its descendants count.
+// parent's. Unless base is zero, only a commit that has seen its element counts.
 func (f *elementFinder) hasElementWrite(
-	ctx context.Context, side int, key []byte, ancestor object.Hash, hasEdit func(before, after value.Ref) bool,
+	ctx context.Context, side int, key []byte, base object.Hash, hasEdit func(before, after value.Ref) bool,
 ) (_ bool, err error) {
 	if f.ownCommits[side] == nil {
 		if f.ownCommits[side], err = f.readOwnCommits(ctx, f.heads[side], f.heads[1-side]); err != nil {
@@ -130,8 +130,8 @@ func (f *elementFinder) hasElementWrite(
 		}
 		refs, err := tree.GetInTrees(ctx, f.objects, append([]object.Hash{f.getTree(commit)}, f.listParentTrees(commit)...), key)
 		isWritten := err == nil && !slices.ContainsFunc(refs[1:], func(parent value.Ref) bool { return !hasEdit(parent, refs[0]) })
-		if isWritten && !ancestor.IsZero() {
-			isWritten, err = f.indexedGraph.IsAncestor(ctx, ancestor, commit)
+		if isWritten && !base.IsZero() {
+			isWritten, err = f.hasSeenValue(ctx, commit, base, key, hasEdit)
 		}
 		if isWritten || err != nil {
 			return isWritten, err

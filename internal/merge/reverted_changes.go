@@ -38,7 +38,7 @@ func (m *merger) visitCoincidentalBases(
 	for changes, err := range pipeline.Group(tree.Diff(ctx, m.objects, restored, pair.Side, nil), lookupBatchSize, pipeline.CountOne) {
 		for index, root := range append([]object.Hash{m.getTree(folded.steps[earlier].head)}, sharedRoots[1:]...) {
 			var values map[string]value.Ref
-			if err == nil {
+			if err == nil && len(changes) > 0 {
 				values, err = tree.GetMany(ctx, m.objects, root, listChangedKeys(changes))
 			}
 			changes = slices.DeleteFunc(changes, func(change tree.Change) bool { return (values[string(change.Key)] == change.Old) != (index == 0) })
@@ -86,12 +86,15 @@ func (m *merger) findSharedTrees(ctx context.Context, folded *fold, head, earlie
 		return nil, err
 	}
 	var roots []object.Hash
-	if !slices.ContainsFunc(folded.steps, func(s step) bool { return s.head == head && slices.Equal(s.bases, bases) }) {
+	if stepBases := folded.steps[slices.Index(listHeads(folded.steps), head)].bases; !slices.Equal(stepBases, bases) {
 		if len(bases) == 0 {
 			roots = append(roots, tree.EmptyRoot)
 		}
 		for _, base := range bases {
-			roots = append(roots, m.getTree(base))
+			// A base of the step most probably has the value that the step replaces, which ends a search.
+			if roots = append(roots, m.getTree(base)); slices.Contains(stepBases, base) {
+				roots[0], roots[len(roots)-1] = roots[len(roots)-1], roots[0]
+			}
 		}
 	}
 	if folded.sharedTrees == nil {

@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
@@ -13,11 +14,11 @@ import (
 
 // A segmented key merges as one value: the manifest decides, and the segments are those of a commit that has that manifest.
 
-// settleSegments settles the contended segments of the batch, withholds manifests from the rules, and adds the keys of both to m.segmentedKeys.
+// settleSegments settles the contended segments of the batch, withholds manifests from the rules, and adds the keys of both to folded.segmentedKeys.
 func (m *merger) settleSegments(ctx context.Context, folded *fold) error {
 	for _, entry := range folded.keys {
 		if owner, isSegment := segment.CutKey(entry.key); isSegment {
-			entry.isSettled, entry.result, m.segmentedKeys[owner] = true, value.Ref{}, true
+			entry.isSettled, entry.result, folded.segmentedKeys[owner] = true, value.Ref{}, true
 			continue
 		}
 		hasManifest, err := m.containsManifest(ctx, entry.listRuleInputs())
@@ -26,9 +27,25 @@ func (m *merger) settleSegments(ctx context.Context, folded *fold) error {
 		} else if !hasManifest {
 			continue
 		}
-		m.segmentedKeys[entry.key] = true
+		folded.segmentedKeys[entry.key] = true
 		if !entry.isSettled || !entry.isResolved && !slices.Contains(entry.listValues(), entry.result) {
 			entry.isSettled, entry.reason = false, cmp.Or(entry.reason, entry.findObstacle(nil)+"; no rule merges an append-only file")
+		}
+	}
+	return nil
+}
+
+// addSegmentedKeysOfFold adds to folded.segmentedKeys those of m, and the keys whose segments the fold may have mixed although none is contended.
+// A base of version 2 omits the segments that an earlier merge has replaced, since its record does not list them.
+func (m *merger) addSegmentedKeysOfFold(ctx context.Context, folded *fold) error {
+	maps.Copy(folded.segmentedKeys, m.segmentedKeys)
+	for index, current := range folded.steps {
+		if m.isVersion2 && len(current.bases) > 0 {
+			own, err := m.findOwnChanges(ctx, current, listHeads(folded.steps[:index]))
+			if err != nil {
+				return err
+			}
+			maps.Copy(folded.segmentedKeys, own.isSegmented)
 		}
 	}
 	return nil
@@ -59,16 +76,19 @@ func (m *merger) addChangedManifests(ctx context.Context, base, target object.Ha
 	return nil
 }
 
-// replaceSegments gives each of m.segmentedKeys in the tree root the segments of the first head, or else base, that has its value.
-func (m *merger) replaceSegments(ctx context.Context, steps []step, root object.Hash) (object.Hash, error) {
-	commits := listHeads(steps)
-	for _, step := range steps {
+// replaceSegments gives each of folded.segmentedKeys in the tree root the segments of the first head, or else base, that has its value.
+func (m *merger) replaceSegments(ctx context.Context, folded *fold, root object.Hash) (object.Hash, error) {
+	commits := listHeads(folded.steps)
+	for _, step := range folded.steps {
 		commits = append(commits, step.bases...)
+	}
+	if !folded.isBase {
+		commits = append(commits, m.ours)
 	}
 	var edits []tree.Entry
 	addEdit := func(edit tree.Entry) error { edits = append(edits, edit); return nil }
-	for key := range m.segmentedKeys {
-		source, err := m.findSegmentSource(ctx, append(commits, m.ours), root, key)
+	for key := range folded.segmentedKeys {
+		source, err := m.findSegmentSource(ctx, commits, root, key)
 		if err == nil {
 			err = segment.Replace(ctx, m.objects, root, source, key, addEdit)
 		}

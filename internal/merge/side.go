@@ -86,11 +86,8 @@ func (m *merger) findSideTrees(
 	if err := m.readCommits(ctx, []object.Hash{head}); err != nil {
 		return baseTree, headTree, err
 	}
-	baseTree, isCached := m.baseTreesWithOurs[head]
-	usesFoldBases := m.ours.IsZero() || len(folded.steps) == 2 && folded.hasHead(m.ours)
-	if !isCached && !usesFoldBases {
+	if usesFoldBases := m.ours.IsZero() || len(folded.steps) == 2 && folded.hasHead(m.ours); !usesFoldBases {
 		baseTree, err = m.findBaseTree(ctx, head, m.ours)
-		m.baseTreesWithOurs[head] = baseTree
 	}
 	return baseTree, m.getTree(head), err
 }

@@ -152,22 +152,106 @@ func (f *fixture) mergeBaseKeyByBruteForce(members []object.Hash, key string, ha
 	return merged
 }
 
-func (f *fixture) mergeBasesByBruteForce(bases []object.Hash, set rules.Set) contents {
-	if !f.isVersion2 {
-		return f.mergeByBruteForce(bases, set)
+// listStepBases returns the base tree of each step.
+func (f *fixture) listStepBases(ordered []object.Hash, set rules.Set) (bases []contents) {
+	left := contents{} // a contended key has a conflict here, whether or not a rule merges it
+	for index, head := range ordered {
+		var base contents
+		if commits := f.findBases(head, ordered[:index]); f.isVersion2 && len(commits) > 0 {
+			base = f.findNestedBase(head, ordered[:index], left, set)
+		} else {
+			base = f.mergeByBruteForce(commits, set)
+		}
+		keys := maps.Clone(base)
+		maps.Copy(keys, f.contents[head])
+		for key := range keys {
+			if side := f.contents[head][key]; side != base[key] {
+				left[key] = f.mergeKey(nil, base[key], left[key], side)
+			}
+		}
+		bases = append(bases, base)
+	}
+	return bases
+}
+
+func (f *fixture) findPairBase(head, other object.Hash, set rules.Set) contents {
+	bases := f.findBases(head, []object.Hash{other})
+	if len(bases) > 0 && f.isVersion2 || len(f.listMultipleBases(bases)) > 0 {
+		return f.findNestedBase(head, []object.Hash{other}, f.contents[other], set)
+	}
+	return f.mergeByBruteForce(bases, set)
+}
+
+// findNestedBase returns the base tree of version 2 for merging head into left, which is the merge of earlier.
+func (f *fixture) findNestedBase(head object.Hash, earlier []object.Hash, left contents, set rules.Set) contents {
+	listOwn := func(head object.Hash, others ...object.Hash) []object.Hash {
+		own := slices.SortedFunc(maps.Keys(f.ancestors[head]), object.Hash.Compare)
+		own = slices.DeleteFunc(own, func(commit object.Hash) bool { return f.getAncestors(others)[commit] })
+		slices.SortStableFunc(own, func(a, b object.Hash) int { return int(f.readCommit(a).Generation) - int(f.readCommit(b).Generation) })
+		return own
+	}
+	bases, own, side, other := f.findBases(head, earlier), listOwn(head, earlier...), f.contents[head], left
+	if len(earlier) == 1 && len(listOwn(earlier[0], head)) < len(own) {
+		own, side, other = listOwn(earlier[0], head), left, f.contents[head]
+	}
+	isOrdinary := func(commit object.Hash) bool {
+		return slices.Contains(own, commit) && len(f.readCommit(commit).Parents) < 2
+	}
+	isContinued := func(commit object.Hash) bool {
+		children := slices.DeleteFunc(slices.Clone(own), func(child object.Hash) bool { return !slices.Contains(f.readCommit(child).Parents, commit) })
+		return isOrdinary(commit) && len(children) == 1 && isOrdinary(children[0])
+	}
+	var runs [][2]contents
+	for _, last := range own {
+		if isOrdinary(last) && !isContinued(last) {
+			start := append(f.readCommit(last).Parents, object.Hash{})[0]
+			for isContinued(start) {
+				start = append(f.readCommit(start).Parents, object.Hash{})[0]
+			}
+			runs = append(runs, [2]contents{f.contents[start], f.contents[last]})
+		}
 	}
 	merged := contents{}
-	for _, base := range bases {
-		maps.Copy(merged, f.contents[base])
+	for commit := range f.getAncestors(append(slices.Clone(earlier), head)) {
+		maps.Copy(merged, f.contents[commit])
 	}
 	for key := range merged {
-		merged[key] = f.mergeBaseKeyByBruteForce(bases, key, set.Find(key) != nil)
-		if set.Find(key) == nil && f.isResolved[key] && f.haveOtherValues(bases, key) {
+		current, isWritten := other[key], false
+		isRegular := !slices.ContainsFunc(own, func(commit object.Hash) bool { return f.mayDecideKey(commit, key) })
+		for _, run := range runs {
+			if run[0][key] != run[1][key] {
+				current, isWritten, isRegular = run[1][key], true, isRegular && current == run[0][key]
+			}
+		}
+		if isRegular && !isWritten {
+			merged[key] = side[key]
+		} else if isRegular && current == side[key] {
+			merged[key] = other[key]
+		} else if merged[key] = f.mergeBaseKeyByBruteForce(bases, key, set.Find(key) != nil); isWritten && current == side[key] && current == merged[key] && current != other[key] ||
+			set.Find(key) == nil && f.haveOtherValues(bases, key) && f.mayBeResolved(key) {
 			f.conflictCount++
 			merged[key] = fmt.Sprint("!", f.conflictCount)
 		}
 	}
 	return merged
+}
+
+// mayDecideKey reports whether commit is a merge that writes or resolves key, or that has no record and differs there from a parent.
+func (f *fixture) mayDecideKey(commit object.Hash, key string) bool {
+	parents := f.readCommit(commit).Parents
+	resolvedKeys, hasRecord := f.resolvedKeys[commit]
+	isWrite := !slices.ContainsFunc(parents, func(parent object.Hash) bool { return f.contents[parent][key] == f.contents[commit][key] })
+	return len(parents) > 1 && (isWrite || slices.Contains(resolvedKeys, key) || !hasRecord && f.haveOtherValues(append(parents, commit), key))
+}
+
+func (f *fixture) mayBeResolved(key string) bool {
+	for commit := range f.getAncestors(f.heads) {
+		resolvedKeys, hasRecord := f.resolvedKeys[commit]
+		if len(f.readCommit(commit).Parents) > 1 && f.isLackedByAny(f.heads, commit) && (!hasRecord || slices.Contains(resolvedKeys, key)) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasBaseConflict reports whether a step that changes key has a conflict as its base.
@@ -185,31 +269,31 @@ func (f *fixture) hasBaseConflict(ordered []object.Hash, bases []contents, key s
 	return false
 }
 
-func (f *fixture) hasNestedBases(heads []object.Hash) bool {
-	listBases := func(heads []object.Hash) (baseSets [][]object.Hash) {
-		ordered := f.orderHeads(heads)
-		for index, head := range ordered {
-			if bases := f.findBases(head, ordered[:index]); len(bases) > 1 {
-				baseSets = append(baseSets, bases)
-			}
+// listMultipleBases returns the bases of each step of a merge of heads that has several.
+func (f *fixture) listMultipleBases(heads []object.Hash) (baseSets [][]object.Hash) {
+	ordered := f.orderHeads(heads)
+	for index, head := range ordered {
+		if bases := f.findBases(head, ordered[:index]); len(bases) > 1 {
+			baseSets = append(baseSets, bases)
 		}
-		return baseSets
 	}
-	return slices.ContainsFunc(listBases(heads), func(bases []object.Hash) bool { return len(listBases(bases)) > 0 })
+	return baseSets
+}
+
+func (f *fixture) hasNestedBases(heads []object.Hash) bool {
+	return slices.ContainsFunc(f.listMultipleBases(heads), func(bases []object.Hash) bool { return len(f.listMultipleBases(bases)) > 0 })
 }
 
 // Labs commit and merge each other, and settle each conflict with the value of any head, or with a new one. Few values
-// recur in few keys. The history has real merge records of both versions.
+// recur in few keys. The history has real merge records.
 func TestVersion2MatchesItsModel(t *testing.T) {
-	defer func(count int) { maxProjectedKeyCount = count }(maxProjectedKeyCount)
+	defer func(count int) { maxIndexedWriteCount = count }(maxIndexedWriteCount)
 	counts := map[string]int{}
 	for seed := range *historyCount / 2 {
 		random, f := rand.New(rand.NewPCG(seed, 3)), newFixture(t)
-		maxProjectedKeyCount = []int{100, 100, 0}[seed%3] // with 0, no commit's writes are indexed
-		version1 := Options{Rules: rules.Set{{Pattern: "json*", Strategy: rules.JSON}}}
-		version2 := Options{Rules: version1.Rules, AllowsVersion2: true}
+		maxIndexedWriteCount = []int{100, 100, 0}[seed%3] // with 0, no commit's writes are indexed
+		set := rules.Set{{Pattern: "json*", Strategy: rules.JSON}}
 		labs := slices.Repeat([]object.Hash{f.addRandomCommit(random, nil)}, 3+random.IntN(2))
-		resolvedKeys := map[object.Hash][]string{}
 		for range 6 {
 			for index := range labs {
 				for range 1 + random.IntN(2) {
@@ -219,17 +303,14 @@ func TestVersion2MatchesItsModel(t *testing.T) {
 			previous := slices.Clone(labs)
 			for index := range labs {
 				heads := []object.Hash{previous[index], previous[random.IntN(len(labs))], previous[random.IntN(len(labs))]}
-				counts[f.checkVersion2(seed, heads, resolvedKeys, version1, version2)]++
-				options := []Options{version1, version2, version2}[random.IntN(3)]
-				result, err := f.runMerge(options, heads[0], heads[1:]...)
-				f.check(err)
-				options.Resolutions, options.DiscardCleanEdits = map[string]Resolution{}, true
+				result, kind := f.checkVersion2(seed, heads, Options{Rules: set})
+				counts[kind]++
+				options := Options{Rules: set, Resolutions: map[string]Resolution{}, DiscardCleanEdits: true}
 				for _, conflict := range result.Conflicts {
 					source := append(heads, f.hashes[0])[random.IntN(len(heads)+1)]
 					options.Resolutions[conflict.Key] = Resolution{Value: f.writeValue(f.contents[source][conflict.Key])}
 				}
 				labs[index] = f.mustMerge(options, heads[0], heads[1:]...)
-				resolvedKeys[labs[index]] = append(resolvedKeys[labs[index]], listKeys(result.Conflicts)...)
 			}
 		}
 	}
@@ -238,28 +319,20 @@ func TestVersion2MatchesItsModel(t *testing.T) {
 	}
 }
 
-// checkVersion2 compares a merge with the model, and returns how it differs from that of version 1.
-func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, resolvedKeys map[object.Hash][]string, version1, version2 Options) string {
-	released, err := f.runMerge(version1, heads[0], heads[1:]...)
-	f.check(err)
-	result, err := f.runMerge(version2, heads[0], heads[1:]...)
-	f.check(err)
-	if f.isVersion2 = f.hasNestedBases(heads); !f.isVersion2 {
-		if result.Commit != released.Commit || !slices.Equal(listKeys(result.Conflicts), listKeys(released.Conflicts)) {
-			f.Fatalf("seed %d: a merge without nested bases is %s, and in version 1 %s", seed, result.Commit, released.Commit)
+// checkVersion2 compares a merge with the model, and says how it differs from the recursion of version 1.
+func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, options Options) (_ Result, kind string) {
+	result, err := f.runMerge(options, heads[0], heads[1:]...)
+	if f.check(err); !f.hasNestedBases(heads) {
+		if result.Status == StatusMerged && f.readCommit(result.Commit).MergeRecord[0] != algorithmVersion {
+			f.Fatalf("seed %d: a merge without nested bases does not record version 1", seed)
 		}
-		return "not nested"
+		return result, "not nested"
 	}
-	f.isResolved = map[string]bool{}
-	for commit, keys := range resolvedKeys {
-		for _, key := range keys {
-			f.isResolved[key] = f.isResolved[key] || f.getAncestors(heads)[commit] && f.isLackedByAny(f.dropAncestors(heads), commit)
-		}
-	}
-	expected := f.mergeHeadsByBruteForce(heads, version2.Rules)
+	released, expected := f.mergeByBruteForce(heads, options.Rules), f.mergeHeadsByBruteForce(heads, options.Rules)
 	// The model of the check of replaced fields also refuses some right merges, under one in 1,000. The check is no part of version 2.
 	if isConflict(expected["json0"]) && !slices.Contains(listKeys(result.Conflicts), "json0") {
-		expected["json0"] = f.mergeByBruteForce(heads, version2.Rules)["json0"]
+		f.isVersion2 = true
+		expected["json0"], f.isVersion2 = f.mergeByBruteForce(heads, options.Rules)["json0"], false
 	}
 	expectedConflicts := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !isConflict(expected[key]) })
 	if conflicts := listKeys(result.Conflicts); !slices.Equal(conflicts, expectedConflicts) {
@@ -268,28 +341,28 @@ func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, resolvedKeys m
 
 	// Neither the direction nor the index of the commit graph may change the outcome.
 	f.check(f.graph.Add(f.Context(), heads...))
-	reversed, err := Merge(f.Context(), f.objects, graph.New(f.objects), heads[2], []Head{{Commit: heads[1]}, {Commit: heads[0]}}, version2)
-	switch {
+	reversed, err := Merge(f.Context(), f.objects, graph.New(f.objects), heads[2], []Head{{Commit: heads[1]}, {Commit: heads[0]}}, options)
+	switch isReleasedConflict := slices.ContainsFunc(slices.Collect(maps.Values(released)), isConflict); {
 	case err != nil || reversed.Commit != result.Commit:
 		f.Fatalf("seed %d: another order gives %s, %v; expected %s", seed, reversed.Commit, err, result.Commit)
-	case result.Status == StatusConflict && released.Status == StatusConflict:
-		return "conflict"
+	case result.Status == StatusConflict && isReleasedConflict:
+		return result, "conflict"
 	case result.Status == StatusConflict:
-		return "new conflict"
+		return result, "new conflict"
 	case result.Tree != f.writeTree(expected) || f.readCommit(result.Commit).MergeRecord[0] != nestedVersion:
 		f.Fatalf("seed %d: merged to %v, expected %v and version 2", seed, f.readTree(result.Tree), expected)
-	case released.Status == StatusConflict:
-		return "no longer a conflict"
-	case released.Tree != result.Tree:
-		return "other tree"
+	case isReleasedConflict:
+		return result, "no longer a conflict"
+	case f.writeTree(released) != result.Tree:
+		return result, "other tree"
 	}
-	return "same tree"
+	return result, "same tree"
 }
 
 // Two analysts settle one conflict in opposite ways, and one of them then edits another field.
 func TestOppositeResolutionsConflictInVersion2(t *testing.T) {
 	for _, set := range []rules.Set{nil, {{Pattern: "k", Strategy: rules.JSON}}} {
-		f, options := newFixture(t), Options{Rules: set, AllowsVersion2: true}
+		f, options := newFixture(t), Options{Rules: set}
 		root := f.addCommit(contents{"k": `{"a":0,"b":0}`})
 		left, right := f.addCommit(nil, root), f.addCommit(nil, root)
 		for _, texts := range [][2]string{{`{"a":0,"b":0}`, `{"a":0,"b":0}`}, {`{"a":1,"b":0}`, `{"a":2,"b":0}`}} {

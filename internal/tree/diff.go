@@ -34,13 +34,28 @@ func Scan(ctx context.Context, reader object.Reader, root object.Hash, prefix []
 // Diff yields the changed keys that start with prefix, in key order, without reading the subtrees
 // that both trees share. An error is the last element. The caller owns the keys.
 func Diff(ctx context.Context, reader object.Reader, oldRoot, newRoot object.Hash, prefix []byte) iter.Seq2[Change, error] {
+	return diffRoots(ctx, reader, prefix, oldRoot, newRoot)
+}
+
+// DiffFromBoth is Diff without the keys in which newRoot equals otherRoot. It reads no subtree that those two share.
+func DiffFromBoth(ctx context.Context, reader object.Reader, oldRoot, otherRoot, newRoot object.Hash) iter.Seq2[Change, error] {
+	return diffRoots(ctx, reader, nil, oldRoot, newRoot, otherRoot)
+}
+
+// diffRoots yields the keys in which the second of two or three trees differs from both the first and the last other one.
+func diffRoots(ctx context.Context, reader object.Reader, prefix []byte, hashes ...object.Hash) iter.Seq2[Change, error] {
+	otherIndex := 2 * (len(hashes) - 2)
 	return func(yield func(Change, error) bool) {
-		if oldRoot == newRoot {
+		if hashes[1] == hashes[0] || hashes[1] == hashes[otherIndex] {
 			return
 		}
-		roots, err := readRoots(ctx, reader, oldRoot, newRoot)
+		roots, err := readRoots(ctx, reader, hashes...)
 		if err == nil {
-			expander := spanExpander{reader: reader, classify: hasDifference, joinEntries: collectChanges}
+			expander := spanExpander{
+				reader:      reader,
+				classify:    func(s *span) bool { return hasDifference(s) && (otherIndex == 0 || !areEqual(s.items[otherIndex], s.items[1])) },
+				joinEntries: func(s *span, entries *itemLists) error { return collectChanges(s, entries, otherIndex) },
+			}
 			err = expander.newTraversal(ctx, func(result *span) error {
 				for _, change := range result.changes {
 					if !yield(change, nil) {
@@ -58,14 +73,14 @@ func Diff(ctx context.Context, reader object.Reader, oldRoot, newRoot object.Has
 
 func hasDifference(s *span) bool { return !areEqual(s.items[0], s.items[1]) }
 
-func collectChanges(s *span, entries *itemLists) error {
+func collectChanges(s *span, entries *itemLists, otherIndex int) error {
 	if oldCount, newCount := len(entries[0]), len(entries[1]); oldCount == 0 || newCount == 0 {
 		s.changes = make([]Change, 0, oldCount+newCount)
 	}
 	var values [maxTreeCount]value.Ref
 	keyBytes := 0
 	for key := entries.popEntry(&values); key != nil; key = entries.popEntry(&values) {
-		if values[0] != values[1] {
+		if values[0] != values[1] && values[otherIndex] != values[1] {
 			s.changes, keyBytes = append(s.changes, Change{key, values[0], values[1]}), keyBytes+len(key)
 		}
 	}

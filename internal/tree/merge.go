@@ -21,19 +21,33 @@ const (
 // resolve is called once for each key that the two sides changed differently, concurrently and in no
 // particular order. A zero Ref, as an argument or as the result, means that the key is absent. resolve
 // owns key. If it returns an error, so does Merge.
-func Merge(ctx context.Context, objects object.ReadWriter, base, left, right object.Hash,
-	resolve func(key []byte, base, left, right value.Ref) (value.Ref, error)) (object.Hash, error) {
+func Merge(ctx context.Context, objects object.ReadWriter, base, left, right object.Hash, resolve Resolver) (object.Hash, error) {
+	return mergeRoots(ctx, objects, base, left, right, true, resolve)
+}
+
+// Patch is Merge, except that resolve is also called for each key that both sides changed equally.
+func Patch(ctx context.Context, objects object.ReadWriter, base, left, right object.Hash, resolve Resolver) (object.Hash, error) {
+	return mergeRoots(ctx, objects, base, left, right, false, resolve)
+}
+
+// Resolver returns the value of a key that both sides of a merge have changed.
+type Resolver = func(key []byte, base, left, right value.Ref) (value.Ref, error)
+
+func mergeRoots(
+	ctx context.Context, objects object.ReadWriter, base, left, right object.Hash, acceptsEqual bool, resolve Resolver,
+) (object.Hash, error) {
 	switch {
 	case base == left:
 		return right, nil
-	case base == right || left == right:
+	case base == right || acceptsEqual && left == right:
 		return left, nil
 	}
 	roots, err := readRoots(ctx, objects, base, left, right)
 	if err != nil {
 		return object.Hash{}, err
 	}
-	expander := spanExpander{reader: objects, classify: classifyMergeSpan, joinEntries: func(s *span, entries *itemLists) error {
+	classify := func(s *span) bool { return classifyMergeSpan(s, acceptsEqual) }
+	expander := spanExpander{reader: objects, classify: classify, joinEntries: func(s *span, entries *itemLists) error {
 		merged := acquireBuffer()
 		defer bufferPool.Put(merged)
 		merged.items = merged.items[:0]
@@ -42,7 +56,7 @@ func Merge(ctx context.Context, objects object.ReadWriter, base, left, right obj
 			result := values[leftIndex]
 			if result == values[baseIndex] {
 				result = values[rightIndex]
-			} else if values[rightIndex] != values[baseIndex] && values[rightIndex] != result {
+			} else if values[rightIndex] != values[baseIndex] && (!acceptsEqual || values[rightIndex] != result) {
 				var err error
 				if result, err = resolve(bytes.Clone(key), values[baseIndex], result, values[rightIndex]); err != nil {
 					return err
@@ -63,12 +77,12 @@ func Merge(ctx context.Context, objects object.ReadWriter, base, left, right obj
 	return output.finishRoot(ctx)
 }
 
-func classifyMergeSpan(s *span) bool {
+func classifyMergeSpan(s *span, acceptsEqual bool) bool {
 	base, left, right := s.items[baseIndex], s.items[leftIndex], s.items[rightIndex]
 	switch {
 	case areEqual(base, left):
 		return s.takeItem(right)
-	case areEqual(base, right) || areEqual(left, right):
+	case areEqual(base, right) || acceptsEqual && areEqual(left, right):
 		return s.takeItem(left)
 	}
 	return true

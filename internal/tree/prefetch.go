@@ -74,7 +74,7 @@ func PrefetchMerges(ctx context.Context, reader object.Reader, destination objec
 
 func (p *mergePrefetcher) getExpander(kind prefetchSpan) spanExpander {
 	if kind.isMerge {
-		return spanExpander{reader: p.reader, classify: classifyMergeSpan}
+		return spanExpander{reader: p.reader, classify: func(s *span) bool { return classifyMergeSpan(s, true) }}
 	}
 	return spanExpander{reader: p.reader, classify: hasDifference}
 }

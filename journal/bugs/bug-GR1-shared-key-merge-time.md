@@ -1,4 +1,4 @@
-# GR1: merge time grows with the history of a key that all labs edit (open)
+# GR1: merge time grows with the history of a key that all labs edit (fixed)
 
 **Found by** the author of the prototype for ST1.
 
@@ -13,3 +13,5 @@ hashes. A cache of virtual bases on disk has not been tried. It would leave the 
 merged values. The chains of TV1 do not apply, since the writes of a shared key are concurrent.
 
 **Test.** `TestWorkOfDailyMergesOfOneSharedKeyDoesNotGrowWithTheHistory` is an expected failure: the reads double from day 5 to day 10.
+
+**Fixed** by [version 2 of the algorithm](../nested-bases.md), which every merge with nested bases now uses.

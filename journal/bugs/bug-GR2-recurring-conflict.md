@@ -1,4 +1,4 @@
-# GR2: a resolved conflict on a daily updated key recurs (open)
+# GR2: a resolved conflict on a daily updated key recurs (fixed)
 
 **Found by** the author of the prototype for ST1.
 
@@ -26,3 +26,5 @@ The rule therefore needs a new version, and must read every write of the key. It
 
 **Review.** This page does not claim that no fix exists. In the expected failure a lab keeps its own value, for which the second attempt argues that the conflict
 is right. So that test shows the recurrence, but a fix for the second row would not make it pass. The reviewer did not repeat the measurement.
+
+**Fixed** by [version 2 of the algorithm](../nested-bases.md), which every merge with nested bases now uses.

@@ -1,0 +1,231 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// The bases of a daily merge differ in all keys of a day or two, and each lab has other bases. Merging those for each step would
+// cost the number of labs times the keys of the whole fleet. Version 2 instead takes one side's tree and undoes that side's own
+// commits, so a step costs what its head has changed. Only the keys that cannot be undone, or that the other side has changed too,
+// are merged from the bases.
+
+// maxBaseValueCount bounds the values of bases that are in memory at once.
+const maxBaseValueCount = 1 << 18
+
+// ownChanges describes the commits of one side of a step that the other side lacks.
+type ownChanges struct {
+	head object.Hash
+	// runs has the trees before and after each unbranched sequence of ordinary commits, in the order of their last commits.
+	runs   []tree.RootPair
+	merges []object.Hash
+	// isSegmented has the keys of which buildNestedBase has merged the manifest or a segment from the bases.
+	isSegmented map[string]bool
+}
+
+// findOwnChanges returns those of the head of current, or of the only one of earlierHeads if that has fewer own commits.
+func (m *merger) findOwnChanges(ctx context.Context, current step, earlierHeads []object.Hash) (*ownChanges, error) {
+	name := joinHashes(append([]object.Hash{current.head}, earlierHeads...))
+	if own := m.nested.ownChanges[name]; own != nil {
+		return own, nil
+	}
+	own := &ownChanges{head: current.head, isSegmented: map[string]bool{}}
+	commits, err := m.listOwnCommits(ctx, []object.Hash{current.head}, current.bases)
+	if err == nil && len(earlierHeads) == 1 {
+		var otherCommits []object.Hash
+		if otherCommits, err = m.listOwnCommits(ctx, earlierHeads, current.bases); len(otherCommits) < len(commits) {
+			own.head, commits = earlierHeads[0], otherCommits
+		}
+	}
+	if err == nil {
+		err = m.readCommits(ctx, commits)
+	}
+	if err != nil {
+		return nil, err
+	}
+	childCounts := map[object.Hash]int{}
+	for _, commit := range commits {
+		for _, parent := range m.commits[commit].Parents {
+			childCounts[parent]++
+		}
+	}
+	runStarts := map[object.Hash]object.Hash{} // the parent of the first commit of each run, by its last commit so far
+	for _, commit := range commits {
+		parents := append(slices.Clip(m.commits[commit].Parents), object.Hash{})
+		if start, isRun := runStarts[parents[0]]; len(parents) > 2 {
+			own.merges = append(own.merges, commit)
+		} else if isRun && childCounts[parents[0]] == 1 {
+			runStarts[commit] = start
+			delete(runStarts, parents[0])
+		} else {
+			runStarts[commit] = parents[0]
+		}
+	}
+	if err := m.readCommits(ctx, slices.Collect(maps.Keys(childCounts))); err != nil {
+		return nil, err
+	}
+	for _, last := range slices.SortedFunc(maps.Keys(runStarts), m.compareCommits) {
+		own.runs = append(own.runs, tree.RootPair{Base: m.getTree(runStarts[last]), Side: m.getTree(last)})
+	}
+	m.nested.ownChanges[name] = own
+	return own, nil
+}
+
+// compareCommits orders commits that were read by generation and hash.
+func (m *merger) compareCommits(a, b object.Hash) int {
+	return cmp.Or(cmp.Compare(m.commits[a].Generation, m.commits[b].Generation), a.Compare(b))
+}
+
+// buildNestedBase is getBaseTree for version 2.
+func (m *merger) buildNestedBase(ctx context.Context, current step, earlierHeads []object.Hash, left object.Hash) (object.Hash, error) {
+	own, err := m.findOwnChanges(ctx, current, earlierHeads)
+	if err == nil {
+		err = m.readWriteSets(ctx, own.merges)
+	}
+	if err != nil {
+		return object.Hash{}, err
+	}
+	otherTree := left
+	if own.head != current.head {
+		otherTree = m.getTree(current.head)
+	}
+	var reversedRuns []tree.RootPair
+	for _, run := range slices.Backward(own.runs) {
+		reversedRuns = append(reversedRuns, tree.RootPair{Base: run.Side, Side: run.Base})
+	}
+	objects := newScratch(m.objects) // the intermediate trees end with this call
+	root, irregularChanges, err := m.applyRuns(ctx, objects, m.getTree(own.head), reversedRuns)
+	if err != nil {
+		return object.Hash{}, err
+	}
+	_, contendedChanges, err := m.applyRuns(ctx, objects, otherTree, own.runs)
+	if err != nil {
+		return object.Hash{}, err
+	}
+	sides := []object.Hash{otherTree, m.getTree(own.head)}
+	for _, changes := range append(m.listChangesOfMerges(ctx, own.merges), irregularChanges, contendedChanges) {
+		for batch, err := range pipeline.Group(changes, maxBaseValueCount/int64(len(current.bases))+1, pipeline.CountOne) {
+			var entries []tree.Entry
+			keys := listChangedKeys(batch)
+			if err == nil {
+				err = m.addSegmentedKeys(ctx, own.isSegmented, sides, keys)
+			}
+			if err == nil {
+				entries, err = m.mergeBaseKeys(ctx, current.bases, keys)
+			}
+			if err == nil {
+				err = m.exposeWrites(ctx, entries, own, otherTree)
+			}
+			if err == nil {
+				root, err = applyEntries(ctx, objects, root, entries)
+			}
+			if err != nil {
+				return object.Hash{}, err
+			}
+		}
+	}
+	return root, objects.storeTree(ctx, root)
+}
+
+// exposeWrites replaces a value of entries by a conflict if the own side has it from its last run that changes the key, and the
+// other side has another. That write would otherwise look like no change.
+func (m *merger) exposeWrites(ctx context.Context, entries []tree.Entry, own *ownChanges, otherTree object.Hash) error {
+	var keys []string
+	for _, entry := range entries {
+		keys = append(keys, string(entry.Key))
+	}
+	values, err := m.readValues(ctx, []object.Hash{m.getTree(own.head), otherTree}, keys)
+	for index := 0; index < len(keys) && err == nil; index++ {
+		entry := &entries[index]
+		for run := len(own.runs) - 1; run >= 0 && entry.Value == values[0][keys[index]] && entry.Value != values[1][keys[index]]; run-- {
+			refs, err := tree.GetInTrees(ctx, m.objects, []object.Hash{own.runs[run].Base, own.runs[run].Side}, entry.Key)
+			if err != nil {
+				return err
+			} else if refs[0] != refs[1] {
+				if refs[1] == entry.Value {
+					entry.Value = m.nested.conflict
+				}
+				break
+			}
+		}
+	}
+	return err
+}
+
+// addSegmentedKeys sets isSegmented for the owner of each segment among keys, and for each that may have a manifest in one of roots.
+func (m *merger) addSegmentedKeys(ctx context.Context, isSegmented map[string]bool, roots []object.Hash, keys []string) error {
+	for _, key := range keys {
+		if owner, isSegment := segment.CutKey(key); isSegment {
+			isSegmented[owner] = true
+		}
+	}
+	manifests, err := tree.FindKeysInTrees(ctx, m.objects, roots, keys, func(_ string, ref value.Ref) bool { return ref.Size == segment.ManifestSize })
+	maps.Copy(isSegmented, manifests)
+	return err
+}
+
+// applyRuns applies the change of each of runs to the tree start. mismatches yields the keys that did not have the value which a run replaces.
+func (m *merger) applyRuns(
+	ctx context.Context, objects object.ReadWriter, start object.Hash, runs []tree.RootPair,
+) (root object.Hash, mismatches iter.Seq2[tree.Change, error], err error) {
+	var hasMismatch atomic.Bool
+	root = start
+	for index := 0; index < len(runs) && err == nil; index++ {
+		root, err = tree.Patch(ctx, objects, runs[index].Base, root, runs[index].Side, func([]byte, value.Ref, value.Ref, value.Ref) (value.Ref, error) {
+			hasMismatch.Store(true)
+			return m.nested.conflict, nil
+		})
+	}
+	end := start
+	if hasMismatch.Load() {
+		end = root
+	}
+	return root, func(yield func(tree.Change, error) bool) {
+		for change, err := range tree.Diff(ctx, objects, start, end, nil) {
+			if (err != nil || change.New == m.nested.conflict) && !yield(change, err) {
+				return
+			}
+		}
+	}, err
+}
+
+// listChangesOfMerges returns sorted sequences with the keys that merges write or resolve. m.writeSets must have merges.
+func (m *merger) listChangesOfMerges(ctx context.Context, merges []object.Hash) (sequences []iter.Seq2[tree.Change, error]) {
+	isListed := map[string]bool{}
+	for _, commit := range merges {
+		for key := range m.writeSets[commit].writes {
+			isListed[key] = true
+		}
+		if !m.writeSets[commit].hasAllKeys {
+			continue
+		}
+		resolvedKeys, _, isComplete := decodeRecord(m.commits[commit].MergeRecord)
+		for _, key := range resolvedKeys {
+			isListed[key] = true
+		}
+		if isComplete {
+			sequences = append(sequences, m.listNewValues(ctx, commit))
+			continue
+		}
+		for _, parentTree := range m.listParentTrees(commit) { // a resolution can give a key the value of any parent
+			sequences = append(sequences, tree.Diff(ctx, m.objects, parentTree, m.getTree(commit), nil))
+		}
+	}
+	return append(sequences, func(yield func(tree.Change, error) bool) {
+		for _, key := range slices.Sorted(maps.Keys(isListed)) {
+			if !yield(tree.Change{Key: []byte(key)}, nil) {
+				return
+			}
+		}
+	})
+}
