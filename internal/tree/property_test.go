@@ -135,6 +135,32 @@ func TestMergeMatchesModel(t *testing.T) {
 			t.Fatalf("resolve calls for %d keys differ from the %d expected conflicts", len(actualConflicts), len(expectedConflicts))
 		}
 		mustMatchReference(t, objects, root, left.applyEdits(edits))
+
+		// Patch and DiffFromBoth each report the keys that both sides have changed, equally or not.
+		baseRoot, leftRoot, rightRoot := mustBuildReference(t, objects, base), mustBuildReference(t, objects, left), mustBuildReference(t, objects, right)
+		var expectedKeys, patchedKeys, differentKeys []string
+		for _, key := range random.keys {
+			if left[key] != base[key] && right[key] != base[key] {
+				expectedKeys, edits[key] = append(expectedKeys, key), base[key]
+			}
+		}
+		root, err = Patch(t.Context(), objects, baseRoot, leftRoot, rightRoot, func(key []byte, baseRef, _, _ value.Ref) (value.Ref, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			patchedKeys = append(patchedKeys, string(key))
+			return baseRef, nil
+		})
+		mustSucceed(t, err)
+		mustMatchReference(t, objects, root, left.applyEdits(edits))
+		for change, err := range DiffFromBoth(t.Context(), objects, leftRoot, rightRoot, baseRoot) {
+			mustSucceed(t, err)
+			if differentKeys = append(differentKeys, string(change.Key)); change.Old != left[string(change.Key)] || change.New != base[string(change.Key)] {
+				t.Errorf("DiffFromBoth yields wrong values for key %.40q", change.Key)
+			}
+		}
+		if slices.Sort(patchedKeys); !slices.Equal(patchedKeys, expectedKeys) || !slices.Equal(differentKeys, expectedKeys) {
+			t.Fatalf("Patch reports %d keys and DiffFromBoth %d, expected %d", len(patchedKeys), len(differentKeys), len(expectedKeys))
+		}
 	})
 }
 
