@@ -52,8 +52,10 @@ func diffRoots(ctx context.Context, reader object.Reader, prefix []byte, hashes 
 		roots, err := readRoots(ctx, reader, hashes...)
 		if err == nil {
 			expander := spanExpander{
-				reader:      reader,
-				classify:    func(s *span) bool { return hasDifference(s) && (otherIndex == 0 || !areEqual(s.items[otherIndex], s.items[1])) },
+				reader: reader,
+				classify: func(s *span) bool {
+					return hasDifference(s) && (otherIndex == 0 || !areEqual(s.items[otherIndex], s.items[1]))
+				},
 				joinEntries: func(s *span, entries *itemLists) error { return collectChanges(s, entries, otherIndex) },
 			}
 			err = expander.newTraversal(ctx, func(result *span) error {
