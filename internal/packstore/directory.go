@@ -171,13 +171,16 @@ func (s Store) ExcludeDisplaced(ctx context.Context, packID codec.ID, p Pack) (P
 	index := slices.IndexFunc(p.Files, File.IsData)
 	if index < 0 {
 		return p, nil
-	} else if isWhole, err := s.endsWithSlice(ctx, packID, p.DataSize); err != nil || isWhole {
+	} else if isWhole, err := s.endsWithSlice(ctx, packID, p.DataSize); isWhole || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
 		return p, err
 	}
 	whole, _, _, err := s.followMarkers(ctx, packID, p.Files[index], p.Files[index].Range)
 	p.Files = slices.Clone(p.Files)
 	if p.Files[index].To = 0; len(whole) > 0 {
 		p.Files[index].To = whole[len(whole)-1].Offset // The displaced bytes may have completed the last one.
+	}
+	if errors.Is(err, fs.ErrNotExist) { // `remote gc` has removed the file since its listing.
+		return p, nil
 	}
 	return p, err
 }

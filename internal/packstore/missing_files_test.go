@@ -18,3 +18,12 @@ func TestDataFileThatVanishesAfterItsListingHasNoSlices(t *testing.T) {
 		}
 	})
 }
+
+func TestDataFileThatVanishesAfterItsListingCoversNothing(t *testing.T) {
+	runOnEachTransport(t, func(t *testing.T, store Store, _ string) {
+		listed := Pack{DataSize: 1000, Files: []File{{Path: store.GetPackPath(testPackID, DataSuffix), Range: Range{0, 1000}}}}
+		if remaining, err := store.ExcludeDisplaced(t.Context(), testPackID, listed); err != nil || remaining.Files[0].To != 0 {
+			t.Errorf("ExcludeDisplaced = %+v, %v; expected an empty data file", remaining, err)
+		}
+	})
+}
