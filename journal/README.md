@@ -5,12 +5,8 @@ time of its decision. [docs/](../docs/) describes the present product.
 
 ## Design notes by topic
 
-### The remote protocol
+### The remote protocol: format 3
 
-- [protocol.md](protocol.md): The remote protocol: choices made before the first measurement
-- [three-round-push.md](three-round-push.md): A push in three round trips
-- [push-verdict.md](push-verdict.md): One verdict for a push
-- [format-2.md](format-2.md): Format 2 and its upgrade
 - [format-3.md](format-3.md): The decisions behind format 3
 - [format-3-push.md](format-3-push.md): The push of format 3: one plan, parts, fragments and read-backs
 - [format-3-session.md](format-3-session.md): Records, feeds, losses, membership and dates of format 3
@@ -19,11 +15,21 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3-tests.md](format-3-tests.md): The existing tests on format 3
 - [format-3-healing.md](format-3-healing.md): Catch-up, return to service, the scrub and salvage of format 3
 - [format-3-recovery.md](format-3-recovery.md): Admission, return to service and the copy lease of format 3
+- [format-3-salvage.md](format-3-salvage.md): Losses on every server in format 3
 - [format-3-dates.md](format-3-dates.md): Dates, the reflog and exclusions on format 3
 - [format-3-upgrade.md](format-3-upgrade.md): The upgrade to format 3 converts the data
 - [format-3-simulation.md](format-3-simulation.md): The simulation of format 3: what is ported, and the bugs that it has found
 - [format-3-pack-model.md](format-3-pack-model.md): Model checks of packs, healing and `remote gc`
 - [format-3-ref-model.md](format-3-ref-model.md): Model checks of feeds, restores, tags, membership, offers and the upgrade
+
+### The remote protocol: formats 1 and 2
+
+- [format-2-architecture.md](format-2-architecture.md): The whole protocol of formats 1 and 2
+- [figures-of-formats-1-and-2.md](figures-of-formats-1-and-2.md): Figures of releases 0.1 to 0.4
+- [protocol.md](protocol.md): The remote protocol: choices made before the first measurement
+- [three-round-push.md](three-round-push.md): A push in three round trips
+- [push-verdict.md](push-verdict.md): One verdict for a push
+- [format-2.md](format-2.md): Format 2 and its upgrade
 - [epochs.md](epochs.md): Entries without effect, and reused epochs
 - [replayed-entries.md](replayed-entries.md): Replaying the other server's pushes
 - [late-truncate.md](late-truncate.md): Short packs, and a truncate that outlives a restore
@@ -32,8 +38,9 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [unsaved-commits.md](unsaved-commits.md): Lazy clones and unsaved commits
 - [dates.md](dates.md): BRANCH@{DATE} under wrong clocks and restores
 - [hot-branch.md](hot-branch.md): Many writers on one branch
+- [replaced-servers.md](replaced-servers.md): Undoing a replacement needs an explicit admission
 
-### Healing and maintenance
+### Healing and maintenance in formats 1 and 2
 
 - [self-healing.md](self-healing.md): Self-healing
 - [repair.md](repair.md): Repair
@@ -67,6 +74,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 
 - [local-store.md](local-store.md): Local store: one manifest log over shared packs
 - [local-corruption.md](local-corruption.md): Local corruption: a second manifest file
+- [local-gc.md](local-gc.md): Freeing a clone's space
 - [tree.md](tree.md): The tree: boundaries, node size and traversal
 - [commit-graph.md](commit-graph.md): The commit graph
 - [columnar-codec.md](columnar-codec.md): The columnar codec
@@ -97,6 +105,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 
 - [packages.md](packages.md): The package layout
 - [backend-interface.md](backend-interface.md): One interface for a whole remote
+- [one-protocol.md](one-protocol.md): One push protocol
 - [deletions.md](deletions.md): Deleting mechanisms
 - [python.md](python.md): The Python package and `bkv serve`
 - [go-api.md](go-api.md): The Go API: values, errors and result types
@@ -108,6 +117,17 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [history-checker.md](history-checker.md): Checking recorded histories
 - [allowances.md](allowances.md): The allowances of the checkers, reviewed for 0.4
 - [test-sharding.md](test-sharding.md): Sharding the tests
+
+### The tests that were ported to format 3
+
+- [ported-tests/dates.md](ported-tests/dates.md): dates and the reflog
+- [ported-tests/losses-and-verification.md](ported-tests/losses-and-verification.md): corruption, verification and accepted losses
+- [ported-tests/membership-and-restores.md](ported-tests/membership-and-restores.md): membership, restores and catch-up
+- [ported-tests/push-and-upload.md](ported-tests/push-and-upload.md): push, upload, the servers of a remote, and the length record
+- [ported-tests/reads-and-syncs.md](ported-tests/reads-and-syncs.md): reads, syncs, status and maintenance
+- [ported-tests/schedules-and-selection.md](ported-tests/schedules-and-selection.md): schedules and the selection of a format
+- [ported-tests/simulation.md](ported-tests/simulation.md): the directed simulation
+- [ported-tests/upgrade.md](ported-tests/upgrade.md): the upgrade, and the decoders of formats 1 and 2
 
 ### Reviews
 
@@ -401,3 +421,8 @@ The 606 bugs found up to release 0.4 are model-labelled, from their titles, with
 ### Benchmarks, fixtures (2)
 
 [SM6](bugs/bug-SM6-delta-before-its-base.md), [SM11](bugs/bug-SM11-seeds-with-wrong-expectations.md)
+
+### Found after release 0.4
+
+[FP1](bugs/bug-FP1-status-misses-short-parts.md), [FP2](bugs/bug-FP2-highest-snapshot-version.md), [MV1](bugs/bug-MV1-unmarked-copy-gets-no-admission.md),
+[RA1](bugs/bug-RA1-repeated-change-is-lost.md), [ZS1](bugs/bug-ZS1-corrupt-list-of-accepted-losses.md), [ZS2](bugs/bug-ZS2-discarded-commit-of-an-unsaved-upload.md)

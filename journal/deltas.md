@@ -57,7 +57,7 @@ instead of 2,385, and for 30 KB 2,767 instead of 7,104. So it was kept, although
 | A push decodes each delta again. | The cache also holds unverified downloads. | 0.45 ms for each such value and server |
 | A delta has its target's hash and a checksum. | Scans, scrubs and copies need no base. | 36 bytes; and only `verify` and `repair` find a forged delta |
 
-[performance.md](../docs/performance.md#deltas) has the wall times.
+[performance.md](figures-of-formats-1-and-2.md#deltas) has the wall times.
 
 A full clone of 20,000 appends to one log, on a loaded machine:
 

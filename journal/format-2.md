@@ -10,7 +10,7 @@ and 600 machines upgrade over weeks. A header also did not cover its slice's tab
 A value is encoded when the clone stores it, so a push to format 2 only copies. Encoding on upload would have kept clones readable
 for earlier releases, but puts about 60 ms of CPU time before each standard push, for each server. It was not built.
 
-[performance.md](../docs/performance.md#bytes) has the last wall times. All series ran at a load average of 55 to 175 on 32 cores,
+[performance.md](figures-of-formats-1-and-2.md#bytes) has the last wall times. All series ran at a load average of 55 to 175 on 32 cores,
 against the commit before format 2, in alternating runs. CPU seconds in the first series:
 
 | | before | format 2 | format 1 |

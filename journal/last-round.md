@@ -26,7 +26,7 @@ Not done:
 ## Done
 
 Every bug that was known in 0.3 is fixed with a test that failed before, or is a known issue.
-[performance.md](../docs/performance.md#what-the-checks-of-04-cost) has the costs, and [fault-test-review.md](fault-test-review.md) the changed tests.
+[performance.md](figures-of-formats-1-and-2.md#what-the-checks-of-04-cost) has the costs, and [fault-test-review.md](fault-test-review.md) the changed tests.
 
 Recorded loads with kills, pauses, partitions and disk faults showed no lost save: 96,299 commands with 9,775 faults, and at 5c5f486 16,382 with 619,
 also with emulated power loss. The last checker omits the promises of the groups S, V, U, G and E, and most of I and R.

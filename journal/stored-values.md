@@ -22,7 +22,7 @@ The check follows only references that it has read, so no path can prove a wrong
 names no slice, so a repair copies it unchanged. It costs 32 bytes for a leaf of about 32 values, and as much for each commit of distance.
 The writer omits what the checker's own function reaches.
 
-The four ratios became 0.0013, 0.0016, 0.0002 and 0.0031. [performance.md](../docs/performance.md#stored-values-and-small-pushes) has other sizes.
+The four ratios became 0.0013, 0.0016, 0.0002 and 0.0031. [performance.md](figures-of-formats-1-and-2.md#stored-values-and-small-pushes) has other sizes.
 
 ## Finding the path
 

@@ -78,7 +78,7 @@ Open, and not profiled:
 
 ## One machine with a packet link
 
-Later work had one 32-core machine, with the [packet link](../docs/benchmarks.md#the-packet-link). At 2.5 Gbit/s, 197 MB take 0.63 s.
+Later work had one 32-core machine, with the [packet link](../docs/benchmarks.md#links). At 2.5 Gbit/s, 197 MB take 0.63 s.
 With the start and three round trips, the limit is 0.80 s without faults; the floor took 0.88 s. A black hole at the end of the storm adds
 0.18 s until the standby has answered, and the resend 0.22 to 0.26 s, which gives 1.2 s for the slowest push.
 
@@ -92,7 +92,7 @@ Three faults of the benchmark hid that at first:
 
 On an idle machine, three alternating runs of two rounds gave a p99 of 1.02 to 1.26 s with faults, and 1.14 to 1.55 s for the slowest push.
 e58a721's slowest took 9.6 to 10.8 s, but its p99 is the fourth slowest: 9.4 and 9.5 s in two rounds, and 4.1 to 5.6 s in four.
-That was a25c2cc, and the ratio of the medians was 4.7. The [same series at 5c44c6e](../docs/performance.md#release-03-on-one-machine) gave 8.2,
+That was a25c2cc, and the ratio of the medians was 4.7. The [same series at 5c44c6e](figures-of-formats-1-and-2.md#release-03-on-one-machine) gave 8.2,
 only because e58a721 then exceeded 9 s in four rounds. The twelve rounds together give 7.7. That page's cold storm and syncs also ran
 at 5c44c6e, its small pushes at d3a1ad4, and its field link at 161bb57.
 
