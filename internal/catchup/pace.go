@@ -19,6 +19,8 @@ const (
 type Pacer struct {
 	// capacity is the bytes that may be in transit beyond maxRunSize.
 	capacity int64
+	// hasReachedTarget ends the initial growth, which triples capacity in the time of one run.
+	hasReachedTarget bool
 }
 
 // ForEachRun calls transfer concurrently for each of runs. After an error it starts no further run, and lets the others end.
@@ -41,11 +43,24 @@ func (p *Pacer) ForEachRun(ctx context.Context, runs []Run, transfer func(Run) e
 			continue
 		}
 		next := <-results
-		if activeBytes, err = activeBytes-next.weight, cmp.Or(err, next.err, context.Cause(ctx)); next.elapsed < targetRunDuration {
-			p.capacity = min(p.capacity+2*next.weight, maxActiveBytes)
-		} else {
-			p.capacity = max(p.capacity-next.weight/2, 0)
-		}
+		activeBytes, err = activeBytes-next.weight, cmp.Or(err, next.err, context.Cause(ctx))
+		p.adjustCapacity(next.weight, next.elapsed)
 	}
 	return err
+}
+
+// adjustCapacity follows each run. Near targetRunDuration its steps are small: a burst of new runs would all be downloading at once,
+// and leave the upload idle, and then the reverse.
+func (p *Pacer) adjustCapacity(weight int64, elapsed time.Duration) {
+	switch {
+	case elapsed > 2*targetRunDuration:
+		weight /= -2
+	case elapsed > targetRunDuration:
+		weight /= -8
+	case p.hasReachedTarget && elapsed > targetRunDuration/2:
+		weight /= 8
+	default:
+		weight *= 2
+	}
+	p.capacity, p.hasReachedTarget = min(max(p.capacity+weight, 0), maxActiveBytes), p.hasReachedTarget || weight < 0
 }

@@ -18,7 +18,7 @@ import (
 
 // Options configure Run.
 type Options struct {
-	// Cases are run in order, on one store.
+	// Cases are run in order, on one store. Those that are joined by "+" share one check of the values.
 	Cases                                  []string
 	Megabytes, LostMegabytes, MissedPushes int
 	BranchCount, LabCount                  int
@@ -28,8 +28,14 @@ type Options struct {
 	Window, Baseline time.Duration
 }
 
-// The user's mean push has 8 values.
-const storedValueCount = 8
+const (
+	// storedValueCount is that of a mean push.
+	storedValueCount = 8
+	// maxPause precedes each push of a lab. The pushes in settlingDuration after a case count too, since they copy what the
+	// server has missed of their branch.
+	maxPause         = 2 * time.Second
+	settlingDuration = 2 * maxPause
+)
 
 type workload struct {
 	*bench.Environment
@@ -56,7 +62,7 @@ type measurement struct {
 
 // Run generates a store, and runs the cases.
 func Run(ctx context.Context, environment *bench.Environment, options Options) error {
-	for _, name := range options.Cases {
+	for _, name := range splitCases(strings.Join(options.Cases, "+")) {
 		if cases[name] == nil {
 			return fmt.Errorf("--cases has %q; expected any of %q", name, DefaultCases)
 		}
@@ -75,8 +81,10 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 		return err
 	}
 	for _, name := range options.Cases {
-		if err := w.runCase(ctx, name, cases[name]); err != nil {
-			return fmt.Errorf("case %s: %w", name, err)
+		for _, part := range splitCases(name) {
+			if err := w.runCase(ctx, part, cases[part]); err != nil {
+				return fmt.Errorf("case %s: %w", part, err)
+			}
 		}
 		if err := w.checkValues(ctx, w.roots[1]); err != nil {
 			return fmt.Errorf("after case %s: %w", name, err)
@@ -86,6 +94,10 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 		}
 	}
 	return nil
+}
+
+func splitCases(names string) []string {
+	return strings.FieldsFunc(names, func(r rune) bool { return r == '+' })
 }
 
 func (w *workload) prepare(ctx context.Context) (err error) {
@@ -171,10 +183,12 @@ func (w *workload) runCase(ctx context.Context, name string, run func(*workload,
 	if err := bench.RunParallel(ctx, len(w.labs)+1, len(w.labs)+1, func(ctx context.Context, index int) (err error) {
 		if index == len(w.labs) {
 			defer stopLabs()
-			result, err = run(w, ctx)
-			return err
+			if result, err = run(w, ctx); err != nil {
+				return err
+			}
+			return bench.Sleep(ctx, time.Until(result.end.Add(settlingDuration)))
 		}
-		for random := bench.NewRandom(uint64(index), name); err == nil && bench.Sleep(pauseContext, bench.ConvertSeconds(2*random.Float64())) == nil; {
+		for random := bench.NewRandom(uint64(index), name); err == nil && bench.Sleep(pauseContext, time.Duration(random.Int64N(int64(maxPause)))) == nil; {
 			err = w.pushCommit(ctx, w.labs[index])
 		}
 		return err
@@ -183,14 +197,15 @@ func (w *workload) runCase(ctx context.Context, name string, run func(*workload,
 	}
 	var durations []float64
 	for _, push := range w.pushes {
-		if push.End.After(result.start) && push.Start.Before(result.end) {
+		if push.End.After(result.start) && push.Start.Before(result.end.Add(settlingDuration)) {
 			durations = append(durations, push.GetDuration().Seconds())
 		}
 	}
 	load, _ := os.ReadFile("/proc/loadavg") // only Linux has it
 	w.Printf("%s: %s\n", name, strings.Join(slices.DeleteFunc([]string{
 		fmt.Sprintf("%.1f s", result.end.Sub(result.start).Seconds()), result.details,
-		fmt.Sprintf("%d pushes, p50 %.2f s, p99 %.2f s", len(durations), bench.GetPercentile(durations, 50), bench.GetPercentile(durations, 99)),
+		fmt.Sprintf("%d pushes, p50 %.2f s, p99 %.2f s, max %.2f s", len(durations),
+			bench.GetPercentile(durations, 50), bench.GetPercentile(durations, 99), bench.GetPercentile(durations, 100)),
 		"load " + strings.Split(string(load), " ")[0],
 	}, func(field string) bool { return field == "" }), "; "))
 	return bench.RunParallel(ctx, len(w.labs), len(w.labs), func(ctx context.Context, index int) error {
