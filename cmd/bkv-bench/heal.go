@@ -29,5 +29,6 @@ func newHealCommand() *cobra.Command {
 	flags.Int64Var(&options.Link.Bandwidth, "bandwidth", 12_500_000, "bytes per second for each connection and direction")
 	flags.DurationVar(&options.Window, "window", 0, "time a fill or a copy for at most this long (default: to its end)")
 	flags.DurationVar(&options.Baseline, "baseline", 30*time.Second, "how long the labs push before the first case")
+	flags.DurationVar(&options.MaxPause, "max-pause", 2*time.Second, "upper bound of the random pause before each push of a lab")
 	return command
 }

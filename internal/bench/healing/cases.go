@@ -200,7 +200,9 @@ func (w *workload) healShortPack(ctx context.Context) (measurement, error) {
 		return measurement{}, err
 	}
 	if err := bench.WaitUntil(ctx, time.Minute, func() error {
-		if _, err := bkv.ListRemote(ctx, w.roots[1:], libraryOptions.Remote); err == nil {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if !slices.ContainsFunc(w.pushes, func(push bench.Result) bool { return push.ExitCode == bench.ExitPartial }) {
 			return fmt.Errorf("no push has noticed that %s is short", newestPath)
 		}
 		return nil

@@ -26,16 +26,12 @@ type Options struct {
 	Link sshtest.ProxyConfig
 	// Window, unless it is 0, ends the timing of a copy over Link. Baseline is how long the labs push before the first case.
 	Window, Baseline time.Duration
+	// MaxPause precedes each push of a lab.
+	MaxPause time.Duration
 }
 
-const (
-	// storedValueCount is that of a mean push.
-	storedValueCount = 8
-	// maxPause precedes each push of a lab. The pushes in settlingDuration after a case count too, since they copy what the
-	// server has missed of their branch.
-	maxPause         = 2 * time.Second
-	settlingDuration = 2 * maxPause
-)
+// storedValueCount is that of a mean push.
+const storedValueCount = 8
 
 type workload struct {
 	*bench.Environment
@@ -67,8 +63,8 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 			return fmt.Errorf("--cases has %q; expected any of %q", name, DefaultCases)
 		}
 	}
-	if min(options.Megabytes, options.BranchCount, options.LabCount) < 1 {
-		return errors.New("--megabytes, --branches and --labs must be at least 1")
+	if min(options.Megabytes, options.BranchCount, options.LabCount) < 1 || options.MaxPause < 0 {
+		return errors.New("--megabytes, --branches and --labs must be at least 1, and --max-pause at least 0")
 	}
 	w := &workload{Environment: environment, Options: options}
 	if err := w.prepare(ctx); err != nil {
@@ -174,7 +170,8 @@ func (w *workload) pushCommit(ctx context.Context, lab *bench.Lab) error {
 	return err
 }
 
-// runCase calls run while the labs push, and reports the pushes that overlap its measurement. Each lab's next push must then be saved.
+// runCase calls run while the labs push, and reports the pushes during its measurement and in two pauses after it. Those read back the
+// lab's partial pushes. Each lab's next push must then be saved.
 func (w *workload) runCase(ctx context.Context, name string, run func(*workload, context.Context) (measurement, error)) error {
 	w.pushes = nil
 	var result measurement
@@ -186,9 +183,9 @@ func (w *workload) runCase(ctx context.Context, name string, run func(*workload,
 			if result, err = run(w, ctx); err != nil {
 				return err
 			}
-			return bench.Sleep(ctx, time.Until(result.end.Add(settlingDuration)))
+			return bench.Sleep(ctx, time.Until(result.end.Add(2*w.MaxPause)))
 		}
-		for random := bench.NewRandom(uint64(index), name); err == nil && bench.Sleep(pauseContext, time.Duration(random.Int64N(int64(maxPause)))) == nil; {
+		for random := bench.NewRandom(uint64(index), name); err == nil && bench.Sleep(pauseContext, time.Duration(random.Int64N(int64(w.MaxPause)+1))) == nil; {
 			err = w.pushCommit(ctx, w.labs[index])
 		}
 		return err
@@ -197,7 +194,7 @@ func (w *workload) runCase(ctx context.Context, name string, run func(*workload,
 	}
 	var durations []float64
 	for _, push := range w.pushes {
-		if push.End.After(result.start) && push.Start.Before(result.end.Add(settlingDuration)) {
+		if push.End.After(result.start) && push.Start.Before(result.end.Add(2*w.MaxPause)) {
 			durations = append(durations, push.GetDuration().Seconds())
 		}
 	}
