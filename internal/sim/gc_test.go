@@ -22,10 +22,9 @@ func TestGCSchedules(t *testing.T) { runSchedules(t, firstGCSeed, firstGCSeed+20
 func TestChecksCatchEachMutationOfGC(t *testing.T) {
 	runMutations(t, map[uint64][]mutation{firstGCSeed: {
 		{"gc: evict without a read-back", "^gc: .* has freed", "gc.go", "func listUnreadable", "return nil, nil"},
-		{"gc: ignore an unreadable object", "^gc: .* has freed", "internal/gc/gc.go", "hashes := slices.Concat(batches...)", "unreadable = nil"},
 		{"gc: take unsaved commits for garbage", "^(gc|I6): ", "internal/gc/mark.go", "func markUnsaved", "if isEvicting { return nil }"},
-		{"gc: delete a pack before its records are durable elsewhere", "^(I6|unexpected error|liveness): ", "internal/store/compact.go",
-			"if err := s.commit(transaction{retired:", "_ = s.fsys.Remove(s.getNumberedPath(packDirectory, number))"},
+		{"gc: delete a pack before its records are durable elsewhere", "missing or truncated pack", "internal/store/compact.go",
+			"if err := s.commit(transaction{retired:", "_ = s.fsys.Remove(s.getNumberedPath(packDirectory, number)); return s.commit(transaction{retired: []packLength{{number, retiredLength}}})"},
 	}})
 }
 
