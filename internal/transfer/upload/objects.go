@@ -23,7 +23,7 @@ import (
 
 // A dependent is an object that an upload can omit, or send as a delta, only if the server has an intact copy of an older
 // object. Reading that copy moves as many bytes as sending the dependent whole, and also takes a lookup. So an upload
-// reads only if that saves the servers enough space.
+// reads only if that saves the servers enough space: Sizes.ReadBack of copied values, or any part of an edited one, which is usually edited again.
 
 const (
 	// A dependent is always sent whole if its record is shorter than Sizes.ReadBack over recordSizeDivisor. By default that
@@ -189,7 +189,7 @@ func (s *objectSelector) addObject(ctx context.Context, next unsentObject) error
 func (s *objectSelector) flushDependents(ctx context.Context) error {
 	dependents, isReadable := s.dependents, map[object.Hash]bool{}
 	s.dependents, s.flushedBytes, s.queuedBytes = nil, s.flushedBytes+s.queuedBytes, 0
-	if s.flushedBytes >= s.Sizes.ReadBack {
+	if s.flushedBytes >= s.Sizes.ReadBack || slices.ContainsFunc(dependents, func(next unsentObject) bool { return !next.isReused }) {
 		for _, next := range dependents {
 			isReadable[next.required] = true
 		}

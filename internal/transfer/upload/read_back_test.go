@@ -261,3 +261,19 @@ func TestPushReadsBackTheUnsavedCommitsThatItSharesWithAnotherRef(t *testing.T) 
 		})
 	}
 }
+
+// The log starts as one blob, and grows past its first chunks.
+func TestAppendsToAPlainLogStoreLittleMoreThanTheirBytes(t *testing.T) {
+	const appendCount, appendSize, maxStoredSize = 40, 9000, 9000 + 5000
+	servers := StartLocal(t, 1).SetReadBackSize(0)
+	lab, log := servers.CloneFrom(), generateValue(1, 30_000+appendCount*appendSize)
+	var sentBytes int64
+	for size := 30_000; size <= len(log); size += appendSize {
+		CommitKey(t, lab, "log", log[:size])
+		sentBytes += ExpectPush(t, lab, bkv.PushSaved, nil).DataBytes
+	}
+	if limit := int64(appendCount*maxStoredSize + 256<<10); sentBytes > limit { // a chain of deltas may end once
+		t.Errorf("the pushes sent %d bytes, expected at most %d", sentBytes, limit)
+	}
+	expectValueOnEachServer(t, servers, "log", log)
+}
