@@ -75,6 +75,16 @@ func (r *Repository) ListBranchStatuses(ctx context.Context, remoteName string) 
 	return converted, cmp.Or(err, partialErr)
 }
 
+// ReadBranchVersion returns an opaque text that changes when a remote's branch moves, at the cost of two requests to each server. It
+// only tells a poller when to fetch, and shows neither that a commit is saved nor that a server is intact.
+func (r *Repository) ReadBranchVersion(ctx context.Context, remoteName, branch string) (version string, err error) {
+	err = r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, remote backend.Session) (err error) {
+		version, err = remote.ReadRefVersion(ctx, branchNamespace+branch)
+		return err
+	})
+	return version, err
+}
+
 // SendHeartbeat tells the remote that a watcher of branch is running, and the error of its last sync, which may be nil.
 func (r *Repository) SendHeartbeat(ctx context.Context, remoteName, branch string, syncErr error) error {
 	heartbeat := backend.Heartbeat{Author: r.getAuthor(), Release: build.Describe()}

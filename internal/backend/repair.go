@@ -40,6 +40,9 @@ type Administrator interface {
 	// ListUnreadable returns the objects of batches that some server cannot return and decode from the slices of its accepted moves.
 	// It fails unless every server is in service, and the remote still has expected and the saved heads.
 	ListUnreadable(ctx context.Context, expected []Head, batches [][]object.Hash) ([]object.Hash, error)
+	// ReadRefVersion returns the sizes and times of the files that a move of the ref name or a change of the membership extends. It is
+	// only a hint, and makes one attempt.
+	ReadRefVersion(ctx context.Context, name string) (string, error)
 	// SendHeartbeat replaces the heartbeat of the branch name on each usable server.
 	SendHeartbeat(ctx context.Context, name string, heartbeat Heartbeat) error
 	// ListBranchStatuses returns every branch in name order. Its caller ends with Session.CheckReadComplete.

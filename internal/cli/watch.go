@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +17,6 @@ import (
 	"github.com/cuvela/bkv/internal/labservice"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
-	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 const (
@@ -127,6 +125,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 		w.logger.Warn("warning", "detail", "a commit may wait for a second, as file notifications fail: "+err.Error())
 	}
 	defer w.startBackgroundTasks(ctx)()
+	poller := labservice.Poller{Repository: w.repository, RemoteName: remote.Name}
 	for ctx.Err() == nil {
 		// A commit that arrives during the sync differs from this head, and so starts the next one.
 		head, err := w.getCurrentBranch()
@@ -134,7 +133,14 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 			w.logger.Error("stopped", "error", err.Error())
 			return err
 		}
-		w.waitForCommit(ctx, head, w.syncOnce(ctx, head.Name))
+		delay, isIdle := w.interval, w.hasSynced && w.failureCount == 0 && len(w.savedCommits) == 1 && w.savedCommits[head.Name] == head.Commit
+		if !poller.RunIfChanged(ctx, head.Name, isIdle, func() bool {
+			delay = w.syncOnce(ctx, head.Name)
+			return w.failureCount == 0
+		}) {
+			w.logger.Debug("unchanged", "branch", head.Name)
+		}
+		w.waitForCommit(ctx, head, labservice.AddJitter(delay))
 	}
 	w.logger.Info("stopped")
 	return nil
@@ -231,9 +237,6 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 		w.failureCount++
 		logger.Log(ctx, level, "sync failed", "error", err.Error(), "exit_code", exitCode, "failure_count", w.failureCount)
 	}
-	if limit := getOverloadPauseLimit(result, time.Since(startTime)); limit > 0 {
-		_ = reliable.Sleep(ctx, rand.N(limit))
-	}
 	if !errors.Is(err, bkv.ErrPartial) {
 		w.partialHeads = nil
 	} else if len(w.partialHeads) > 0 { // the other server may be the working one by now
@@ -241,8 +244,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	}
 	w.pushEarlierBranches(ctx, branch)
 	w.sendHeartbeat(ctx, branch, err)
-	// Jitter keeps machines that started together, or came out of one outage, from staying in step.
-	return delay - delay/4 + rand.N(delay/2+1)
+	return delay
 }
 
 // waitForCommit returns after delay, or once the current branch is no longer head.

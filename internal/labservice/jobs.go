@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -44,7 +43,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, states, index, job.importFiles) })
 	}
 	for index, config := range s.Config.Exports {
-		job := &exportJob{Service: s, config: config}
+		job := &exportJob{Service: s, config: config, poller: Poller{Repository: s.Repository, RemoteName: s.Remote.Name}}
 		jobs.Go(func() { s.repeatJob(ctx, states, len(s.Config.Imports)+index, job.exportFiles) })
 	}
 	if s.Config.maxSize > 0 {
@@ -128,7 +127,9 @@ func (j *importJob) importFiles(ctx context.Context) runResult {
 
 type exportJob struct {
 	*Service
-	config ExportConfig
+	config   ExportConfig
+	poller   Poller
+	fetchErr error
 	// exported is the commit of the last complete export, which is repeated from recheckTime on.
 	exported    bkv.Hash
 	recheckTime time.Time
@@ -139,15 +140,17 @@ func (j *exportJob) exportFiles(ctx context.Context) runResult {
 	// A clone that is limited to other branches belongs to one lab, and must not download the values of all.
 	includesBranch := func(pattern string) bool { return refname.Match(pattern, j.config.Branch) }
 	isLazy := len(j.Remote.Branches) > 0 && !slices.ContainsFunc(j.Remote.Branches, includesBranch)
-	_, fetchErr := j.Repository.Fetch(ctx, bkv.FetchOptions{Remote: j.Remote.Name, Branches: []string{j.config.Branch}, Lazy: isLazy})
+	j.poller.RunIfChanged(ctx, j.config.Branch, j.fetchErr == nil, func() bool {
+		_, j.fetchErr = j.Repository.Fetch(ctx, bkv.FetchOptions{Remote: j.Remote.Name, Branches: []string{j.config.Branch}, Lazy: isLazy})
+		return j.fetchErr == nil
+	})
 	commit, err := j.Repository.Resolve(ctx, j.Remote.Name+"/"+j.config.Branch)
 	if err != nil {
-		err = cmp.Or(fetchErr, err)
+		err = cmp.Or(j.fetchErr, err)
 	} else if commit != j.exported || time.Now().After(j.recheckTime) {
 		err = j.exportCommit(ctx, commit)
 	}
-	// Jitter keeps the labs from polling in step.
-	return runResult{commit: j.exported, err: cmp.Or(err, fetchErr), delay: j.Interval - j.Interval/4 + rand.N(j.Interval/2+1)}
+	return runResult{commit: j.exported, err: cmp.Or(err, j.fetchErr), delay: AddJitter(j.Interval)}
 }
 
 func (j *exportJob) exportCommit(ctx context.Context, commit bkv.Hash) error {

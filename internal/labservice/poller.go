@@ -1,0 +1,47 @@
+package labservice
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cuvela/bkv"
+)
+
+const (
+	// maxSkippedPeriod bounds the time without a transfer, which also notices a loss that changes no size or time.
+	maxSkippedPeriod = 10 * time.Minute
+	// pollTimeout bounds the delay that a poll adds to the transfer that follows it.
+	pollTimeout = 2 * time.Second
+)
+
+// Poller saves an idle lab the transfers that would find nothing new. It is not safe for concurrent use.
+type Poller struct {
+	Repository *bkv.Repository
+	RemoteName string
+
+	// version preceded the last successful transfer of branch, at transferTime. It is empty if that is unknown.
+	branch, version string
+	transferTime    time.Time
+}
+
+// RunIfChanged calls transfer, which reads the remote's branch and reports its success, unless isIdle is set and no server shows a change
+// since the last call of transfer. It reports whether it has called it.
+func (p *Poller) RunIfChanged(ctx context.Context, branch string, isIdle bool, transfer func() bool) bool {
+	var version string
+	if isIdle {
+		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		version, _ = p.Repository.ReadBranchVersion(pollContext, p.RemoteName, branch) // the transfer reports an error
+		cancel()
+	}
+	if version != "" && version == p.version && branch == p.branch && time.Since(p.transferTime) < maxSkippedPeriod {
+		return false
+	}
+	if p.branch, p.version, p.transferTime = branch, version, time.Now(); !transfer() {
+		p.version = ""
+	}
+	return true
+}
+
+// AddJitter keeps machines that started together, or came out of one outage, from staying in step.
+func AddJitter(delay time.Duration) time.Duration { return delay - delay/4 + rand.N(delay/2+1) }
