@@ -74,6 +74,8 @@ type FetchOptions struct {
 	Tags bool
 	// Lazy fetches commits only, and makes the repository a lazy clone from now on.
 	Lazy bool
+	// DeferHistory makes a lazy clone download no ancestor of a new head until a command needs it, however few they are.
+	DeferHistory bool
 	// Prefixes makes a lazy clone also download the keys with these prefixes at the fetched heads, for
 	// offline use. Without Branches, that includes every REMOTE/BRANCH. The empty prefix selects all keys.
 	Prefixes []string
@@ -99,6 +101,9 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 	}
 	if _, err := r.GetRemote(options.Remote); err != nil {
 		return result, err
+	}
+	if options.DeferHistory {
+		ctx = backend.WithDeferredHistory(ctx)
 	}
 	var listingCounters TransferCounters
 	if options.Lazy && !r.objects.IsLazy() {

@@ -30,6 +30,16 @@ type Fetcher interface {
 	RestoreLostHeads(ctx context.Context, expected []Head, isForced bool, restore func(lost []Head) error) error
 }
 
+type deferredHistoryKey struct{}
+
+// WithDeferredHistory returns a context under which the Fetch of a lazy clone stores only the commits of the heads.
+func WithDeferredHistory(ctx context.Context) context.Context {
+	return context.WithValue(ctx, deferredHistoryKey{}, true)
+}
+
+// DefersHistory reports whether ctx descends from a result of WithDeferredHistory.
+func DefersHistory(ctx context.Context) bool { return ctx.Value(deferredHistoryKey{}) != nil }
+
 // FetchResult is the result of Fetcher.Fetch.
 type FetchResult struct {
 	// Refs are in name order.

@@ -141,7 +141,7 @@ func (j *exportJob) exportFiles(ctx context.Context) runResult {
 	includesBranch := func(pattern string) bool { return refname.Match(pattern, j.config.Branch) }
 	isLazy := len(j.Remote.Branches) > 0 && !slices.ContainsFunc(j.Remote.Branches, includesBranch)
 	j.poller.RunIfChanged(ctx, j.config.Branch, j.fetchErr == nil, func() bool {
-		_, j.fetchErr = j.Repository.Fetch(ctx, bkv.FetchOptions{Remote: j.Remote.Name, Branches: []string{j.config.Branch}, Lazy: isLazy})
+		_, j.fetchErr = j.Repository.Fetch(ctx, bkv.FetchOptions{Remote: j.Remote.Name, Branches: []string{j.config.Branch}, Lazy: isLazy, DeferHistory: true})
 		return j.fetchErr == nil
 	})
 	commit, err := j.Repository.Resolve(ctx, j.Remote.Name+"/"+j.config.Branch)

@@ -53,7 +53,9 @@ func (r *reading) storeCommits(ctx context.Context, d *download.Downloader, head
 	}
 	limit := cmp.Or(r.Config.Environment.Sizes.EagerHistory, defaultEagerHistory)
 	// With the indexes no merge needs the history, which for one merged branch may be that of a whole fleet.
-	if !mayAddFleet || !d.QueryAncestry(ctx, func(ancestry.Pair) error { return nil }) {
+	if backend.DefersHistory(ctx) {
+		continued, others, limit = nil, append(continued, others...), -1
+	} else if !mayAddFleet || !d.QueryAncestry(ctx, func(ancestry.Pair) error { return nil }) {
 		limit += limit / 12 * int64(len(others))
 	} else if len(continued) == 0 {
 		limit /= indexedEagerShare
