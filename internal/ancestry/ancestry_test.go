@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
@@ -78,7 +79,11 @@ func (h *history) listAncestors(heads ...object.Hash) map[object.Hash]bool {
 }
 
 // answers are the results of all queries about two sets.
-type answers struct{ bases, own, descendants []object.Hash }
+type answers struct {
+	bases, own []object.Hash
+	// areAncestors is about the first of the right set.
+	areAncestors []bool
+}
 
 func (h *history) walkAnswers(lefts, rights []object.Hash) (expected answers) {
 	isLeft, isRight, isCovered := h.listAncestors(lefts...), h.listAncestors(rights...), map[object.Hash]bool{}
@@ -98,10 +103,8 @@ func (h *history) walkAnswers(lefts, rights []object.Hash) (expected answers) {
 	slices.SortFunc(expected.own, func(a, b object.Hash) int {
 		return compareCommits(unindexedCommit{a, h.commits[a]}, unindexedCommit{b, h.commits[b]})
 	})
-	for _, left := range lefts {
-		index := slices.IndexFunc(rights, func(right object.Hash) bool { return h.listAncestors(right)[left] })
-		expected.descendants = append(expected.descendants, append([]object.Hash{{}}, rights...)[index+1])
-	}
+	isAncestor := h.listAncestors(rights[0])
+	expected.areAncestors = sliceutil.Map(lefts, func(left object.Hash) bool { return isAncestor[left] })
 	return expected
 }
 
@@ -110,17 +113,17 @@ func (h *history) checkAnswers(t testing.TB, pair Pair, lefts, rights []object.H
 	expected := h.walkAnswers(lefts, rights)
 	bases, basesErr := pair.FindMergeBases(t.Context(), lefts, rights)
 	own, isWithinLimit, ownErr := pair.ListOwnCommits(t.Context(), lefts, rights, limit)
-	descendants, descendantsErr := pair.FindDescendants(t.Context(), lefts, rights)
+	areAncestors, ancestorsErr := pair.AreAncestors(t.Context(), sliceutil.Map(lefts, func(left object.Hash) [2]object.Hash { return [2]object.Hash{left, rights[0]} }))
 	if basesErr == nil && !slices.Equal(bases, expected.bases) {
 		t.Errorf("the bases are %.8s, expected %.8s", bases, expected.bases)
 	}
 	if ownErr == nil && (isWithinLimit != (len(expected.own) <= limit) || isWithinLimit && !slices.Equal(own, expected.own)) {
 		t.Errorf("the own commits with the limit %d are %.8s, expected %.8s", limit, own, expected.own)
 	}
-	if descendantsErr == nil && !slices.Equal(descendants, expected.descendants) {
-		t.Errorf("the descendants are %.8s, expected %.8s", descendants, expected.descendants)
+	if ancestorsErr == nil && !slices.Equal(areAncestors, expected.areAncestors) {
+		t.Errorf("areAncestors is %v, expected %v", areAncestors, expected.areAncestors)
 	}
-	return errors.Join(basesErr, ownErr, descendantsErr)
+	return errors.Join(basesErr, ownErr, ancestorsErr)
 }
 
 // lazyReader is a clone that starts without commits.

@@ -34,9 +34,9 @@ func askBoth[T any](p Pair, query func(*Index) (T, error)) (T, error) {
 	return results[0], err
 }
 
-// FindDescendants returns, for each of commits, the first of heads that is that commit or descends from it, or else zero.
-func (p Pair) FindDescendants(ctx context.Context, commits, heads []object.Hash) ([]object.Hash, error) {
-	return askBoth(p, func(x *Index) ([]object.Hash, error) { return x.findDescendants(ctx, commits, heads) })
+// AreAncestors reports for each of pairs whether the first commit is the second or one of its ancestors.
+func (p Pair) AreAncestors(ctx context.Context, pairs [][2]object.Hash) ([]bool, error) {
+	return askBoth(p, func(x *Index) ([]bool, error) { return x.areAncestors(ctx, pairs) })
 }
 
 // FindMergeBases returns, in hash order, the best common ancestors of a merge of lefts and a merge of rights.

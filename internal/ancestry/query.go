@@ -28,23 +28,27 @@ func (x *Index) readSideClocks(ctx context.Context, lefts, rights []object.Hash)
 	return left, right, err
 }
 
-// findDescendants returns, for each of commits, the first of heads that contains it, or zero.
-func (x *Index) findDescendants(ctx context.Context, commits, heads []object.Hash) ([]object.Hash, error) {
-	nodes, err := x.findNodes(ctx, slices.Concat(commits, heads), maxUnindexedCount)
-	if err == nil {
-		err = x.readClocks(ctx, nodes[len(commits):])
+func (x *Index) areAncestors(ctx context.Context, pairs [][2]object.Hash) (areAncestors []bool, _ error) {
+	var hashes []object.Hash
+	for _, pair := range pairs {
+		hashes = append(hashes, pair[:]...)
 	}
-	descendants := make([]object.Hash, len(commits))
-	for index := len(nodes) - 1; index >= len(commits) && err == nil; index-- {
-		var ancestors clock
-		ancestors, err = x.joinClocks(ctx, nodes[index:index+1], -1)
-		for commitIndex, n := range nodes[:len(commits)] {
-			if ancestors.containsNode(n) {
-				descendants[commitIndex] = nodes[index].hash
-			}
+	nodes, err := x.findNodes(ctx, hashes, maxUnindexedCount)
+	if err != nil {
+		return nil, err
+	}
+	var needed []*node // Two commits on one chain need no clock.
+	for pair := range slices.Chunk(nodes, 2) {
+		if pair[0].chain != pair[1].chain {
+			needed = append(needed, pair[1])
 		}
 	}
-	return descendants, err
+	err = x.readClocks(ctx, needed)
+	for pair := range slices.Chunk(nodes, 2) {
+		ancestors, _ := lookUp(x, x.clocks, pair[1].clock)
+		areAncestors = append(areAncestors, ancestors.containsNode(pair[0]) || pair[0].chain == pair[1].chain && pair[0].position <= pair[1].position)
+	}
+	return areAncestors, err
 }
 
 // findMergeBases returns the best common ancestors in hash order.

@@ -37,6 +37,12 @@ func (g *Graph) GetLosses() *loss.Set {
 	return g.losses
 }
 
+// hasGap reports whether g may have a gap.
+func (g *Graph) hasGap() bool {
+	entries, err := g.losses.ListEntries()
+	return err != nil || slices.ContainsFunc(entries, loss.Entry.IsGap)
+}
+
 // readCommitOrGap returns a gap with the generation 0. A reader that downloads adds to the losses when it fails.
 func (g *Graph) readCommitOrGap(ctx context.Context, hash object.Hash) (commit *unindexedCommit, err error) {
 	gap, isGap := g.losses.FindGap(hash)

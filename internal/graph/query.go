@@ -19,8 +19,8 @@ func (g *Graph) IsAncestor(ctx context.Context, ancestor, descendant object.Hash
 	return runCheapest(ctx, g, func(ctx context.Context) (bool, error) {
 		return runAcrossGaps(ctx, g, []object.Hash{descendant}, func(g *Graph) (bool, error) { return g.searchAncestor(ctx, ancestor, descendant) })
 	}, func(pair ancestry.Pair) (bool, error) {
-		holders, err := pair.FindDescendants(ctx, []object.Hash{ancestor}, []object.Hash{descendant})
-		return slices.Contains(holders, descendant), err
+		areAncestors, err := pair.AreAncestors(ctx, [][2]object.Hash{{ancestor, descendant}})
+		return slices.Contains(areAncestors, true), err
 	})
 }
 
@@ -144,7 +144,7 @@ type Boundary struct {
 // first, and their boundary. A member of known that is not indexed is excluded and ends the search
 // along that path, but is never read, so it may be absent.
 func (g *Graph) ListNew(ctx context.Context, heads, known []object.Hash) (commits []object.Hash, boundary []Boundary, err error) {
-	result, err := runCheapest(ctx, g, func(ctx context.Context) (newCommits, error) { return g.searchNew(ctx, heads, known) },
+	result, err := runCheapest(ctx, g, func(ctx context.Context) (newCommits, error) { return g.searchNew(ctx, heads, known, math.MaxInt) },
 		func(pair ancestry.Pair) (newCommits, error) { return g.queryNew(ctx, pair, heads, known) })
 	return result.commits, result.boundary, err
 }
@@ -155,7 +155,8 @@ type newCommits struct {
 	boundary []Boundary
 }
 
-func (g *Graph) searchNew(ctx context.Context, heads, known []object.Hash) (newCommits, error) {
+// searchNew may end once it has more than limit commits.
+func (g *Graph) searchNew(ctx context.Context, heads, known []object.Hash, limit int) (newCommits, error) {
 	var boundary []Boundary
 	isKnown := make(map[object.Hash]bool, len(known))
 	for _, hash := range known {
@@ -185,7 +186,7 @@ func (g *Graph) searchNew(ctx context.Context, heads, known []object.Hash) (newC
 			}
 		}
 		var commits []object.Hash
-		for w.hasLiveEntry(markLeft) {
+		for w.hasLiveEntry(markLeft) && len(commits) <= limit {
 			next := w.pop()
 			switch next.marks {
 			case markLeft:

@@ -1,20 +1,16 @@
 package graph
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cuvela/bkv/internal/ancestry"
-	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
-
-// maxConcurrentQueryCount bounds the queries of PrefetchMergeBases, which mostly wait for the link.
-const maxConcurrentQueryCount = 128
 
 // AncestryReader is a RemoteReader whose remote may have ancestry indexes. A query that would download a commit asks those first.
 type AncestryReader interface {
@@ -30,8 +26,7 @@ type localOnlyKey struct{}
 // queryRemote is QueryAncestry, unless g has a gap, for which only a walk has rules.
 func (g *Graph) queryRemote(ctx context.Context, query func(ancestry.Pair) error) bool {
 	remote, hasIndexes := g.reader.(AncestryReader)
-	entries, err := g.losses.ListEntries()
-	return hasIndexes && err == nil && !slices.ContainsFunc(entries, loss.Entry.IsGap) && remote.QueryAncestry(ctx, query)
+	return hasIndexes && !g.hasGap() && remote.QueryAncestry(ctx, query)
 }
 
 // runCheapest returns the result of walk if that needs no download, or else that of query, or else that of walk with downloads.
@@ -54,24 +49,17 @@ func runCheapest[T any](ctx context.Context, g *Graph, walk func(context.Context
 // PrefetchMergeBases reads from the remote's indexes, in few round trips, what the searches of a merge of heads need. It reports whether
 // the indexes have answered, so that the merge needs no deferred history.
 func (g *Graph) PrefetchMergeBases(ctx context.Context, heads []object.Hash) bool {
-	return g.queryRemote(ctx, func(pair ancestry.Pair) error { return prefetchBases(ctx, pair, heads, true) })
-}
-
-// prefetchBases finds the bases of each of heads against the others. With isOuter it does so for several bases too, as a merge does to
-// select its version.
-func prefetchBases(ctx context.Context, pair ancestry.Pair, heads []object.Hash, isOuter bool) error {
-	var group errgroup.Group // A cancellation would stay in pair.
-	group.SetLimit(maxConcurrentQueryCount)
-	for index := range heads {
-		group.Go(func() error {
-			bases, err := pair.FindMergeBases(ctx, heads[index:index+1], slices.Concat(heads[:index], heads[index+1:]))
-			if err != nil || !isOuter || len(bases) < 2 {
-				return err
+	return g.queryRemote(ctx, func(pair ancestry.Pair) error {
+		findBases := func(head, others []object.Hash) ([]object.Hash, error) { return pair.FindMergeBases(ctx, head, others) }
+		_, err := findEach(heads, AllOthers, func(head, others []object.Hash) ([]object.Hash, error) {
+			bases, err := findBases(head, others)
+			if err == nil { // The bases of several bases select the version of the merge.
+				_, err = findEach(bases, AllOthers, findBases)
 			}
-			return prefetchBases(ctx, pair, bases, false)
+			return nil, err
 		})
-	}
-	return group.Wait()
+		return err
+	})
 }
 
 // CanListNew reports whether the remote's indexes answer ListNew.
@@ -82,7 +70,7 @@ func (g *Graph) CanListNew(ctx context.Context, heads, known []object.Hash) bool
 	})
 }
 
-// queryNew is ListNew. A known commit that is absent counts only as a parent of a new one.
+// queryNew is ListNew. It ignores a known commit that is absent, unless another one reaches that.
 func (g *Graph) queryNew(ctx context.Context, pair ancestry.Pair, heads, known []object.Hash) (result newCommits, err error) {
 	reached, isKnown, isListed := slices.Clone(heads), map[object.Hash]bool{}, map[object.Hash]bool{}
 	for _, hash := range known {
@@ -99,20 +87,21 @@ func (g *Graph) queryNew(ctx context.Context, pair ancestry.Pair, heads, known [
 		}
 		reached, isListed[hash] = append(reached, commit.parents...), true
 	}
-	var excluded []object.Hash
 	for _, hash := range reached {
-		if !isListed[hash] {
-			excluded, isListed[hash] = append(excluded, hash), true
+		if isListed[hash] {
+			continue
 		}
-	}
-	holders, err := pair.FindDescendants(ctx, excluded, known)
-	for index := 0; index < len(excluded) && err == nil; index++ {
-		if isKnown[excluded[index]] {
-			holders[index] = excluded[index]
+		holder := hash
+		if isListed[hash] = true; !isKnown[hash] {
+			areAncestors, err := pair.AreAncestors(ctx, sliceutil.Map(known, func(head object.Hash) [2]object.Hash { return [2]object.Hash{hash, head} }))
+			if err != nil || !slices.Contains(areAncestors, true) {
+				return result, cmp.Or(err, ancestry.ErrDisagreement)
+			}
+			holder = known[slices.Index(areAncestors, true)]
 		}
-		result.boundary = append(result.boundary, Boundary{excluded[index], holders[index]})
+		result.boundary = append(result.boundary, Boundary{hash, holder})
 	}
-	return result, err
+	return result, nil
 }
 
 // ListOwnCommits returns the ancestors of heads, inclusive, that others lack, parents first. Unlike that of ListNew, the result does not
@@ -123,7 +112,7 @@ func (g *Graph) ListOwnCommits(ctx context.Context, heads, others []object.Hash,
 		if err := g.Add(ctx, slices.Concat(heads, others)...); err != nil {
 			return nil, err
 		}
-		result, err := g.searchNew(ctx, heads, others)
+		result, err := g.searchNew(ctx, heads, others, limit)
 		isWithinLimit = len(result.commits) <= limit
 		return result.commits, err
 	}, func(pair ancestry.Pair) (commits []object.Hash, err error) {
