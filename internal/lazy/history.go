@@ -63,12 +63,15 @@ func (s *Store) EnsureHistoryIfAbsent(ctx context.Context, needed, heads []objec
 }
 
 // EnsureMergeHistory is EnsureHistory, unless there are two heads whose only merge base follows from
-// the commits that are here.
+// the commits that are here, or the remote's ancestry indexes answer.
 func (s *Store) EnsureMergeHistory(ctx context.Context, heads ...object.Hash) error {
 	if len(heads) == 2 && s.IsLazy() && (!s.Graph.Contains(heads[0]) || !s.Graph.Contains(heads[1])) {
 		if bases, err := s.Graph.FindMergeBases(WithoutDownloads(ctx), heads[0], heads[1]); err == nil && len(bases) == 1 {
 			return nil
 		}
+	}
+	if s.IsLazy() && s.Graph.Add(WithoutDownloads(ctx), heads...) != nil && s.Graph.PrefetchMergeBases(ctx, heads) {
+		return nil
 	}
 	return s.EnsureHistory(ctx, heads...)
 }

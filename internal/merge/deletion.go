@@ -62,7 +62,7 @@ func (m *merger) ignoreDeletions(ctx context.Context, folded *fold, entry *conte
 func (m *merger) readDeletedValue(
 	ctx context.Context, head object.Hash, keepingHeads []object.Hash, key string,
 ) (value.Ref, error) {
-	ownCommits, _, err := m.graph.ListNew(ctx, []object.Hash{head}, keepingHeads)
+	ownCommits, err := m.listOwnCommits(ctx, []object.Hash{head}, keepingHeads)
 	if err != nil {
 		return value.Ref{}, err
 	}

@@ -3,8 +3,10 @@ package merge
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/sliceutil"
@@ -64,15 +66,16 @@ func (m *merger) selectVersion(ctx context.Context, steps []step) (err error) {
 
 // listOwnCommits returns the ancestors of heads that otherHeads lack, parents first.
 func (m *merger) listOwnCommits(ctx context.Context, heads, otherHeads []object.Hash) ([]object.Hash, error) {
-	// ListNew is exact only for indexed commits, and no result may depend on what this clone has indexed.
-	if m.indexedGraph == nil {
-		m.indexedGraph = m.graph.Fork(m.objects)
-	}
-	if err := m.indexedGraph.Add(ctx, slices.Concat(heads, otherHeads)...); err != nil {
-		return nil, err
-	}
-	commits, _, err := m.indexedGraph.ListNew(ctx, heads, otherHeads)
+	commits, _, err := m.getIndexedGraph().ListOwnCommits(ctx, heads, otherHeads, math.MaxInt)
 	return commits, err
+}
+
+// getIndexedGraph returns m.indexedGraph, which it creates at the first call.
+func (m *merger) getIndexedGraph() *graph.Graph {
+	if m.indexedGraph == nil {
+		m.indexedGraph = m.graph.ForkInMemory()
+	}
+	return m.indexedGraph
 }
 
 // readDivergentCommits reads and returns the commits that some, but not all, of members contain, parents first.

@@ -177,6 +177,17 @@ func (f *fixture) orderHeads(heads []object.Hash) (ordered []object.Hash) {
 	heads = f.dropAncestors(heads)
 	pending := slices.Clone(heads)
 	slices.SortStableFunc(pending, func(a, b object.Hash) int { return len(f.findBases(b, heads)) - len(f.findBases(a, heads)) })
+	if f.isVersion2 && len(heads) > 2 && slices.Equal(heads, f.heads) {
+		getRank := func(head object.Hash) []int64 {
+			rank := []int64{0, int64(len(f.readCommit(head).Parents))}
+			for _, base := range f.findBases(head, heads) {
+				rank[0] = max(rank[0], f.readCommit(base).Generation)
+			}
+			return rank
+		}
+		index := slices.Index(pending, slices.MaxFunc(pending, func(a, b object.Hash) int { return slices.Compare(getRank(a), getRank(b)) }))
+		pending = slices.Concat(pending[index:index+1], pending[:index], pending[index+1:])
+	}
 	for len(pending) > 0 {
 		index := max(0, slices.IndexFunc(pending, func(head object.Hash) bool { return len(f.findBases(head, ordered)) > 0 }))
 		ordered, pending = append(ordered, pending[index]), slices.Delete(pending, index, index+1)

@@ -5,9 +5,13 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/segment"
@@ -22,6 +26,9 @@ import (
 
 // maxBaseValueCount bounds the values of bases that are in memory at once.
 const maxBaseValueCount = 1 << 18
+
+// maxConcurrentStepCount bounds the steps whose own commits are downloaded at once.
+const maxConcurrentStepCount = 64
 
 // ownChanges describes the commits of one side of a step that the other side lacks.
 type ownChanges struct {
@@ -39,14 +46,8 @@ func (m *merger) findOwnChanges(ctx context.Context, current step, earlierHeads 
 	if own := m.nested.ownChanges[name]; own != nil {
 		return own, nil
 	}
-	own := &ownChanges{head: current.head, isSegmented: map[string]bool{}}
-	commits, err := m.listOwnCommits(ctx, []object.Hash{current.head}, current.bases)
-	if err == nil && len(earlierHeads) == 1 {
-		var otherCommits []object.Hash
-		if otherCommits, err = m.listOwnCommits(ctx, earlierHeads, current.bases); len(otherCommits) < len(commits) {
-			own.head, commits = earlierHeads[0], otherCommits
-		}
-	}
+	head, commits, err := selectOwnSide(ctx, m.getIndexedGraph(), current, earlierHeads)
+	own := &ownChanges{head: head, isSegmented: map[string]bool{}}
 	if err == nil {
 		err = m.readCommits(ctx, commits)
 	}
@@ -81,9 +82,81 @@ func (m *merger) findOwnChanges(ctx context.Context, current step, earlierHeads 
 	return own, nil
 }
 
+// selectOwnSide returns the head and the commits of findOwnChanges. It does not list a far longer side, which may be a fleet's history.
+func selectOwnSide(ctx context.Context, history *graph.Graph, current step, earlierHeads []object.Hash) (object.Hash, []object.Hash, error) {
+	if len(earlierHeads) != 1 {
+		commits, _, err := history.ListOwnCommits(ctx, []object.Hash{current.head}, current.bases, math.MaxInt)
+		return current.head, commits, err
+	}
+	for limit := 128; ; limit *= 4 {
+		commits, isListed, err := history.ListOwnCommits(ctx, []object.Hash{current.head}, current.bases, limit)
+		if err != nil {
+			return object.Hash{}, nil, err
+		} else if isListed {
+			limit = len(commits) - 1
+		}
+		if otherCommits, isShorter, err := history.ListOwnCommits(ctx, earlierHeads, current.bases, limit); isShorter || err != nil {
+			return earlierHeads[0], otherCommits, err
+		} else if isListed {
+			return current.head, commits, nil
+		}
+	}
+}
+
+// prefetchOwnCommits downloads together the commits that findOwnChanges reads for each of steps.
+func (m *merger) prefetchOwnCommits(ctx context.Context, steps []step) error {
+	history, lists := m.getIndexedGraph(), make([][]object.Hash, len(steps))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentStepCount)
+	for index, current := range steps {
+		if len(current.bases) > 0 {
+			group.Go(func() (err error) {
+				_, lists[index], err = selectOwnSide(ctx, history, current, listHeads(steps[:index]))
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	commits := slices.Concat(lists...)
+	if err == nil {
+		err = m.readCommits(ctx, commits)
+	}
+	if err != nil {
+		return err
+	}
+	var parents []object.Hash
+	for _, commit := range commits {
+		parents = append(parents, m.commits[commit].Parents...)
+	}
+	return m.readCommits(ctx, parents)
+}
+
 // compareCommits orders commits that were read by generation and hash.
 func (m *merger) compareCommits(a, b object.Hash) int {
 	return cmp.Or(cmp.Compare(m.commits[a].Generation, m.commits[b].Generation), a.Compare(b))
+}
+
+// reverseRuns returns the changes that undo own.runs.
+func (own *ownChanges) reverseRuns() (reversed []tree.RootPair) {
+	for _, run := range slices.Backward(own.runs) {
+		reversed = append(reversed, tree.RootPair{Base: run.Side, Side: run.Base})
+	}
+	return reversed
+}
+
+// prefetchRuns concurrently downloads the nodes that buildNestedBase would miss one step after another, where several runs meet.
+func (m *merger) prefetchRuns(ctx context.Context, changes []*ownChanges, destination object.Hash) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentStepCount)
+	for _, own := range changes {
+		for start, runs := range map[object.Hash][]tree.RootPair{m.getTree(own.head): own.reverseRuns(), destination: own.runs} {
+			group.Go(func() error {
+				_, _, err := m.applyRuns(ctx, newScratch(m.objects), start, runs)
+				return err
+			})
+		}
+	}
+	return group.Wait()
 }
 
 // buildNestedBase is getBaseTree for version 2.
@@ -99,12 +172,8 @@ func (m *merger) buildNestedBase(ctx context.Context, current step, earlierHeads
 	if own.head != current.head {
 		otherTree = m.getTree(current.head)
 	}
-	var reversedRuns []tree.RootPair
-	for _, run := range slices.Backward(own.runs) {
-		reversedRuns = append(reversedRuns, tree.RootPair{Base: run.Side, Side: run.Base})
-	}
 	objects := newScratch(m.objects) // the intermediate trees end with this call
-	root, irregularChanges, err := m.applyRuns(ctx, objects, m.getTree(own.head), reversedRuns)
+	root, irregularChanges, err := m.applyRuns(ctx, objects, m.getTree(own.head), own.reverseRuns())
 	if err != nil {
 		return object.Hash{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -23,6 +24,15 @@ type step struct {
 // The head with the most bases against the others comes first. That is the branch into which the
 // others were merged before, and starting there leaves each of them with a single base.
 func (m *merger) planSteps(ctx context.Context, heads []object.Hash) ([]step, error) {
+	pending, err := m.findIndependentHeads(ctx, heads)
+	if err != nil {
+		return nil, err
+	}
+	return m.orderSteps(ctx, pending)
+}
+
+// findIndependentHeads returns the heads that are no ancestors of others, with their bases against those, in the order of version 1.
+func (m *merger) findIndependentHeads(ctx context.Context, heads []object.Hash) ([]step, error) {
 	heads = slices.Compact(slices.SortedFunc(slices.Values(heads), object.Hash.Compare))
 	pending, err := m.findBasesAgainstOthers(ctx, heads)
 	if err != nil {
@@ -40,13 +50,50 @@ func (m *merger) planSteps(ctx context.Context, heads []object.Hash) ([]step, er
 		}
 	}
 	slices.SortStableFunc(pending, func(a, b step) int { return cmp.Compare(len(b.bases), len(a.bases)) })
+	return pending, nil
+}
 
+// planNestedSteps is orderSteps for three or more heads of a merge of version 2, in which a step costs what its head adds to the earlier ones.
+// The head with the newest base usually has most of the others' history. After a stale lab, it would add a day of the whole fleet.
+func (m *merger) planNestedSteps(ctx context.Context, pending []step) ([]step, error) {
+	var commits []object.Hash
+	for _, candidate := range pending {
+		commits = append(commits, candidate.bases...)
+	}
+	if err := m.readCommits(ctx, commits); err != nil {
+		return nil, err
+	}
+	getRank := func(candidate step) []int64 {
+		var generation int64
+		for _, base := range candidate.bases {
+			generation = max(generation, m.commits[base].Generation)
+		}
+		return []int64{generation, int64(len(m.commits[candidate.head].Parents))}
+	}
+	first := slices.MaxFunc(pending, func(a, b step) int { return slices.Compare(getRank(a), getRank(b)) })
+	return m.orderSteps(ctx, append([]step{first}, slices.DeleteFunc(pending, func(other step) bool { return other.head == first.head })...))
+}
+
+// orderSteps returns a step for each of pending, which has the bases of each head against all the others.
+func (m *merger) orderSteps(ctx context.Context, pending []step) (_ []step, err error) {
+	pending = slices.Clone(pending)
 	var steps []step
 	var merged, commits []object.Hash
-	for len(pending) > 0 {
-		index, bases, err := m.selectNextStep(ctx, merged, pending)
-		if err != nil {
+	// expected has the bases of the next steps, for as long as those take the heads in their order.
+	var expected [][]object.Hash
+	if len(pending) > 2 {
+		if expected, err = m.graph.FindBasesOfEach(ctx, listHeads(pending), graph.EarlierHeads); err != nil {
 			return nil, err
+		}
+	}
+	for len(pending) > 0 {
+		index, bases := 0, []object.Hash(nil)
+		if len(merged) < len(expected) && (len(merged) == 0 || len(expected[len(merged)]) > 0) {
+			bases = expected[len(merged)]
+		} else if index, bases, err = m.selectNextStep(ctx, merged, pending); err != nil {
+			return nil, err
+		} else {
+			expected = nil
 		}
 		steps, merged = append(steps, step{pending[index].head, bases}), append(merged, pending[index].head)
 		commits = append(commits, bases...)
@@ -72,10 +119,11 @@ func (m *merger) findBasesAgainstOthers(ctx context.Context, heads []object.Hash
 	if err := m.readCommits(ctx, heads); err != nil {
 		return nil, err
 	}
-	return steps, runConcurrently(ctx, len(heads), func(ctx context.Context, index int) (err error) {
-		steps[index].bases, err = m.graph.FindMergeBasesOfSets(ctx, heads[index:index+1], slices.Concat(heads[:index], heads[index+1:]))
-		return err
-	})
+	bases, err := m.graph.FindBasesOfEach(ctx, heads, graph.AllOthers)
+	for index := range bases {
+		steps[index].bases = bases[index]
+	}
+	return steps, err
 }
 
 // selectNextStep returns the index of the first pending head that is related to a merged one, and
@@ -118,12 +166,18 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 	if len(steps) < 3 && !m.isVersion2 || !m.options.IsLazy {
 		return nil
 	}
+	if m.isVersion2 {
+		if err := m.prefetchOwnCommits(ctx, steps); err != nil {
+			return err
+		}
+	}
 	// The prediction is most exact for the destination, so that is the head which has probably changed the most keys.
 	destination := slices.MaxFunc(steps, func(a, b step) int {
 		left, right := m.commits[a.head], m.commits[b.head]
 		return cmp.Or(cmp.Compare(len(left.Parents), len(right.Parents)), cmp.Compare(left.Generation, right.Generation))
 	}).head
 	var pairs []tree.RootPair
+	var changes []*ownChanges
 	sides := []step{{steps[0].head, steps[1].bases}}
 	for index, current := range steps[1:] {
 		if !m.isVersion2 || len(current.bases) == 0 {
@@ -136,6 +190,9 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 		} else if pairs = append(pairs, own.runs...); index == 0 {
 			sides = nil
 		}
+		if len(own.runs) > 1 && len(steps) > 2 {
+			changes = append(changes, own)
+		}
 	}
 	for _, step := range slices.DeleteFunc(sides, func(side step) bool { return side.head == destination }) {
 		if len(step.bases) == 0 {
@@ -145,5 +202,8 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 			pairs = append(pairs, tree.RootPair{Base: m.getTree(base), Side: m.getTree(step.head)})
 		}
 	}
-	return tree.PrefetchMerges(ctx, m.objects, m.getTree(destination), pairs)
+	if err := tree.PrefetchMerges(ctx, m.objects, m.getTree(destination), pairs); err != nil {
+		return err
+	}
+	return m.prefetchRuns(ctx, changes, m.getTree(steps[0].head))
 }

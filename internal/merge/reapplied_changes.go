@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
@@ -13,6 +14,44 @@ import (
 // merges of those bases have the reverted one. A head that makes the change again then equals the base tree, and the
 // other head seems to have replaced a value that it has never written. This file finds those keys.
 
+// maxShortSideLength is the number of own commits up to which mayHaveReappliedKey examines a side. It affects no result.
+const maxShortSideLength = 256
+
+func keepOurs(_ []byte, _, ours, _ value.Ref) (value.Ref, error) { return ours, nil }
+
+// mayHaveReappliedKey reports false if the changes of one short side of step index rule out such a key. sides has the trees of the head and
+// of the earlier heads. A lab's pull then need not compare the keys of the whole fleet.
+func (m *merger) mayHaveReappliedKey(ctx context.Context, folded *fold, index int, sides [2]object.Hash) (bool, error) {
+	current, baseTree := folded.steps[index], folded.trees[index-1].Base
+	for side, heads := range [2][]object.Hash{{current.head}, listHeads(folded.steps[:index])} {
+		commits, isShort, err := m.getIndexedGraph().ListOwnCommits(ctx, heads, current.bases, maxShortSideLength)
+		if err == nil && isShort {
+			err = m.readWriteSets(ctx, commits)
+		}
+		if err != nil {
+			return false, err
+		} else if !isShort {
+			continue
+		}
+		// Either the side has the value of a base, which the base tree lacks, or it has written the value of the base tree.
+		for _, base := range current.bases {
+			if replaced, err := tree.Merge(ctx, m.objects, m.getTree(base), sides[side], baseTree, keepOurs); err != nil || replaced != sides[side] {
+				return true, err
+			}
+		}
+		var keys []string
+		for _, commit := range commits {
+			if keys = slices.AppendSeq(keys, maps.Keys(m.writeSets[commit].writes)); m.writeSets[commit].hasAllKeys {
+				return true, nil
+			}
+		}
+		keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+		values, err := m.readValues(ctx, []object.Hash{sides[side], baseTree}, keys)
+		return err != nil || slices.ContainsFunc(keys, func(key string) bool { return values[0][key] == values[1][key] }), err
+	}
+	return true, nil
+}
+
 // listReappliedKeys returns the keys in which step index keeps the value of one of its bases, which that side has not
 // written, over a value that the other side has written after seeing that one. roots has the result of the fold before and after the step.
 func (m *merger) listReappliedKeys(ctx context.Context, folded *fold, index int, roots [2]object.Hash) (keys [][]byte, _ error) {
@@ -20,7 +59,9 @@ func (m *merger) listReappliedKeys(ctx context.Context, folded *fold, index int,
 	if len(current.bases) < 2 || m.isVersion2 { // the base tree of version 2 has a conflict for such a key
 		return nil, nil
 	}
-	keepOurs := func(_ []byte, _, ours, _ value.Ref) (value.Ref, error) { return ours, nil }
+	if isPossible, err := m.mayHaveReappliedKey(ctx, folded, index, [2]object.Hash{pair.Side, roots[0]}); !isPossible || err != nil {
+		return nil, err
+	}
 	var ownCommits [2][]object.Hash // those of the step's head, and those of the earlier heads
 	for _, base := range current.bases {
 		// replaced differs from the result in the keys where the result has the value of base, and the base tree has another.

@@ -1,0 +1,174 @@
+package lazy_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/ancestry"
+	"github.com/cuvela/bkv/internal/object"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+const (
+	ancestryFiles = "buckets/ancestry/*"
+	// fleetHistorySize is less than the bytes of the commits that pushFleetHistory pushes.
+	fleetHistorySize = 1 << 20
+)
+
+var fleetBranches = []string{"lab/0", "lab/1", "lab/2", "lab/3", "lab/4"}
+
+// pushFleetDay lets main merge the labs as they were a day ago, so that bases are nested. The first lab never pulls.
+func pushFleetDay(t *testing.T, author *bkv.Repository, day int) {
+	ctx, message := t.Context(), make([]byte, 6000)
+	var merged []string
+	for index, branch := range fleetBranches {
+		MustSucceed(SwitchTo(ctx, author, branch, "main"))
+		for step := range 3 {
+			if step == 1 && index > 0 {
+				MustReturn(author.Merge(ctx, []string{"main"}, bkv.MergeOptions{}))
+			}
+			MustReturn(rand.NewChaCha8([32]byte{byte(day), byte(index), byte(step)}).Read(message))
+			MustSucceed(author.Put(ctx, branch+"/latest", strings.NewReader(fmt.Sprint(day, step))))
+			if head := MustReturn(author.Commit(ctx, fmt.Sprintf("%x", message))); step == 0 {
+				merged = append(merged, head.String())
+			}
+		}
+		ExpectPush(t, author, bkv.PushSaved, nil)
+	}
+	MustSucceed(SwitchTo(ctx, author, "main"))
+	MustReturn(author.Merge(ctx, merged, bkv.MergeOptions{}))
+	ExpectPush(t, author, bkv.PushSaved, nil)
+}
+
+// pushFleetHistory returns a pair whose ancestry indexes lack the last day, a full clone, and a lazy one that has the history of the first day.
+func pushFleetHistory(t *testing.T) (servers *Remote, author, early *bkv.Repository) {
+	servers = StartMetered(t)
+	author = servers.CloneFrom()
+	CommitKeys(t, author, "bulk", 0, 17_000)
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	early = servers.OpenClone(true)
+	for day := range 25 {
+		if pushFleetDay(t, author, day); day == 23 {
+			for index := range servers.Roots {
+				for _, path := range servers.GlobFiles(index, ancestryFiles) { // of a step after a push
+					MustSucceed(os.Remove(path))
+				}
+			}
+			MustReturn(author.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+		}
+	}
+	return servers, author, early
+}
+
+// forgedCommits gives each merge only its newest parent, as if main had never merged most labs.
+type forgedCommits struct{ object.Reader }
+
+func (f forgedCommits) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	commit := MustReturn(object.ReadCommit(ctx, f.Reader, hash))
+	if len(commit.Parents) > 2 {
+		commit.Parents = slices.DeleteFunc(commit.Parents, func(parent object.Hash) bool {
+			return MustReturn(object.ReadCommit(ctx, f.Reader, parent)).Generation < commit.Generation-1
+		})
+	}
+	return object.KindCommit, commit.Encode(), nil
+}
+
+func (forgedCommits) NeedsDownload(object.Hash) bool                        { return false }
+func (forgedCommits) PrefetchHistory(context.Context, []object.Hash, int64) {}
+
+func forgeIndex(t *testing.T, directory string, author *bkv.Repository) {
+	builder := MustReturn(ancestry.NewBuilder(t.Context(), ancestry.Open(nil, nil, forgedCommits{GetStore(author)})))
+	for _, branch := range append(fleetBranches, "main") {
+		MustSucceed(builder.Add(t.Context(), []object.Hash{MustReturn(author.Resolve(t.Context(), branch))}))
+	}
+	name, file, manifest, err := builder.Finish(t.Context())
+	MustSucceed(err)
+	MustSucceed(os.WriteFile(filepath.Join(directory, name), file, 0o666))
+	MustSucceed(os.WriteFile(filepath.Join(directory, "manifest"), manifest, 0o666))
+}
+
+func TestMergeNeedsNoHistoryAndSurvivesAnyIndex(t *testing.T) {
+	t.Parallel()
+	servers, author, early := pushFleetHistory(t)
+	ctx, dryRun := t.Context(), bkv.MergeOptions{}
+	dryRun.DryRun = true
+	expected := MustReturn(author.Merge(ctx, fleetBranches, dryRun)).Commit
+	var hasWarned atomic.Bool
+	servers.Options.Remote.OnWarning = func(message string) { hasWarned.Store(hasWarned.Load() || strings.Contains(message, "disagree")) }
+	expectMerge := func(name string, clone *bkv.Repository, needsHistory bool) {
+		t.Helper()
+		_, byteCount := servers.CountReads(func() {
+			if clone == nil {
+				clone = servers.OpenClone(true)
+			}
+			if result := MustReturn(clone.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: dryRun})); result.Commit != expected {
+				t.Errorf("%s: the merge is %s, expected %s", name, result.Commit, expected)
+			}
+		})
+		if (byteCount > fleetHistorySize) != needsHistory {
+			t.Errorf("%s: the clone has read %d bytes, and needsHistory is %v", name, byteCount, needsHistory)
+		}
+	}
+	expectMerge("stale indexes", nil, false)
+	MustReturn(early.Pull(ctx, bkv.PullOptions{}))
+	expectMerge("a clone that had all history", early, false)
+
+	getDirectory := func(index int) string { return filepath.Dir(servers.GlobFiles(index, ancestryFiles)[0]) }
+	for _, fault := range []struct {
+		name  string
+		apply func()
+	}{
+		{"corrupt segments", func() { servers.EditFiles(0, "buckets/ancestry/[0-9a-f]*", func(data []byte) []byte { return data[1:] }) }},
+		{"a missing segment", func() {
+			MustSucceed(os.Remove(filepath.Join(getDirectory(1), ancestry.ListSegments(MustReturn(os.ReadFile(filepath.Join(getDirectory(1), "manifest"))))[0])))
+		}},
+		{"a corrupt manifest", func() { servers.EditFiles(1, "buckets/ancestry/manifest", ZeroMiddle) }},
+		{"a missing index", func() { MustSucceed(os.RemoveAll(getDirectory(0))) }},
+	} {
+		fault.apply()
+		expectMerge(fault.name, nil, true)
+		MustReturn(author.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+		expectMerge("maintenance after "+fault.name, nil, false)
+	}
+	forgeIndex(t, getDirectory(0), author)
+	if expectMerge("a forged index", nil, true); !hasWarned.Load() {
+		t.Error("the forged index has caused no warning")
+	}
+}
+
+// Neither a fast-forward through the fleet's merges nor a head that a fetch has passed needs the history.
+func TestPushAfterPullNeedsNoHistory(t *testing.T) {
+	t.Parallel()
+	servers, author, _ := pushFleetHistory(t)
+	ctx := t.Context()
+	MustReturn(author.CreateBranch(ctx, "follower", "main"))
+	MustSucceed(SwitchTo(ctx, author, "follower"))
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	lab, stale, follower := servers.OpenClone(true, "lab/0"), servers.OpenClone(true, "lab/1"), servers.OpenClone(true, "follower")
+	pushFleetDay(t, author, 25)
+	expectNoHistory := func(name string, run func()) {
+		if _, byteCount := servers.CountReads(run); byteCount > fleetHistorySize {
+			t.Errorf("%s has read %d bytes", name, byteCount)
+		}
+	}
+	MustReturn(lab.Pull(ctx, bkv.PullOptions{}))
+	for _, clone := range []*bkv.Repository{lab, stale, follower} {
+		expectNoHistory("a pull of main", func() { MustReturn(clone.Pull(ctx, bkv.PullOptions{Branch: "main"})) })
+	}
+	MustSucceed(SwitchTo(ctx, author, "main"))
+	MustReturn(author.Merge(ctx, fleetBranches[2:], bkv.MergeOptions{}))
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{Branches: []string{"main"}}))
+	expectNoHistory("the push of a merge", func() { ExpectPush(t, lab, bkv.PushSaved, nil) })
+	expectNoHistory("the refused push", func() { ExpectPush(t, stale, bkv.PushRefused, bkv.ErrRefused) })
+	expectNoHistory("the fast-forward", func() { ExpectPush(t, follower, bkv.PushSaved, nil) })
+	ExpectValue(t, servers.OpenClone(false, "lab/0"), "lab/0", "lab/3/latest", "25 0")
+}
