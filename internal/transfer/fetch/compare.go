@@ -103,6 +103,7 @@ func (r *reading) findMissingHeads(ctx context.Context, usable []*replica.Member
 	heads = slices.DeleteFunc(heads, func(head backend.Head) bool { return !isSelected(head.Name) })
 	slices.SortFunc(heads, backend.Head.Compare)
 	heads = slices.Compact(heads)
+	r.findFastForwards(ctx, usable[0], heads)
 	counts := make([]int, len(heads))
 	err := replica.RunParallel(ctx, sliceutil.ListIndexes(heads), func(ctx context.Context, index int) (err error) {
 		isContained := false
@@ -128,6 +129,24 @@ func (r *reading) findMissingHeads(ctx context.Context, usable []*replica.Member
 		r.addMissingTags(ctx, usable, result)
 	}
 	return err
+}
+
+// maxScannedMoveCount is the number of moves whose entries cost about as much as opening the ancestry indexes.
+const maxScannedMoveCount = 64
+
+// findFastForwards prepares r.history for the seen ones of heads, if a lazy clone would otherwise read many moves of m.
+func (r *reading) findFastForwards(ctx context.Context, m *replica.Member, heads []backend.Head) {
+	var pairs [][2]object.Hash
+	var moveCount int64
+	for _, head := range heads {
+		seen, move := m.GetSeenMove(head.Name), r.refs[m][head.Name].GetMove()
+		if r.Config.Local.IsLazy && seen.Head == head.Commit && move.Sequence > seen.Sequence+1 && !r.Config.Local.Graph.Contains(move.Head) {
+			pairs, moveCount = append(pairs, [2]object.Hash{seen.Head, move.Head}), moveCount+move.Sequence-seen.Sequence
+		}
+	}
+	if moveCount > maxScannedMoveCount {
+		r.history.findFastForwards(ctx, pairs)
+	}
 }
 
 // addMissingTags lets a lost partial push return with its tags. It adds each selected tag that a server has shown, whose name is free,

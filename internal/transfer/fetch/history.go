@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
@@ -26,15 +27,21 @@ type History struct {
 	// cache gets the downloads. It is the overlay, unless a lazy fetch keeps them.
 	cache backend.Cache
 	// getGraphs returns a graph that never downloads, and one that does.
-	getGraphs func() (local, remote *graph.Graph)
+	getGraphs     func() (local, remote *graph.Graph)
+	getDownloader func() *download.Downloader
+	// isFastForward has the pairs of a commit and a descendant that findFastForwards has found.
+	isFastForward map[[2]object.Hash]bool
 }
 
 // NewHistory returns a History that the caller must close. heads are moves that the operation has read. It performs no I/O.
 func NewHistory(session *replica.Session, heads []download.Target) *History {
 	h := &History{overlay: objectcache.NewOverlay(session.Config.Local.Store)}
 	h.cache = h.overlay
+	h.getDownloader = sync.OnceValue(func() *download.Downloader {
+		return download.NewDownloader(session, h.cache, download.Options{Heads: heads, IsOperation: true})
+	})
 	h.getGraphs = sync.OnceValues(func() (*graph.Graph, *graph.Graph) {
-		d := download.NewDownloader(session, h.cache, download.Options{Heads: heads, IsOperation: true})
+		d := h.getDownloader()
 		if indexed := session.Config.Local.Graph; indexed != nil {
 			return indexed.Fork(h.overlay), d.NewGraph()
 		}
@@ -45,6 +52,19 @@ func NewHistory(session *replica.Session, heads []download.Target) *History {
 
 // Close deletes the downloaded commits.
 func (h *History) Close() { h.overlay.Close() }
+
+// findFastForwards asks the ancestry indexes, in few round trips, whether the first commit of each of pairs precedes the second. It
+// only saves Contains the read of the moves in between, and must not run beside that.
+func (h *History) findFastForwards(ctx context.Context, pairs [][2]object.Hash) {
+	h.getDownloader().QueryAncestry(ctx, func(indexes ancestry.Pair) error {
+		areAncestors, err := indexes.AreAncestors(ctx, pairs)
+		h.isFastForward = map[[2]object.Hash]bool{}
+		for index := 0; index < len(pairs) && err == nil; index++ {
+			h.isFastForward[pairs[index]] = areAncestors[index]
+		}
+		return err
+	})
+}
 
 // Contains reports whether the head of record, which is on m, is commit or descends from it. generation is that of commit, or 0.
 // A tag contains only its own commit.
@@ -61,6 +81,9 @@ func (h *History) contains(ctx context.Context, m *replica.Member, record replic
 	head := record.GetMove()
 	if head.Head == commit || head.Head.IsZero() || record.Ref.IsTag {
 		return head.Head == commit || (backend.Head{Name: record.Name, Commit: commit}).IsEmptiedTag(), nil
+	}
+	if h.isFastForward[[2]object.Hash{commit, head.Head}] && !needsMirrored {
+		return true, nil
 	}
 	local, remote := h.getGraphs()
 	if isAncestor, err := local.IsAncestor(ctx, commit, head.Head); !errors.Is(err, failure.ErrCorrupt) {
