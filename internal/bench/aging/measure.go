@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,24 @@ func (w *workload) expectEqual(subject, actual, expected string) {
 	if w.err == nil && actual != expected {
 		w.err = fmt.Errorf("%s is %.200q, expected %.200q", subject, actual, expected)
 	}
+}
+
+// pullOwnCommits gives lab the new commits of its branch with their tree nodes, as if it had made them.
+func (w *workload) pullOwnCommits(ctx context.Context, lab *bench.Client, branch string) {
+	previous := w.run(ctx, lab, "rev-parse", branch)
+	if w.run(ctx, lab, "pull"); w.run(ctx, lab, "rev-parse", branch) == previous || w.err != nil {
+		return
+	}
+	commits, err := lab.List(ctx, "log", "-n", "40", branch)
+	if index := slices.IndexFunc(commits, func(commit bench.Report) bool { return commit.Commit+"\n" == previous }); index >= 0 {
+		commits = commits[:index]
+	}
+	w.err = errors.Join(err, bench.RunParallel(ctx, len(commits), 8, func(ctx context.Context, index int) (err error) {
+		if parents := commits[index].Parents; len(parents) == 1 {
+			_, err = lab.Run(ctx, "diff", "--name-status", parents[0], commits[index].Commit)
+		}
+		return err
+	}))
 }
 
 // Measure times the daily commands of labs and analysts over SFTP, on a copy of an aged pair, on two consecutive days. A clone with
@@ -122,7 +141,7 @@ func Measure(ctx context.Context, environment *bench.Environment, options Measur
 			}
 			w.run(ctx, reference, "switch", "copy/"+GetBranch(index))
 			w.run(ctx, reference, "merge", "origin/"+GetBranch(index))
-			w.run(ctx, lab, "pull")
+			w.pullOwnCommits(ctx, lab, "origin/"+GetBranch(index))
 			w.measure(fmt.Sprintf("G1 day %d: pull of main by %s", day, GetBranch(index)), lab.NewCommand(ctx, "pull", "origin", MainBranch))
 			repeatMerge(lab, "merge", "origin/"+MainBranch)
 		}
