@@ -22,7 +22,7 @@ const (
 	// That is a guess, so it applies only to a run that, with those beside it, has at most maxGuessedBytes.
 	largeBatchSize   = 32
 	largeBatchFactor = 4
-	maxGuessedBytes  = 48 << 20
+	maxGuessedBytes  = 1 << 20
 )
 
 // runCache holds whole runs. A run is read whole once the searches in it have cost as much as that.
