@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -26,9 +24,6 @@ import (
 
 // maxBaseValueCount bounds the values of bases that are in memory at once.
 const maxBaseValueCount = 1 << 18
-
-// maxConcurrentStepCount bounds the steps whose own commits are downloaded at once.
-const maxConcurrentStepCount = 64
 
 // ownChanges describes the commits of one side of a step that the other side lacks.
 type ownChanges struct {
@@ -106,17 +101,12 @@ func selectOwnSide(ctx context.Context, history *graph.Graph, current step, earl
 // prefetchOwnCommits downloads together the commits that findOwnChanges reads for each of steps.
 func (m *merger) prefetchOwnCommits(ctx context.Context, steps []step) error {
 	history, lists := m.getIndexedGraph(), make([][]object.Hash, len(steps))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentStepCount)
-	for index, current := range steps {
-		if len(current.bases) > 0 {
-			group.Go(func() (err error) {
-				_, lists[index], err = selectOwnSide(ctx, history, current, listHeads(steps[:index]))
-				return err
-			})
+	err := m.runReads(ctx, len(steps), func(ctx context.Context, index int) (err error) {
+		if len(steps[index].bases) > 0 {
+			_, lists[index], err = selectOwnSide(ctx, history, steps[index], listHeads(steps[:index]))
 		}
-	}
-	err := group.Wait()
+		return err
+	})
 	commits := slices.Concat(lists...)
 	if err == nil {
 		err = m.readCommits(ctx, commits)
@@ -146,17 +136,15 @@ func (own *ownChanges) reverseRuns() (reversed []tree.RootPair) {
 
 // prefetchRuns concurrently downloads the nodes that buildNestedBase would miss one step after another, where several runs meet.
 func (m *merger) prefetchRuns(ctx context.Context, changes []*ownChanges, destination object.Hash) error {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentStepCount)
-	for _, own := range changes {
-		for start, runs := range map[object.Hash][]tree.RootPair{m.getTree(own.head): own.reverseRuns(), destination: own.runs} {
-			group.Go(func() error {
-				_, _, err := m.applyRuns(ctx, newScratch(m.objects), start, runs)
-				return err
-			})
+	return m.runReads(ctx, 2*len(changes), func(ctx context.Context, index int) error {
+		own := changes[index/2]
+		start, runs := destination, own.runs
+		if index%2 == 1 {
+			start, runs = m.getTree(own.head), own.reverseRuns()
 		}
-	}
-	return group.Wait()
+		_, _, err := m.applyRuns(ctx, newScratch(m.objects), start, runs)
+		return err
+	})
 }
 
 // buildNestedBase is getBaseTree for version 2.

@@ -98,9 +98,22 @@ func (s *scratch) storeTree(ctx context.Context, root object.Hash) error {
 
 // runConcurrently calls run with each index below count, on all cores, and returns the first error.
 func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	return runOnWorkers(ctx, runtime.GOMAXPROCS(0), count, run)
+}
+
+// runReads is runConcurrently for calls that, in a lazy clone, mostly wait for downloads.
+func (m *merger) runReads(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	const maxDownloadCount = 64
+	if m.options.IsLazy {
+		return runOnWorkers(ctx, maxDownloadCount, count, run)
+	}
+	return runConcurrently(ctx, count, run)
+}
+
+func runOnWorkers(ctx context.Context, workerCount, count int, run func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var nextIndex atomic.Int64
-	for range min(count, runtime.GOMAXPROCS(0)) {
+	for range min(count, workerCount) {
 		group.Go(func() error {
 			for index := int(nextIndex.Add(1) - 1); index < count && ctx.Err() == nil; index = int(nextIndex.Add(1) - 1) {
 				if err := run(ctx, index); err != nil {
