@@ -126,7 +126,9 @@ func TestMergeNeedsNoHistoryAndSurvivesAnyIndex(t *testing.T) {
 		name  string
 		apply func()
 	}{
-		{"corrupt segments", func() { servers.EditFiles(0, "buckets/ancestry/[0-9a-f]*", func(data []byte) []byte { return data[1:] }) }},
+		{"corrupt segments", func() {
+			servers.EditFiles(0, "buckets/ancestry/[0-9a-f]*", func(data []byte) []byte { return data[1:] })
+		}},
 		{"a missing segment", func() {
 			MustSucceed(os.Remove(filepath.Join(getDirectory(1), ancestry.ListSegments(MustReturn(os.ReadFile(filepath.Join(getDirectory(1), "manifest"))))[0])))
 		}},
