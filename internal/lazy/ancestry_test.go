@@ -17,17 +17,13 @@ import (
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-const (
-	ancestryFiles = "buckets/ancestry/*"
-	// fleetHistorySize is less than the bytes of the commits that pushFleetHistory pushes.
-	fleetHistorySize = 1 << 20
-)
+const ancestryFiles = "buckets/ancestry/*"
 
 var fleetBranches = []string{"lab/0", "lab/1", "lab/2", "lab/3", "lab/4"}
 
 // pushFleetDay lets main merge the labs as they were a day ago, so that bases are nested. The first lab never pulls.
 func pushFleetDay(t *testing.T, author *bkv.Repository, day int) {
-	ctx, message := t.Context(), make([]byte, 6000)
+	ctx, message := t.Context(), make([]byte, 600)
 	var merged []string
 	for index, branch := range fleetBranches {
 		MustSucceed(SwitchTo(ctx, author, branch, "main"))
@@ -68,6 +64,12 @@ func pushFleetHistory(t *testing.T) (servers *Remote, author, early *bkv.Reposit
 	return servers, author, early
 }
 
+// hasOldHistory reports whether clone has more than a few commits of the older three quarters of the history of main.
+func hasOldHistory(t *testing.T, clone, author *bkv.Repository) bool {
+	commits := CollectItems(author.Log(t.Context(), "main"))
+	return len(slices.DeleteFunc(commits[len(commits)/4:], func(commit bkv.Commit) bool { return GetStore(clone).NeedsDownload(commit.Hash) })) > 5
+}
+
 // forgedCommits gives each merge only its newest parent, as if main had never merged most labs.
 type forgedCommits struct{ object.Reader }
 
@@ -105,16 +107,14 @@ func TestMergeNeedsNoHistoryAndSurvivesAnyIndex(t *testing.T) {
 	servers.Options.Remote.OnWarning = func(message string) { hasWarned.Store(hasWarned.Load() || strings.Contains(message, "disagree")) }
 	expectMerge := func(name string, clone *bkv.Repository, needsHistory bool) {
 		t.Helper()
-		_, byteCount := servers.CountReads(func() {
-			if clone == nil {
-				clone = servers.OpenClone(true)
-			}
-			if result := MustReturn(clone.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: dryRun})); result.Commit != expected {
-				t.Errorf("%s: the merge is %s, expected %s", name, result.Commit, expected)
-			}
-		})
-		if (byteCount > fleetHistorySize) != needsHistory {
-			t.Errorf("%s: the clone has read %d bytes, and needsHistory is %v", name, byteCount, needsHistory)
+		if clone == nil {
+			clone = servers.OpenClone(true)
+		}
+		if result := MustReturn(clone.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: dryRun})); result.Commit != expected {
+			t.Errorf("%s: the merge is %s, expected %s", name, result.Commit, expected)
+		}
+		if hasOldHistory(t, clone, author) != needsHistory {
+			t.Errorf("%s: hasOldHistory is %v", name, !needsHistory)
 		}
 	}
 	expectMerge("stale indexes", nil, false)
@@ -156,21 +156,21 @@ func TestPushAfterPullNeedsNoHistory(t *testing.T) {
 	ExpectPush(t, author, bkv.PushSaved, nil)
 	lab, stale, follower := servers.OpenClone(true, "lab/0"), servers.OpenClone(true, "lab/1"), servers.OpenClone(true, "follower")
 	pushFleetDay(t, author, 25)
-	expectNoHistory := func(name string, run func()) {
-		if _, byteCount := servers.CountReads(run); byteCount > fleetHistorySize {
-			t.Errorf("%s has read %d bytes", name, byteCount)
-		}
-	}
 	MustReturn(lab.Pull(ctx, bkv.PullOptions{}))
 	for _, clone := range []*bkv.Repository{lab, stale, follower} {
-		expectNoHistory("a pull of main", func() { MustReturn(clone.Pull(ctx, bkv.PullOptions{Branch: "main"})) })
+		MustReturn(clone.Pull(ctx, bkv.PullOptions{Branch: "main"}))
 	}
 	MustSucceed(SwitchTo(ctx, author, "main"))
 	MustReturn(author.Merge(ctx, fleetBranches[2:], bkv.MergeOptions{}))
 	ExpectPush(t, author, bkv.PushSaved, nil)
 	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{Branches: []string{"main"}}))
-	expectNoHistory("the push of a merge", func() { ExpectPush(t, lab, bkv.PushSaved, nil) })
-	expectNoHistory("the refused push", func() { ExpectPush(t, stale, bkv.PushRefused, bkv.ErrRefused) })
-	expectNoHistory("the fast-forward", func() { ExpectPush(t, follower, bkv.PushSaved, nil) })
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+	ExpectPush(t, stale, bkv.PushRefused, bkv.ErrRefused)
+	ExpectPush(t, follower, bkv.PushSaved, nil)
+	for name, clone := range map[string]*bkv.Repository{"a merge": lab, "a diverged head": stale, "a fast-forward": follower} {
+		if hasOldHistory(t, clone, author) {
+			t.Errorf("the pull or the push of %s has downloaded the history", name)
+		}
+	}
 	ExpectValue(t, servers.OpenClone(false, "lab/0"), "lab/0", "lab/3/latest", "25 0")
 }
