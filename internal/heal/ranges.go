@@ -50,12 +50,17 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 		if err != nil {
 			return err
 		}
-		var missing []slice.Address
-		fileCount := 0
-		for _, packID := range sourcePacks.ListIDs() {
+		mutex.Lock()
+		result.digests[name] = targetPacks.ComputeDigest()
+		for packID, other := range sourcePacks {
+			result.fileCount += len(targetPacks[packID].Paths) + len(other.Paths)
+		}
+		mutex.Unlock()
+		// At 1.5 TB a directory has 25 packs, and each takes at least two round trips.
+		return replica.RunParallel(ctx, sourcePacks.ListIDs(), func(ctx context.Context, packID codec.ID) (err error) {
 			own, other := targetPacks[packID], sourcePacks[packID]
-			if fileCount += len(own.Paths) + len(other.Paths); selectPack != nil && !selectPack(other, own) {
-				continue
+			if selectPack != nil && !selectPack(other, own) {
+				return nil
 			}
 			if own.IsSealed || own.DataSize != other.DataSize {
 				if own, err = target.GetPacks().ExcludeDisplaced(ctx, packID, own); err != nil {
@@ -78,13 +83,12 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 				if err != nil {
 					return catchup.WrapSourceError(err)
 				}
-				missing = append(missing, addresses...)
+				mutex.Lock()
+				result.missing = append(result.missing, addresses...)
+				mutex.Unlock()
 			}
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		result.missing, result.digests[name], result.fileCount = append(result.missing, missing...), targetPacks.ComputeDigest(), result.fileCount+fileCount
-		return nil
+			return nil
+		})
 	})
 	slices.SortFunc(result.missing, catchup.CompareLocations)
 	if err != nil {
