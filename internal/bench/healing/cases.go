@@ -166,7 +166,7 @@ func (w *workload) fillByRsync(ctx context.Context, server *bench.SSHServer) (me
 func (w *workload) copyRemote(ctx context.Context) (measurement, error) {
 	return w.refillNear(ctx, func() (measurement, error) {
 		url := w.shell.GetURL(w.GetPath("copy"))
-		if _, err := w.RunBKV(ctx, "remote", "init", "--format", "3", url); err != nil {
+		if _, err := w.RunBKV(ctx, "remote", "init", url); err != nil {
 			return measurement{}, err
 		}
 		result, err := w.timeCopy(ctx, func(exitCode int) bool { return exitCode == 0 }, w.BKVPath, "remote", "copy", w.urls[0], url)

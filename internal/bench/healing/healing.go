@@ -109,7 +109,7 @@ func (w *workload) prepare(ctx context.Context) (err error) {
 		return err
 	} else if w.shell, err = w.StartSSHServer(nil, w.Link); err != nil {
 		return err
-	} else if _, err := w.RunBKV(ctx, "remote", "init", "--format", "3", w.roots[0], w.roots[1]); err != nil {
+	} else if _, err := w.RunBKV(ctx, "remote", "init", w.roots[0], w.roots[1]); err != nil {
 		return err
 	}
 	start := time.Now()
