@@ -229,8 +229,10 @@ func TestPushRewritesTheCorruptBaseThatItHasRead(t *testing.T) {
 }
 
 func TestPushReadsBackTheUnsavedCommitsThatItSharesWithAnotherRef(t *testing.T) {
-	for _, pushesTwice := range []bool{false, true} {
-		t.Run(fmt.Sprint("two partial pushes ", pushesTwice), func(t *testing.T) {
+	for variant := range 4 {
+		// Unless the second server has been healed, the copy to it finds the corruption before the read-back does.
+		pushesTwice, isHealed := variant&1 != 0, variant&2 != 0
+		t.Run(fmt.Sprintf("two partial pushes %t, healed %t", pushesTwice, isHealed), func(t *testing.T) {
 			ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
 				servers, ctx := StartLocal(t, 2), t.Context()
 				PushLongHistory(t, servers.CloneFrom())
@@ -241,8 +243,11 @@ func TestPushReadsBackTheUnsavedCommitsThatItSharesWithAnotherRef(t *testing.T) 
 					ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
 				}
 				later := PushPartially(t, lab, "later")
+				if servers.Servers[1].IsDown.Store(false); isHealed {
+					MustReturn(servers.CloneLazily().PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+					CorruptValue(t, servers.GlobFiles(1, "packs/*"), content[1000:1032])
+				}
 				CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), content[1000:1032])
-				servers.Servers[1].IsDown.Store(false)
 				MustReturn(lab.SwitchToNewBranch(ctx, "side", shared.String()))
 				ExpectPush(t, lab, bkv.PushSaved, nil)
 				maxCopyCount := 2
