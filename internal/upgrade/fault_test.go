@@ -297,12 +297,18 @@ func TestPausedUpgradeDoesNotHarmARemoteInUse(t *testing.T) {
 	forEachStep(t, 40, func(t *testing.T, step *trigger) {
 		f := openFixture(t, "small-0.4")
 		lab := f.openClone("lab")
+		var saved bkv.Hash
 		err := f.withHook(newPauseHook(step, isUpgradeStep, func() {
 			if err := f.upgrade(); err != nil {
 				MustSucceed(f.upgrade()) // a request in progress can make one run fail
 			}
-			SaveNewCommit(t, lab, "late/")
+			saved = SaveNewCommit(t, lab, "late/")
 		})).upgrade()
+		for index := 0; index < len(f.URLs) && !saved.IsZero(); index++ { // A fetch of lab would push a lost head back.
+			if head := f.ReadHeads(index)["heads/main"]; head != saved {
+				t.Errorf("server %d has main at %.8s, expected %.8s", index, head, saved)
+			}
+		}
 		if strings.Contains(fmt.Sprint(err), repairAdvice) {
 			t.Errorf("the paused upgrade ends with %v, although no server needs a repair", err)
 		}
