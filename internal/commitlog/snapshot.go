@@ -47,6 +47,8 @@ type Snapshot struct {
 	// Members are one or two, in commit order.
 	Members                         []Membership
 	FeedGeneration, CollectionCount int64
+	// RepairCount is raised at the start and at the end of a full repair of a single server in service, so it is odd between the two.
+	RepairCount int64
 	// Losses has an element for each return to service, oldest first.
 	Losses           []Loss
 	Settings         map[string]string
@@ -111,7 +113,7 @@ func (s Snapshot) Encode() []byte {
 		buffer = append(codec.AppendBytes(buffer, member.Directory), member.Epoch[:]...)
 		buffer = append(codec.AppendInt(buffer, member.EpochCount), byte(member.StaleReasons))
 	}
-	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, s.FeedGeneration), s.CollectionCount), len(s.Losses))
+	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, s.FeedGeneration), s.CollectionCount), s.RepairCount), len(s.Losses))
 	for _, loss := range s.Losses {
 		buffer = codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, loss.StartTime), loss.UnixTime), loss.Order), loss.HadIntactPeer)
 	}
@@ -136,7 +138,7 @@ func DecodeSnapshot(payload []byte) (Snapshot, error) {
 	for range decoder.ReadBounded(2) {
 		s.Members = append(s.Members, Membership{string(decoder.ReadBytes()), decoder.ReadID(), decoder.ReadInt(), StaleReasons(decoder.ReadUint8())})
 	}
-	s.FeedGeneration, s.CollectionCount, s.Settings = decoder.ReadInt(), decoder.ReadInt(), map[string]string{}
+	s.FeedGeneration, s.CollectionCount, s.RepairCount, s.Settings = decoder.ReadInt(), decoder.ReadInt(), decoder.ReadInt(), map[string]string{}
 	for range decoder.ReadCount(2) {
 		s.Losses = append(s.Losses, Loss{decoder.ReadInt(), decoder.ReadInt(), decoder.ReadInt(), decoder.ReadBool()})
 	}
@@ -150,7 +152,7 @@ func DecodeSnapshot(payload []byte) (Snapshot, error) {
 	if len(s.RequiredFeatures) > 0 {
 		decoder.ReadRaw(decoder.Len())
 	}
-	highest := max(s.Generation, s.Version, s.FeedGeneration, s.CollectionCount)
+	highest := max(s.Generation, s.Version, s.FeedGeneration, s.CollectionCount, s.RepairCount)
 	for _, member := range s.Members {
 		highest = max(highest, member.EpochCount)
 	}

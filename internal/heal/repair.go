@@ -59,6 +59,14 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 				return err
 			}
 		}
+		// A repair that finds no loss starts no epoch. Its count ends a failed fsync that a clone could not record on a single server.
+		isCounted := request.Mode == backend.RepairFull && len(t.GetSnapshot().Members) == 1 && t.IsEveryServerUsable()
+		if isCounted && t.GetSnapshot().RepairCount%2 == 0 {
+			if err := t.raiseRepairCount(ctx); err != nil {
+				return err
+			}
+		}
+		repairCount := t.GetSnapshot().RepairCount
 		// A restore that nobody has announced brings back the base of an entry in transit, and not its slice.
 		if err := t.runOn(ctx, t.ListUsable(), fenceAllRecords); err != nil && isFatal(ctx, err) {
 			return err
@@ -72,7 +80,7 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 		if err := t.startNeededEpochs(ctx); err != nil {
 			return err
 		}
-		return t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		err := t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 			if request.Mode == backend.RepairFull {
 				if err := t.settleUnreached(ctx, m); err != nil {
 					return err
@@ -80,6 +88,10 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 			}
 			return t.tidyUp(ctx, m, true, false)
 		})
+		if err == nil && isCounted && len(t.problems) == 0 && t.GetSnapshot().RepairCount == repairCount {
+			err = t.raiseRepairCount(ctx)
+		}
+		return err
 	})
 	if request.Mode != backend.RepairStart {
 		t.reportUnusable(replica.ErrRetired, replica.ErrWiped)
@@ -94,6 +106,13 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 	}
 	result.Splits = slices.Sorted(slices.Values(t.splits))
 	return result, err
+}
+
+func (t *task) raiseRepairCount(ctx context.Context) error {
+	return t.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
+		next.RepairCount++
+		return nil
+	})
 }
 
 // reportUnusable adds a problem for each server that answers and is out of service, unless it has one. Beside a server in service,

@@ -25,6 +25,13 @@ type finding struct {
 	Epoch     codec.ID
 	Reason    commitlog.StaleReasons
 	Message   string
+	// EndRepairCount, unless 0, is the commitlog.Snapshot.RepairCount that supersedes a failed fsync: a whole repair has then followed it.
+	EndRepairCount int64 `json:",omitempty"`
+}
+
+// hasEnded reports whether a new epoch or a repair has superseded f, a finding of m. It needs the session's mutex.
+func (m *Member) hasEnded(f finding) bool {
+	return f.Epoch != m.getMembership().Epoch || (f.EndRepairCount > 0 && m.session.snapshot.RepairCount >= f.EndRepairCount)
 }
 
 func (f *finding) Error() string {
@@ -44,9 +51,15 @@ func (m *Member) ReportLoss(reason commitlog.StaleReasons, format string, args .
 }
 
 func (m *Member) addFinding(reason commitlog.StaleReasons, message string) error {
-	found := &finding{m.directory, m.getMembership().Epoch, reason, message}
+	found := &finding{Directory: m.directory, Epoch: m.getMembership().Epoch, Reason: reason, Message: message}
+	if count := m.session.snapshot.RepairCount; reason == commitlog.StaleSyncFailure && (m.finding == nil || m.finding.EndRepairCount > 0) {
+		found.EndRepairCount = count + count%2 + 2 // It must not end a loss that it replaces.
+	}
 	if m.finding == nil || reason == commitlog.StaleSyncFailure {
 		m.finding = found
+	} else if m.finding.EndRepairCount > 0 {
+		m.finding = new(*m.finding)
+		m.finding.EndRepairCount = 0 // It now stands for this loss too.
 	}
 	if reason == commitlog.StaleSyncFailure {
 		m.failure = found
@@ -206,7 +219,7 @@ func (s *Session) saveFindings() {
 		}
 		// Another session may have stored a finding of the current epoch meanwhile.
 		next.Findings = slices.DeleteFunc(next.Findings, func(f finding) bool {
-			return s.snapshot.FindMember(f.Directory) < 0 || (f.Directory == m.directory && (f.Epoch != m.getMembership().Epoch || m.finding != nil))
+			return s.snapshot.FindMember(f.Directory) < 0 || (f.Directory == m.directory && (m.hasEnded(f) || m.finding != nil))
 		})
 		next.LostURLs = slices.DeleteFunc(next.LostURLs, func(url string) bool { return url == m.URL })
 		if m.finding != nil {

@@ -221,7 +221,7 @@ func (m *Member) finishStateView(ctx context.Context, read logRead, replies []tr
 		// The loss belongs to the epoch that the server shows now.
 		m.hasRolledBack = true
 		if index := snapshot.FindMember(m.directory); index >= 0 && m.getMembership().StaleReasons == 0 && m.hasSeenEpoch(snapshot.Members[index].Epoch) {
-			m.finding = &finding{m.directory, snapshot.Members[index].Epoch, commitlog.StaleLoss, fmt.Sprintf("%q lacks an acknowledged append", StatePath)}
+			m.finding = &finding{m.directory, snapshot.Members[index].Epoch, commitlog.StaleLoss, fmt.Sprintf("%q lacks an acknowledged append", StatePath), 0}
 		}
 	}
 	unlock()
@@ -304,7 +304,7 @@ func (s *Session) evaluate() error {
 // enterEpoch keeps only the positions and the finding of the member's current epoch.
 func (m *Member) enterEpoch(isEarlier bool) {
 	membership := m.getMembership()
-	isCurrent := func(f finding) bool { return f.Directory == m.directory && f.Epoch == membership.Epoch }
+	isCurrent := func(f finding) bool { return f.Directory == m.directory && !m.hasEnded(f) }
 	if m.finding == nil || !isCurrent(*m.finding) {
 		if m.finding = nil; slices.ContainsFunc(m.session.storedFindings, isCurrent) {
 			m.finding = &m.session.storedFindings[slices.IndexFunc(m.session.storedFindings, isCurrent)]
@@ -313,7 +313,7 @@ func (m *Member) enterEpoch(isEarlier bool) {
 	// A power loss can undo the start of an epoch, but leaves the member stale.
 	isEarlier = isEarlier || (m.hasSeenEpoch(membership.Epoch) && m.epochs[len(m.epochs)-1] != membership.Epoch)
 	if isEarlier && membership.StaleReasons == 0 {
-		m.finding = &finding{m.directory, membership.Epoch, commitlog.StaleLoss, "it has returned to an earlier epoch"}
+		m.finding = &finding{m.directory, membership.Epoch, commitlog.StaleLoss, "it has returned to an earlier epoch", 0}
 	}
 	if len(m.epochs) > 0 && m.epochs[len(m.epochs)-1] != membership.Epoch {
 		m.outdatedCheck = m.check

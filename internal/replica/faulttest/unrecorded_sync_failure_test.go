@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -154,4 +155,32 @@ func runMaintenance(t *testing.T, operator *bkv.Repository) {
 	if _, err := operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); err != nil && !strings.Contains(err.Error(), "an fsync has failed") {
 		t.Fatal(err)
 	}
+}
+
+// The repair has begun before the fsync fails, and ends after it.
+func TestOverlappingRepairDoesNotSupersedeAnUnrecordedSyncFailure(t *testing.T) {
+	var repair sync.WaitGroup
+	var resume chan struct{}
+	runAfterUnrecordedSyncFailure(t, func(t *testing.T, _ *Remote, lab, _ *bkv.Repository, _ *syncFault) {
+		close(resume)
+		repair.Wait()
+		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err == nil {
+			t.Error("a sync has succeeded on the server whose fsync has failed")
+		}
+	}, func(t *testing.T, servers *Remote, _ *bkv.Repository) {
+		var isArmed, isPaused atomic.Bool
+		resume = make(chan struct{})
+		operator := servers.WithReadHook(len(servers.Roots)-1, func(path string) error {
+			if isArmed.Load() && strings.HasSuffix(path, "buckets/scrub") {
+				isPaused.Store(true)
+				<-resume
+			}
+			return nil
+		}).CloneFrom()
+		isArmed.Store(true)
+		repair.Go(func() { _, _ = operator.Repair(t.Context(), bkv.RepairOptions{}) }) // on a pair, it meets the flag
+		if synctest.Wait(); !isPaused.Load() {
+			t.Error("the repair has not paused")
+		}
+	})
 }
