@@ -375,3 +375,78 @@ In format 3, `ExpectRepair` always admits, and so does a directed simulation aft
 
 The change of `TestLockOfACopiedClonePrecedesThePushesOfTheOtherCopy` was reviewed by reading, and accepted: a lock is created beside the appends, so a listing could miss it. As that review asked, only a lock whose creation succeeds counts.
 The limit of `TestCostsDoNotFollowTheFleet` is restored, and CI runs every case of `TestEveryFaultAtEveryRequest`.
+
+## The ports of push, reads, syncs, dates and the upgrade
+
+A model that wrote none of these ports compared [push-and-upload.md](ported-tests/push-and-upload.md), [reads-and-syncs.md](ported-tests/reads-and-syncs.md),
+[upgrade.md](ported-tests/upgrade.md) and [dates.md](ported-tests/dates.md) with the originals at d64f50f1 and c9f5b82. That model also wrote the fixes below, which nobody else has reviewed.
+A script found a row or a test of the same name for every test of those old packages, except three that release 0.4 had and that earlier fixes had renamed. Names omit the prefix `Test`.
+
+### Faults that the weaker tests had hidden
+
+The fixture's repair had always passed `--admit`, which forgets every cached record and starts new epochs. Without that, three tests failed. One had replaced a server, and now says so. The other two are the first two rows.
+Each test below failed before its fix.
+
+| fault | test | fix |
+|---|---|---|
+| **A saved head was lost, and `verify` and `repair` exited 0.** A clone reads a record only behind its own last append, so the author never saw that its entry had been zeroed | `AuthorFindsAndRepairsItsZeroedLastEntry`, `RepairDoesNotPublishACancelledOfferWhoseEntryIsLost` | Both commands and the scrub read each such entry again. That is one read for each ref that the clone has appended to |
+| A clone that could not record a failed fsync took a single server out of service after another clone's repair | `RepairSupersedesAnUnrecordedSyncFailure`. New: `OverlappingRepairDoesNotSupersedeAnUnrecordedSyncFailure` | The snapshot counts the start and the end of a full repair. A new epoch for each repair had broken the resumed hash. One count at the end would also end a failure during the repair |
+| **A date gave a wrong head** after the upgrade of a pair whose loss only a superseded position showed | `LossBehindASupersededPositionIsAGap` | The upgrade takes that position for the marker of a restore. That alone did not suffice: a record's first move after a gap had claimed that the ref was absent before |
+| `pull` missed an entry that the record included, if its writer was killed before the note. The glob of the clone had hidden the branch's name | `PullSeesTheEntryOfAKilledWriter` | An exact name is always read, beside the feeds |
+| A sync starved behind pushes of several refs | `SyncOnASlowLinkEndsWhileAFastLabKeepsSyncing` | Each branch of a push yields, for one stat each |
+
+### Rows that were marked as weaker
+
+| test | verdict |
+|---|---|
+| `FetchPushesBackAHeadThatAPowerLossHasRemoved`, `FetchedTagSurvivesAPowerLoss`, and the unlisted `ConflictedSyncReportsAnEntryThatAReaderHasSeen` | **Weaker, and stays:** a glob shows a killed writer's unsaved entry only after the sweep's note. What a reader has seen is checked as strictly as before. A note before each entry would double the feeds, and would still miss a listing between the two. That was reasoned, and not built |
+| `LazySyncDownloadsNothingForAServerThatFailedItsPull` | Accepted. A trailer has 20 bytes, and no object |
+| `LazyHistoryTakesFewRequests` | **Weaker, and stays, with tighter limits.** The port had also dropped the plain fetch, which is back. That takes 47 requests for one push and 98 for 150, of which 32 read the feeds. A named fetch has the old limit of 32 up to 24 pushes. More commits in a header would cost every push bytes |
+| `AnswersSurviveLossOfDerivedFilesAndUpkeepRestoresThem` | **Weaker, and stays:** a listing without a clone reads 9.2 KB instead of under 2 KiB. Its answers are checked as before |
+| `RepeatedPushDetectsAPartThatALateAppendHasReplaced`, `UploadThatLinksToALostSliceIsACopyOnlyIfItsParentHasOne`, `UploadThatLinksToACorruptOneIndirectlyIsNoCopy`, `UploadThatResumedACorruptPartIsNoCopy` | Accepted: a saved push whose values a new clone verifies is better than the old refusal. All four now also need a plain repair in a lazy clone to succeed. The bare `ErrNoCopy` that one had shown there no longer occurs |
+| `PushReadsBackTheUnsavedCommitsThatItSharesWithAnotherRef` | **Was vacuous:** it passed without any read-back, since the copy to the second server found the corruption. Two cases with a healed server now fail without it. The count is exactly 2 again, except for at most 4 where a lazy clone's early upload is wasted |
+| `LostPartialPushReturnsWithItsTag` | Accepted. Both removed assertions are those of an atomic push |
+| `RepairedShortPackIsALossOnlyIfItShrinksAgain` | Restored: the status must find the second loss, and does |
+| `StatusCountsExactlyTheMissingBytes` | Accepted for the count, since only the lost header names the parts. The health is exact. **Weaker:** the status covers about 8,192 moves, and not every pack |
+| `RepairSucceedsAfterASnapshotWithTheHighestEncodableCounter` | Accepted. It passes with a plain repair, and asserts its fault |
+| `PushOfAHeadThatARepairDroppedIsRefused` | Restored: it corrupts the value again |
+| `ConflictedSyncReportsAnOfferThatMayStillArrive` | Accepted. Its flaky version had pushed inside the author's entry, and edd299bb has returned to the original's hook. 360 of 360 runs passed |
+| `LazyCloneBranchesOffAnOldCommitAfterALostRootNode` | **Was vacuous.** A side branch now bounds the upload behind the incomplete commit, and the test fails without the retry |
+| `PausedUpgradeDoesNotHarmARemoteInUse` | As strict as its original. Both fetched before their check, which could have pushed a lost head back, so the check now comes first |
+| `DelayedEntryGivesNoWrongHead` | **Weaker, and stays:** after a killed push, later dates are refused until a push to that branch or a step. No answer is wrong |
+| `RestoreThatIsNoticedAfterTwoPushesIsAGap` | Accepted. Without its marker, the original fails in all four cases on the old protocol too |
+| `upgrade`'s `DateGivesTheRightHeadOrARefusal` | Accepted, by reading: the differential test permits a wrong head only where release 0.4 gives one |
+| `DateGivesTheRightHeadOrARefusal`, `RelativeDateNeedsAServersClock` | Accepted. They refuse more than the earlier format 3 did, and permit no wrong head |
+
+### Other rows, by a diff with the original
+
+| verdict | tests |
+|---|---|
+| The same fault, and as strict or stricter | `SyncMergesBranchesThatHaveDivergedTogether`, `HungWritesDoNotDelay…`, `PartialPushRestores…`, `PushAfterACorruptRead…`, `PushWritesNothingToAnotherRepository…`, `FailedSyncOf…` (five), `LossOfAPush…` (two), `WriteBack…` (two), `PushTakesThreeFsyncs…`, `PushIsNotSaved…` (two), `NewClientNotices…` (two), `OnlyRepairReturns…`, `CloneRecordsAFailedSync…`, `EarlierRepairDoesNotSupersede…`, `RecordOfAFeature…`, `PushEndsAlthoughNoConnectionOutlastsAnObject`, `LateSyncHides…`, `PushUsesShortPieces…`, `PushSendsACorruptRefusedUploadAgain`, `KilledPush…` (two), `UncommittedCopyIsNoBase`, `FirstSavedPushReadsBack…`, the three other cancellations, `PushIsRefusedAlthoughEachRead…`, `FailedReadLeavesNoPermanentGap…`, `OverloadDoesNotRaise…`, `StatusShowsAMissingCommit…`, `ZeroedPackIsReported…`, and every changed test of `tracking`, `lazy`, `branchsync` and `maintenance` |
+| Another result, which is at least as safe | `SyncOfADivergedBranchDoesNotWait…`, `WaitForReplicationKeepsUsing…`, `FailedSyncOfAPackCostsOnlyASideFile`, `PushChecksItsUploadIfASnapshot…`, `PushThatSendsCommitsAgain…`, `PushOnALostTreeNode…`, `CloneWarnsOnlyOf…`, `ServerThatLeavesServiceDuringTheUpgrade…`. In `FetchPushesBackWhatEveryServerHasLost`, a restored single server now needs its repair, as a pair did |
+| Narrower, as the subject is gone | `PushOfManyTagsIsSaved…`, `PushCopiesNoMissedMove…`, `PushContinuesAReplication…`, `PushWaitsForAServerThatReturns…`, `PushDuringAlternatingOutages…`, `RefusedPushSurvivesAFailedReadBack`, `BitRotInTheFormatFile…`, `VerifiedReadDistinguishes…`, `SizeIndependentFailure…`, `ResumedPushFailsIfAConcurrentRepair…`, `PushesStayCheap…`, `StateOfAServerIsEvidence…`, `DatesAreRightOrAmbiguousUnderRandomFaults` |
+| A fixture replaces the old writer, and the properties are kept | `PausedOldPush…`, `PausedOldRepair…`, `UpgradeContinuesAfterAKill…`, `LateRequestOfAKilledUpgrade…`, `FullDiskLeaves…`, `RepeatedUpgradeWritesNoPackAgain`, `LostPackOfAnEarlierRun…`, `OldCloneSendsOnly…`, `IncompleteOrMismatchedURLs…`. No test in CI runs a real old program that reacts to the fence |
+| **Weaker** | `ReplicationDoesNotDelayTheCommit…`: the healthy server has the commit within 10 s, but a push whose own branch has a backlog waits for the whole copy, where it was partial after 90 s. `SuccessivePushesShareOnePackAndOneLock` leaves a lock, for which nobody waits |
+
+The drops were judged by their names and reasons, and each subject is gone. The ten earlier ports weaken no expectation beyond the rows above, by their diffs; one script now expects exit code 2 instead of 8 for a push to an empty directory.
+`isDistinctFault` omits only faults of a read, or of a write that is no append.
+
+### Mutations
+
+| mutation of the product | tests that fail |
+|---|---|
+| no read-back of unsaved uploads | the four of damaged uploads, `FirstSavedPushReadsBack…`, and now `PushReadsBackTheUnsavedCommits…` |
+| no check of trailers | `PushIsNotSavedOnTopOfItsOwnTruncatedPack`, `ShortPackGivesItsServerTheStaleFlag` |
+| the status reads only the last move | both of its tests |
+| no barrier behind a provisional tag; every cached entry is settled | `FetchedTagSurvivesAPowerLoss`; `FetchPushesBackAHead…` |
+| a failed fsync is ignored; a sync cancels nothing; no witness; no gap in dates | 5, 6, 2 and 7 tests |
+| a lost tag is not pushed back | `LostPartialPushReturnsWithItsTag` |
+| the upgrade appends no fence | `PausedOldPush…`, `PausedOldRepair…` |
+| the upgrade overwrites a move of format 3 | none, as the check of the snapshot stops it too. Without both, `PausedUpgrade…` |
+| a push rewrites no known corruption | `PushAfterACorruptRead…`, `PushIsNotSavedUntil…`. The three tests of a write-back pass, so another path rewrites it there, which was not identified |
+
+### Not examined
+
+- The rows that no table above names: most plain ports, the replacements in `commitlog`, `packstore`, `slice` and `oldformat`, the fuzz tests, the other replaced tests of dates, and the rows of `cli` and the root package.
+- The bodies of the dropped tests, and the product code of the ten earlier ports.
+- The items of the previous section that concern 8bd131f and `TestReportSchedules`.

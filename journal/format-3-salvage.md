@@ -55,4 +55,3 @@ its lost objects. An emptied tag counted as the reuse of an unsaved one. A lazy 
 - UG21, UG22 and ZS1 are as in 0.4. All three are refusals.
 - Intact commits behind a lost head stay unreachable if the slice's table is lost in the data file and the index file on both servers.
 - A missing object in intact slices, which only a faulty writer causes, is restored only by a repair in a clone whose `verify` has found it, or with `--accept-loss`.
-- The retry of a lazy push with its deferred histories has no regression test. It fixed one simulated schedule, whose seed has since shifted, and `TestLazyCloneBranchesOffAnOldCommitAfterALostRootNode` passes without it too.

@@ -28,7 +28,7 @@ The old packages are `push`, `remote`, `remote/upload` and `lengthlog`. A new te
 | `push` `TestSuccessivePushesShareOnePackAndLeaveNoLock` | replaced | `transfer/push` `TestSuccessivePushesShareOnePackAndOneLock`. An open pack keeps its lock |
 | `push` `TestRefusedPushIsNotUploadedAgain` | ported | `transfer/push` |
 | `push` `TestPushDuringAlternatingOutagesContinuesIfItSplitsNoPush` | ported | `transfer/push` `TestPushDuringAlternatingOutagesContinues`. For any set of branches |
-| `push` `TestPushOfAHeadThatARepairDroppedIsRefused` | ported | `transfer/push`. The commit is corrupt instead of its value |
+| `push` `TestPushOfAHeadThatARepairDroppedIsRefused` | ported | `transfer/push` |
 | `push` `TestPushAfterACorruptReadIsPartialWithoutSpaceForThatObject` | ported | `transfer/push`. Replaces fail too |
 | `push` `TestRefusedPushSurvivesAFailedReadBack` | ported | `transfer/push`. Every read of the record fails, since a refused push sends no entry |
 | `push` `TestPushWritesNothingToAnotherRepositoryAtItsURL` | ported | `transfer/push` |
@@ -65,7 +65,7 @@ The old packages are `push`, `remote`, `remote/upload` and `lengthlog`. A new te
 | `remote` `TestOnlyNewPushesToBothServersCountAsPairActivity` | ported | `replica` |
 | `remote` `TestUndecodableDataIsCorruptOnlyWithoutAnUnknownFeature` | replaced | `replica/faulttest` `TestRecordOfAFeatureThatIsAddedDuringAReadIsNoCorruption`. And `TestUnknownFeatureAndOtherRemotesAreRejected` |
 | `remote` `TestShortPackGivesItsServerTheStaleFlag` | ported | `replica/faulttest`. A missing data file instead of the derived index file; the status runs in a clone; the case of `maintain` is `TestMaintenanceWithoutTheOtherServerRestoresAShortPackFromItsClone` |
-| `remote` `TestRepairedShortPackIsALossOnlyIfItShrinksAgain` | ported | `replica/faulttest`. **`verify --quick` finds the second loss, instead of the status (FP1)** |
+| `remote` `TestRepairedShortPackIsALossOnlyIfItShrinksAgain` | ported | `replica/faulttest` |
 | `remote` `TestStatusCountsExactlyTheMissingBytes` | ported | `replica/faulttest`. It cuts only data files, has a second push, and **accepts a lower count if the header of a push is cut** (FP1) |
 | `remote` `TestOnlyRepairReturnsAServerToServiceAfterAFailedSync` | ported | `replica/faulttest`. For each synced append to a record, a feed or `state` |
 | `remote` `TestSyncFailureMarkerAloneTakesAServerOutOfService` | replaced | `replica` `TestFailedFsyncTakesTheServerOutOfService`. A stale reason replaces the marker |
@@ -105,7 +105,7 @@ The old packages are `push`, `remote`, `remote/upload` and `lengthlog`. A new te
 | `remote/upload` `TestUploadThatResumedACorruptPartIsNoCopy` | ported | `transfer/upload`. Any error counts; a push of the branch must then restore the values |
 | `remote/upload` `TestUploadThatLinksToALostSliceIsACopyOnlyIfItsParentHasOne` | replaced | `transfer/upload`. **saved by a new upload instead of ErrCorrupt.** A new clone must have every value |
 | `remote/upload` `TestSizeIndependentFailureSuspendsTheInterruptionLimit` | replaced | `packstore`. Seeded, for the estimate of format 3 |
-| `remote/upload` `TestPushReadsBackTheUnsavedCommitsThatItSharesWithAnotherRef` | ported | `transfer/upload`. **at least 2 copies instead of exactly 2:** one case has 4. Each server must return the value |
+| `remote/upload` `TestPushReadsBackTheUnsavedCommitsThatItSharesWithAnotherRef` | ported | `transfer/upload`. **One case may have 4 copies instead of 2.** Each server must return the value. Also with a healed second server |
 | `remote/upload` `TestChangedValueIsReadableAlthoughAnOlderVersionIsCorrupt` | ported | `transfer/upload` |
 | `remote/upload` `TestEveryChangedValueIsReadableAfterRandomCorruption` | ported | `transfer/upload` |
 | `remote/upload` `TestUncommittedCopyIsNoBase` | replaced | `transfer/upload`. The copy is that of a refused push |

@@ -29,7 +29,7 @@ Their `TestMain` selects format 3. [format-3-reads.md](../format-3-reads.md#what
 | `remote/download` `CorruptReplyHidesNoCommitOfASlice`, `ReadErrorLeavesAGapInTheObjectIndex`, `SliceIndexFindsSlicesThatWereUnreadableWhenItWasExtended` | `transfer/fetch` `FailedReadLeavesNoPermanentGapInTheIndex` | One index has commits and values. After a zeroed reply it must be complete at once, and after a bad sector with the next update. |
 | `remote/download` `PushIsRefusedAlthoughEachReadOfTheHistoryHasAnotherCorruptCommit` | the same name in `transfer/download` | Each slice is read again by itself, so the first read of each commit is corrupt. New: an ancestor stays up to date. |
 | `remote/download` `WaitingCallersShareOneFailedComputation` | `transfer/download` `ConcurrentLookupsShareOneTimeout` | Through the public API. |
-| `remote/download` `LazyHistoryTakesFewRequests` | the same name in `transfer/download` | **The limit is 32 requests and one for every three pushes, instead of 32, and the fetch names its branch.** No header embeds earlier commits, and a pattern reads 16 feeds on each server. |
+| `remote/download` `LazyHistoryTakesFewRequests` | the same name in `transfer/download` | **Above 24 pushes, the limit of 32 requests grows by one for every three. A pattern may take 32 more.** No header embeds earlier commits, and a pattern reads 16 feeds on each server. |
 | `remote/download` `AnswersSurviveLossOfDerivedFilesAndUpkeepRestoresThem` | the same name in `transfer/download` | It damages the catalog instead of the checkpoints. **A listing without a clone may read 10 KiB instead of 2,** and uses no derived file. |
 | `mergequeue` `LeaderDoesNotPublishTheOfferOfASyncThatReportedAConflict`, `SyncReportsNoConflictIfALeaderHasPublishedItsOffer`, `ConflictedSyncReportsAnOfferThatItCannotCancel` | the same names in `transfer/offers` | The author pauses once it has found the conflict, and the leader at its claim of both offers. The server that fails is the first, which has the file. |
 | `mergequeue` `ConflictedSyncReportsAnOfferThatMayStillArrive` | the same name in `transfer/offers` | The lost append is the offer item, on the first server. |
