@@ -11,7 +11,7 @@ interface that hides the remote from `tracking`, `lazy`, `branchsync` and `maint
 | hidden by | fault | now |
 |---|---|---|
 | the fixture, which added `--admit` to every repair on format 3 | In the clone that had saved a head, `verify` and `repair` exited 0 although its entry was zeroed. | fixed |
-| the same | Another clone's repair of a single server does not end a remembered failed fsync. | known issue RV1 |
+| the same | Another clone's repair of a single server does not end a remembered failed fsync. | fixed: the snapshot counts full repairs |
 | the selector, which opened a remote that was never contacted with the old protocol | A second, empty remote turned a lazy clone's lost object from exit code 8 into 2. | fixed |
 | a script that waited for the text about the checkpoint, which was always 0 | The script of detached maintenance made no step due, and so tested nothing. | it pushes 4 MiB |
 

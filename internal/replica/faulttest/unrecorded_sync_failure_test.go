@@ -15,7 +15,6 @@ import (
 	"testing/synctest"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
@@ -92,11 +91,6 @@ func TestRepairSupersedesAnUnrecordedSyncFailure(t *testing.T) {
 				}
 				fault.evictPages()
 				ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-				if len(servers.Roots) == 1 && operator != lab { // The repair has found no loss, and so has started no epoch.
-					_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
-					knownissue.ExpectFailure(t, "RV1", "out of service until `bkv repair`", err)
-					ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-				}
 				SaveNewCommit(t, lab, "last")
 				servers.ExpectIntact(lab)
 			})
