@@ -155,7 +155,8 @@ func (m *Member) SettleClocks(ctx context.Context, previous commitlog.Move) {
 	switch {
 	case own == nil:
 	case own.low > 0 && check != nil && check.read.wait(ctx) == nil && check.witness != nil:
-		if record, err := m.ReadRecord(ctx, check.witness.Ref); err == nil {
+		// If that push's own clock was refuted, its time is only a server's, which cannot confirm itself.
+		if record, err := m.ReadRecord(ctx, check.witness.Ref); err == nil && record.GetMove().ClockLead >= -MaxClockSkew {
 			s.pastTime.Store(getExactTime(record.GetMove()))
 		}
 	case own.low < 0 && own.modTime.Equal(stateTime) && reliable.Sleep(ctx, clockTick) == nil:

@@ -235,3 +235,16 @@ func TestMaintenanceWithSlowClocksKeepsTheTimeOfAPush(t *testing.T) {
 		lab.expectAnswers(t, d.samples...)
 	})
 }
+
+// The first push refutes the slow client, whose own push then has only the time of the fast server.
+func TestTimeThatOnlyAServerHasGivenRefutesNoClockOfAnotherBranch(t *testing.T) {
+	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
+		lab, slow := d.openSkewedClone(0), d.openSkewedClone(-day)
+		d.pushVersion(lab)
+		d.Servers[0].ClockOffset.Store(int64(45 * time.Minute))
+		MustSucceed(SwitchTo(t.Context(), slow.Repository, "other"))
+		SaveNewCommit(t, slow.Repository, "other")
+		pushed := d.pushVersion(lab)
+		lab.expectAmbiguity(t, pushed.formatAbsolute(), formatShort(pushed))
+	})
+}
