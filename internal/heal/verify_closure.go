@@ -62,6 +62,8 @@ func (t *task) checkServer(ctx context.Context, m *replica.Member, temporaryDire
 	check := &serverCheck{task: t, member: m, salvage: s, isVisited: map[codec.ID]bool{}}
 	if check.absent, err = catchup.ReadAbsent(ctx, m); err != nil {
 		return nil, err
+	} else if s != nil { // The check skips a slice that another healer has listed meanwhile, so no new move may link to that.
+		s.copier.Absent = check.absent
 	}
 	records, err := listRecords(ctx, m)
 	if err != nil {

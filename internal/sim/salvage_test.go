@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// Another healer lists the head's slice during the repair, and is killed before it has replaced that head.
+func TestSalvageLinksToNoSliceThatIsListedAsBrokenAtAnyRequest(t *testing.T) {
+	forEachRequestOfFormat3(t, 1, matchRequest(operationRead, "absent"), func(w *world, lab *client, hold func(*process) *request) {
+		w.killsBackgroundSteps = true
+		s := w.servers[0]
+		w.requireStatus(w.startPush(w.addClone(false), 1), bkv.PushSaved)
+		w.runCommand(lab, "pull", pullBranches(sharedBranch))
+		w.runUntilIdle()
+		address := s.getHeadAddress(sharedRef)
+		s.replaceDisk(s.disk.omitFiles(getPackStem(address.Pack)), 0)
+		p := w.startCommand(lab, "repair", repairRemote(false))
+		if held := hold(p); held != nil {
+			line := fmt.Appendf(slices.Clip(s.getStoreView().readFile("absent")), "\nslice %x", slice.EncodeMarker(address))
+			s.disk[s.getStorePath("absent")] = &file{data: line, durableLength: len(line)}
+			w.deliverRequest(held, delivery{})
+		}
+		w.requireSuccess(p)
+		w.runCommand(w.addClient(), "clone, verify", verifyRemote)
+	})
+}
