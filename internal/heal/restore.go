@@ -413,15 +413,19 @@ func (t *task) selectLost(ctx context.Context, members []*replica.Member, heads 
 func (t *task) containsHead(ctx context.Context, m *replica.Member, head backend.Head) (bool, error) {
 	ref, generation := commitlog.GetRefID(head.Name), t.readGeneration(ctx, head.Commit)
 	var last commitlog.Move
-	isForward := true // Each later move is a fast-forward, unless a repair has written it.
+	// Each later move is a fast-forward, unless a repair has written it and has changed the head.
+	var healed object.Hash
 	for move, err := range m.IterateMoves(ctx, ref, math.MaxInt64) {
+		isForward := healed.IsZero() || healed == move.Head
 		if err != nil || (move.Head == head.Commit && isForward) {
 			return err == nil, err
 		} else if last.Head.IsZero() {
 			last = move
 		}
-		if isForward = move.Kind != commitlog.MoveHealing; !isForward || ref.IsTag || move.Generation <= generation {
+		if healed = (object.Hash{}); !isForward || ref.IsTag || move.Generation <= generation {
 			break
+		} else if move.Kind == commitlog.MoveHealing {
+			healed = move.Head
 		}
 	}
 	if (backend.Head{Name: head.Name, Commit: last.Head}).IsEmptiedTag() {

@@ -189,7 +189,9 @@ func (s *salvage) cacheUnreached(ctx context.Context, hash object.Hash) error {
 func (s *salvage) restoreObject(ctx context.Context, hash object.Hash) ([]byte, error) {
 	s.mutex.Lock()
 	isRestored, isSearched := s.isRestored[hash]
-	if s.mutex.Unlock(); isSearched && !isRestored {
+	s.mutex.Unlock()
+	// The tree of a commit with intact values can have a node that was lost.
+	if isCached, _ := s.cache.Has(hash); isSearched && !isRestored && !isCached {
 		return nil, nil
 	} else if err := s.cacheUnreached(ctx, hash); err != nil {
 		return nil, err
