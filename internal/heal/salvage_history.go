@@ -223,7 +223,7 @@ func (h *history) chooseHeads(ctx context.Context, broken []brokenRef) error {
 	}
 	// An earlier acceptance has kept a tag whose commit is readable.
 	isUnusable := func(ref *salvagedRef) bool {
-		return !h.isUsable(ref.head) && (!ref.record.Ref.IsTag || h.commits[ref.head] == nil)
+		return h.commits[ref.head] == nil || (!ref.record.Ref.IsTag && !h.isUsable(ref.head) && h.mayMoveBack(ref.head, isAffected[ref.name]))
 	}
 	if h.hasLoss = (h.gapCount > 0 && len(broken) > 0) || slices.ContainsFunc(h.refs, isUnusable); !h.hasLoss {
 		return nil
@@ -247,7 +247,7 @@ func (h *history) chooseHeads(ctx context.Context, broken []brokenRef) error {
 	}
 	h.inferAncestors(moves)
 	for _, ref := range h.refs {
-		if !ref.record.Ref.IsTag && !h.isUsable(ref.head) {
+		if !ref.record.Ref.IsTag && isUnusable(ref) {
 			var previous object.Hash
 			if index := slices.IndexFunc(moves[ref], func(move commitlog.Move) bool { return h.isUsable(move.Head) }); index >= 0 {
 				previous = moves[ref][index].Head
@@ -257,6 +257,15 @@ func (h *history) chooseHeads(ctx context.Context, broken []brokenRef) error {
 		}
 	}
 	return nil
+}
+
+// mayMoveBack reports whether a branch may leave head, which is incomplete. Only the acceptance of a loss permits that, so a head that a
+// later push or repair has set stays. Any repair completes an acceptance that has left a broken ref at a discarded head.
+func (h *history) mayMoveBack(head object.Hash, isBroken bool) bool {
+	if !h.request.AcceptsLoss {
+		return isBroken && h.isDiscarded[head]
+	}
+	return isBroken || h.isDiscarded[head] || len(h.listNewLosses([]object.Hash{head})) > 0
 }
 
 // inferAncestors gives each lost commit the ancestors that moves, newest first, and its damaged upload prove. Clients follow those as parents.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
@@ -45,5 +46,23 @@ func TestAcceptedLossRestoresNoTrackedHeadThatItsBranchHasKept(t *testing.T) {
 	}
 	if first, second := servers.ReadHeads(0), servers.ReadHeads(1); !maps.Equal(first, second) {
 		t.Errorf("the servers have the heads %v and %v, expected equal ones", first, second)
+	}
+}
+
+// A clone can push a discarded head back under another name. The repair runs a closure check, since its clone has one lost value.
+func TestRepairWithoutAcceptanceMovesNoIncompleteHeadBack(t *testing.T) {
+	servers := startRemote(t, 1)
+	lab := servers.CloneFrom()
+	pushVersions(t, lab, "found")
+	finder := servers.CloneFrom()
+	commits := pushVersions(t, lab, "intact", "lost")
+	corruptVersion(servers, "found", 0)
+	corruptVersion(servers, "lost", 0)
+	acceptLoss(servers)
+	appendMove(servers, 0, "heads/kept", func(move *commitlog.Move) { move.Head, move.Generation = commits["lost"], move.Generation+1 })
+
+	expectRepair(t, finder, bkv.RepairOptions{}, nil)
+	if head := servers.ReadHeads(0)["heads/kept"]; head != commits["lost"] {
+		t.Errorf("the branch kept has moved to %s, expected %s", head, commits["lost"])
 	}
 }
