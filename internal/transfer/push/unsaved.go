@@ -94,7 +94,11 @@ func (a *attempt) readBackUnsaved(ctx context.Context, s *server) error {
 	const maxParallelCount = 8
 	for batch := range slices.Chunk(unsaved, maxParallelCount) {
 		if err := replica.RunParallel(ctx, batch, func(ctx context.Context, u *upload.Upload) error {
-			return a.uploader.Complete(ctx, s.index, u, false)
+			err := a.uploader.Complete(ctx, s.index, u, false)
+			if u.IsExpired && errors.Is(err, upload.ErrIncomplete) {
+				return a.restart(nil) // `remote gc` may have deleted it, which is no corruption
+			}
+			return err
 		}); err != nil {
 			return err
 		}
