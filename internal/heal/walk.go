@@ -139,7 +139,7 @@ func (t *task) newHeaderVisitor(members ...*replica.Member) visitor {
 }
 
 // ListRecentSlices returns the slices of about moveCount of the newest moves of records on m, and at least those of each last move,
-// with their parts. It omits the parts of a slice whose header is lost.
+// with their parts. It omits what m lists as absent, and the parts of such a slice or of one whose header is lost.
 func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.Member, records []replica.Record, moveCount int) ([]slice.Address, error) {
 	var mutex sync.Mutex
 	var roots []slice.Link
@@ -160,10 +160,16 @@ func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.
 	if err != nil {
 		return nil, err
 	}
+	absent, err := catchup.ReadAbsent(ctx, m)
+	if err != nil {
+		return nil, err
+	}
 	var addresses []slice.Address
 	isFirstLevel := true
 	_, err = catchup.Walk{Visit: New(session).newTask().newHeaderVisitor(m), SelectLinks: func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
-		links = slices.DeleteFunc(links, func(link slice.Link) bool { return !isFirstLevel && link.Address.CommitLength > 0 })
+		links = slices.DeleteFunc(links, func(link slice.Link) bool {
+			return (!isFirstLevel && link.Address.CommitLength > 0) || absent.HasSlice(link.Address)
+		})
 		for _, link := range links {
 			addresses = append(addresses, link.Address)
 		}

@@ -49,7 +49,7 @@ func listUnreached(ctx context.Context, m *replica.Member, reached *storeWalk) (
 const minZeroedLength = 8
 
 // listCorruptUnreached returns the results of listUnreached that are corrupt and not listed. It omits those with a zeroed or missing part: a power loss,
-// a rollback or `remote gc` does that to an upload which was never acknowledged.
+// a rollback or `remote gc` does that to an upload which was never acknowledged. An index file also lists a slice that another append has displaced.
 func (t *task) listCorruptUnreached(ctx context.Context, m *replica.Member, reached *storeWalk) (corrupt []slice.Address, _ error) {
 	addresses, err := listUnreached(ctx, m, reached)
 	if err != nil {
@@ -59,6 +59,10 @@ func (t *task) listCorruptUnreached(ctx context.Context, m *replica.Member, reac
 	headers, err := t.hashSlices(ctx, m, addresses, nil)
 	for index := 0; err == nil && index < len(addresses); index++ {
 		if headers[index] != nil {
+			continue
+		} else if hasTrailer, err := m.GetPacks().HasTrailer(ctx, addresses[index]); err != nil {
+			return nil, err
+		} else if !hasTrailer {
 			continue
 		}
 		var data []byte

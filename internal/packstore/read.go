@@ -48,6 +48,20 @@ func (s Store) ReadRange(ctx context.Context, address slice.Address, offset, len
 	return s.ReadRangeWithOptions(ctx, address, offset, length, ReadOptions{}, verify)
 }
 
+// HasTrailer reports whether a file has the trailer of the slice at address at its offset.
+func (s Store) HasTrailer(ctx context.Context, address slice.Address) (bool, error) {
+	_, err := s.ReadRange(ctx, address, address.Length-slice.TrailerSize, slice.TrailerSize, func(data []byte) error {
+		if !slice.MatchesTrailer(address, data) {
+			return ErrAbsent
+		}
+		return nil
+	})
+	if errors.Is(err, ErrAbsent) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // ReadRangeWithOptions is ReadRange with options.
 func (s Store) ReadRangeWithOptions(
 	ctx context.Context, address slice.Address, offset, length int64, options ReadOptions, verify func(data []byte) error,

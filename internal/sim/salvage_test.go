@@ -29,3 +29,17 @@ func TestSalvageLinksToNoSliceThatIsListedAsBrokenAtAnyRequest(t *testing.T) {
 		w.runCommand(w.addClient(), "clone, verify", verifyRemote)
 	})
 }
+
+// Only a move that was never saved, and is listed as broken, reaches the lost parts.
+func TestStatusExpectsNoPartOfABrokenMove(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps, w.sizes.Part = true, 300
+		s, author := w.servers[0], w.addClone(false)
+		w.refuseConnections(author, w.servers[1])
+		p := w.startPush(author, 20)
+		w.requireStatus(p, bkv.PushPartial)
+		w.restoreServer(s, renameStore(w.omitParts(s.disk, p), storePrefix+w.drawName()))
+		w.stopFaults()
+		w.runCommand(lab, "repair, status", repairRemote(false), requireHealthyRemote)
+	})
+}

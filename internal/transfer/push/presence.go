@@ -2,7 +2,6 @@ package push
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/catchup"
@@ -55,13 +54,7 @@ func (a *attempt) newProbes(s *server) (probes []*replica.Probe, finish func()) 
 // checkSlices follows the entries on s. It reports a loss unless s has each of its unchecked slices.
 func checkSlices(ctx context.Context, s *server) error {
 	return replica.RunParallel(ctx, s.unchecked, func(ctx context.Context, address slice.Address) error {
-		_, err := s.GetPacks().ReadRange(ctx, address, address.Length-slice.TrailerSize, slice.TrailerSize, func(data []byte) error {
-			if !slice.MatchesTrailer(address, data) {
-				return packstore.ErrAbsent
-			}
-			return nil
-		})
-		if !errors.Is(err, packstore.ErrAbsent) {
+		if found, err := s.GetPacks().HasTrailer(ctx, address); found || err != nil {
 			return err
 		}
 		// `remote gc` may have deleted an upload that no move reaches.

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
@@ -237,30 +236,17 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 
 // checkSlices reports a loss if m lacks the end of one of addresses, which are those of recent pushes that no listed file is known to have.
 func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Address, dataSizes map[codec.ID]int64) (missingBytes int64, _ error) {
-	if len(addresses) == 0 {
-		return 0, nil
-	}
-	absent, err := catchup.ReadAbsent(ctx, m)
-	if err != nil {
-		return 0, err
-	}
 	var byteCount atomic.Int64
 	var example atomic.Value
-	err = replica.RunParallel(ctx, slices.DeleteFunc(addresses, absent.HasSlice), func(ctx context.Context, address slice.Address) error {
-		_, err := m.GetPacks().ReadRange(ctx, address, address.Length-slice.TrailerSize, slice.TrailerSize, func(data []byte) error {
-			if !slice.MatchesTrailer(address, data) {
-				return packstore.ErrAbsent
-			}
-			return nil
-		})
-		if errors.Is(err, packstore.ErrAbsent) {
+	err := replica.RunParallel(ctx, addresses, func(ctx context.Context, address slice.Address) error {
+		found, err := m.GetPacks().HasTrailer(ctx, address)
+		if !found && err == nil {
 			if beyondEnd := address.GetEnd() - dataSizes[address.Pack]; beyondEnd > 0 {
 				byteCount.Add(min(beyondEnd, address.Length))
 			} else { // other bytes have its position
 				byteCount.Add(address.Length)
 			}
 			example.Store(m.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
-			return nil
 		}
 		return err
 	})
