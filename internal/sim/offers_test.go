@@ -287,3 +287,15 @@ func TestTakeoverDoesNotWaitForAHungOfferServer(t *testing.T) {
 		})
 	}
 }
+
+func TestPushOfANewCloneWaitsForNoLeaderThatWasKilledLongAgo(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, winner *client) {
+		p := w.startCommand(w.addClone(false), "commit, sync", w.commitKeys(1), syncBranch)
+		w.loseRace(p, winner, w.commitKeys(1))
+		w.holdRequest(p, isCommitAppend)
+		w.killProcess(p)
+		w.runFor(2 * time.Minute)
+		lab := w.addClone(false)
+		w.requireSavedWithin(2*time.Second, []*process{w.startPush(lab, 1)})
+	})
+}

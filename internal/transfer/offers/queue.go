@@ -31,8 +31,9 @@ type queue struct {
 	// extent is the file from the start of the view. Its items end at parsedLength.
 	extent       commitlog.Extent
 	parsedLength int
-	// initialSize is that of the file when the sync began.
+	// initialSize and initialTime are those of the file when the sync began.
 	initialSize int64
+	initialTime time.Time
 	// newOfferCount counts the offers after that.
 	newOfferCount int
 
@@ -65,7 +66,7 @@ func (o *offer) isPending() bool {
 func openQueue(ctx context.Context, m *replica.Member, name string) (*queue, error) {
 	q := &queue{member: m, path: m.GetPath(name)}
 	info, err := m.Client.Stat(ctx, q.path)
-	if q.initialSize = info.Size; errors.Is(err, fs.ErrNotExist) {
+	if q.initialSize, q.initialTime = info.Size, info.ModTime; errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
 	q.reset(max(0, info.Size-windowSize))

@@ -74,6 +74,9 @@ func Push(ctx context.Context, session *replica.Session, pusher *push.Pusher, re
 
 // waitForLeader polls q until its leader needs no more time, or ctx ends.
 func (s *Sync) waitForLeader(ctx context.Context, q *queue) {
+	if time.Unix(s.session.EstimateTime(), 0).Sub(q.initialTime) > maxOfferAge && !q.initialTime.IsZero() {
+		return // A leader would have sent heartbeats since.
+	}
 	// A rival of a successful leader has lost a race too, and has then ended.
 	isStarving := func() bool {
 		return q.hasLostRace && (q.hasLeader() || slices.ContainsFunc(q.offers, (*offer).isPending))
