@@ -123,12 +123,17 @@ func getExactTime(move commitlog.Move) int64 {
 
 // boundTime is GetTimeBounds without the clocks that precede the exact time of previous, unless all do.
 func (s *Session) boundTime(previous commitlog.Move) (earliest, latest int64) {
-	clocks, _ := s.listClocks()
-	now, uncertainty := s.now(), time.Duration(0)
-	for _, clock := range clocks {
-		uncertainty = max(uncertainty, clock.high-clock.low)
+	clocks, isAgreed := s.listClocks()
+	now := s.now()
+	// Move.BoundTime subtracts the client's lead, which is by an earlier reading, and must not get less than a server's upper bound.
+	if !isAgreed {
+		s.mutex.Lock()
+		for _, clock := range clocks {
+			s.maxUncertainty = max(s.maxUncertainty, clock.high-clock.low)
+		}
+		clocks[0].high += s.maxUncertainty
+		s.mutex.Unlock()
 	}
-	clocks[0].high += uncertainty // Move.BoundTime subtracts the client's lead, and must not get less than a server's upper bound
 	pastTime := max(getExactTime(previous), s.pastTime.Load())
 	if remaining := slices.DeleteFunc(slices.Clone(clocks), func(clock clockOffset) bool {
 		return now.Add(clock.high).Unix()+MaxClockSkew < pastTime

@@ -68,6 +68,8 @@ type Session struct {
 	order int64
 	// pastTime is the result of SettleClocks: a Unix time that has passed, or 0.
 	pastTime atomic.Int64
+	// maxUncertainty is the widest reading of a server's clock that has bounded a time.
+	maxUncertainty time.Duration
 }
 
 // serverFiles names, reads and writes the files of the server at one URL, whether or not that is in service.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
@@ -31,9 +32,13 @@ func (w *world) drawDateQuery() step {
 	}
 	move := drawElement(w, moves...)
 	age := max(time.Since(move.time)+drawElement[time.Duration](w, -1, 1)*w.drawDuration(time.Second, time.Minute), 0)
-	date := time.Now().Add(-age).Truncate(time.Second)
+	return w.queryDate(move.name, time.Now().Add(-age).Truncate(time.Second))
+}
+
+// queryDate has the head of the branch name at date checked.
+func (w *world) queryDate(name string, date time.Time) step {
 	return func(p *process, r *bkv.Repository) error {
-		revision := fmt.Sprintf("%s@{%s}", strings.TrimPrefix(move.name, backend.BranchPrefix), date.UTC().Format(time.RFC3339))
+		revision := fmt.Sprintf("%s@{%s}", strings.TrimPrefix(name, backend.BranchPrefix), date.UTC().Format(time.RFC3339))
 		head, err := r.Resolve(p.ctx, revision)
 		if errors.Is(err, bkv.ErrInvalid) {
 			p.addCheck(func() { w.countEvent("command: date (refused)") })
@@ -47,7 +52,7 @@ func (w *world) drawDateQuery() step {
 					head = candidate.Head // the clone has not fetched it
 				}
 			}
-			w.checkHeadAtDate(p, savedHead{move.name, head}, date)
+			w.checkHeadAtDate(p, savedHead{name, head}, date)
 		})
 		return nil
 	}
@@ -68,7 +73,11 @@ func (w *world) checkHeadAtDate(p *process, found savedHead, date time.Time) {
 	for _, saved := range w.history.saved[min(w.history.exemptCount, p.savedCount):p.savedCount] {
 		isLateOn := func(s *server) bool {
 			return !slices.ContainsFunc(moves, func(move acceptedMove) bool {
-				return move.server == s && move.getHead() == saved && move.time.Before(date.Add(-dateTolerance)) && w.history.isSavingMove(move)
+				// A push sends a new move if a power loss has removed its unacknowledged entry.
+				isResent := slices.ContainsFunc(moves, func(later acceptedMove) bool {
+					return later.server == s && later.sender == move.sender && later.Head == move.Head && later.EarliestTime > move.EarliestTime
+				})
+				return move.server == s && move.getHead() == saved && move.time.Before(date.Add(-dateTolerance)) && w.history.isSavingMove(move) && !isResent
 			})
 		}
 		w.require(saved.name != found.name || slices.ContainsFunc(w.servers, isLateOn) || w.history.includesHead(found.commit, saved) || w.mayHideLoss(p),
@@ -139,4 +148,22 @@ func checkReflog(p *process, r *bkv.Repository) error {
 		}
 	})
 	return nil
+}
+
+// A slow reply gives the fast client an imprecise reading of the server's clock, and a later reply a precise one.
+func TestDateOfAFastClientIsRightAfterASlowReplyToAnyRequest(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		forEachRequestOfFormat3(t, serverCount, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+			fast, start := w.addClone(false), time.Now().Truncate(time.Second)
+			fast.clockOffset = time.Hour
+			p := w.startPush(fast, 1)
+			if held := hold(p); held != nil {
+				w.deliverRequest(held, delivery{})
+				w.pauseProcess(p, 6*time.Second)
+			}
+			w.requireStatus(p, bkv.PushSaved)
+			w.runCommand(lab, "commit, sync", w.commitKeys(1), syncBranch)
+			w.runCommand(lab, "dates", w.queryDate(sharedRef, start.Add(time.Second)), w.queryDate(sharedRef, start.Add(2*time.Second)))
+		})
+	}
 }
