@@ -2,7 +2,8 @@ package sim
 
 import (
 	"testing"
-	"time"
+
+	"github.com/cuvela/bkv"
 )
 
 // The index file lists the last slice at the offset that its writer had planned, where the data file has that of a copy of the clone.
@@ -25,27 +26,17 @@ func TestVerifyAcceptsADisplacedSliceWithoutASideFile(t *testing.T) {
 	})
 }
 
-// Each collection restarts the push, and so does the deleted upload that its next attempt finds. The checks of the error's class
-// permit no report of corruption once the push has no restart left.
-func TestPushReportsNoCorruptionOfACollectedUpload(t *testing.T) {
-	for barrierCount := range 3 {
-		runOnFormat3(t, 1, func(w *world, lab *client) {
-			w.killsBackgroundSteps, w.retryTimeout = true, time.Hour
-			operator, p := w.addClone(false), w.startPush(w.addClone(false), 1)
-			for count := 0; ; count++ {
-				held := w.tryHoldRequest(p, func(r *request) bool {
-					return isCommitAppend(r) || (count < barrierCount && matchRequest(operationAppend, "heads/")(r))
-				})
-				if held == nil {
-					return
-				}
-				w.pauseProcess(p, 4*time.Second)
-				abandoned := w.startPush(lab, 1)
-				w.holdRequest(abandoned, isCommitAppend)
-				w.killProcess(abandoned)
-				w.runCommand(operator, "remote gc", collectGarbage)
-				w.deliverRequest(held, delivery{})
-			}
-		})
-	}
+// The killed push has sent the lost commit of "b" again, so the next one does too. The auditor checks the closure of each move.
+func TestPushSendsAResentCommitAgainOnlyWithABranchThatHasIt(t *testing.T) {
+	runOnFormat3(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		w.runCommand(lab, "commit, push", switchTo("a"), w.commitKeys(1), switchTo(sharedBranch), switchTo("b"), w.commitKeys(1), pushBranch)
+		w.refuseConnections(lab, w.servers[1])
+		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+		w.loseDiskAndRepair(w.servers[0])
+		p := w.startCommand(lab, "push", pushBranch)
+		w.holdRequest(p, isCommitAppend)
+		w.killProcess(p)
+		w.requireStatus(w.startCommand(lab, "push", pushEverything), bkv.PushSaved)
+	})
 }

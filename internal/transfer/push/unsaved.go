@@ -57,10 +57,13 @@ func (a *attempt) assignResentCommits(ctx context.Context) error {
 		commits = slices.DeleteFunc(commits, a.lacksLostObject)
 		for index := 0; err == nil && index < len(a.refs) && len(commits) > 0; index++ {
 			r := a.refs[index]
-			var remaining []object.Hash
+			var remaining, resent []object.Hash
 			remaining, _, err = a.local.Graph.ListNew(ctx, []object.Hash{u.Head}, append(slices.Clone(u.Parents), r.Commit))
+			if err == nil && len(u.Resent) > 0 { // u.Parents include those
+				resent, _, err = a.local.Graph.ListNew(ctx, u.Resent, []object.Hash{r.Commit})
+			}
 			isRemaining := map[object.Hash]bool{}
-			for _, commit := range remaining {
+			for _, commit := range append(remaining, resent...) {
 				isRemaining[commit] = true
 			}
 			commits = slices.DeleteFunc(commits, func(commit object.Hash) bool {
