@@ -153,7 +153,7 @@ func checkReflog(p *process, r *bkv.Repository) error {
 // A slow reply gives the fast client an imprecise reading of the server's clock, and a later reply a precise one.
 func TestDateOfAFastClientIsRightAfterASlowReplyToAnyRequest(t *testing.T) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
-		forEachRequestOfFormat3(t, serverCount, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+		forEachRequest(t, serverCount, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 			fast, start := w.addClone(false), time.Now().Truncate(time.Second)
 			fast.clockOffset = time.Hour
 			p := w.startPush(fast, 1)

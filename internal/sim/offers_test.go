@@ -289,7 +289,7 @@ func TestTakeoverDoesNotWaitForAHungOfferServer(t *testing.T) {
 }
 
 func TestPushOfANewCloneWaitsForNoLeaderThatWasKilledLongAgo(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, winner *client) {
+	runDirected(t, 2, func(w *world, winner *client) {
 		p := w.startCommand(w.addClone(false), "commit, sync", w.commitKeys(1), syncBranch)
 		w.loseRace(p, winner, w.commitKeys(1))
 		w.holdRequest(p, isCommitAppend)

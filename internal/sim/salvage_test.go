@@ -11,7 +11,7 @@ import (
 
 // Another healer lists the head's slice during the repair, and is killed before it has replaced that head.
 func TestSalvageLinksToNoSliceThatIsListedAsBrokenAtAnyRequest(t *testing.T) {
-	forEachRequestOfFormat3(t, 1, matchRequest(operationRead, "absent"), func(w *world, lab *client, hold func(*process) *request) {
+	forEachRequest(t, 1, matchRequest(operationRead, "absent"), func(w *world, lab *client, hold func(*process) *request) {
 		w.killsBackgroundSteps = true
 		s := w.servers[0]
 		w.requireStatus(w.startPush(w.addClone(false), 1), bkv.PushSaved)
@@ -32,7 +32,7 @@ func TestSalvageLinksToNoSliceThatIsListedAsBrokenAtAnyRequest(t *testing.T) {
 
 // Only a move that was never saved, and is listed as broken, reaches the lost parts.
 func TestStatusExpectsNoPartOfABrokenMove(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps, w.sizes.Part = true, 300
 		s, author := w.servers[0], w.addClone(false)
 		w.refuseConnections(author, w.servers[1])

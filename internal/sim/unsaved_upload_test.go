@@ -8,7 +8,7 @@ import (
 
 // The index file lists the last slice at the offset that its writer had planned, where the data file has that of a copy of the clone.
 func TestVerifyAcceptsADisplacedSliceWithoutASideFile(t *testing.T) {
-	runOnFormat3(t, 1, func(w *world, lab *client) {
+	runDirected(t, 1, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		w.runUntilIdle()
 		copied := w.copyClient(lab)
@@ -28,7 +28,7 @@ func TestVerifyAcceptsADisplacedSliceWithoutASideFile(t *testing.T) {
 
 // The killed push has sent the lost commit of "b" again, so the next one does too. The auditor checks the closure of each move.
 func TestPushSendsAResentCommitAgainOnlyWithABranchThatHasIt(t *testing.T) {
-	runOnFormat3(t, 2, func(w *world, lab *client) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		w.runCommand(lab, "commit, push", switchTo("a"), w.commitKeys(1), switchTo(sharedBranch), switchTo("b"), w.commitKeys(1), pushBranch)
 		w.refuseConnections(lab, w.servers[1])
