@@ -22,7 +22,7 @@ The simulation and the [ported tests](ported-tests/dates.md) found these wrong h
 | The same, with a test for stopped clocks | Leaves servers that share a wrong time source |
 | Servers outvote after a recent agreement with another client | Wrong for two virtual machines that resume after a pause. Not built |
 | A time in each witness, as a timeline of all refs | Closest to 0.4, but lost with a disk. Not built |
-| Span all clocks, and let stored facts refute one (chosen) | [The rules](../docs/format/remote-3.md#dates). One byte in each move |
+| Span all clocks, and let stored facts refute one (chosen) | [The rules](../docs/format/remote.md#dates). One byte in each move |
 
 The cost is refusals. A lab whose clock is ahead has an interval until the next push to its branch or the next maintenance step, and so has a killed push.
 In format 2, any later push ended it. A clock that is slow by less than a minute keeps its interval.

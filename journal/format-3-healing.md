@@ -1,6 +1,6 @@
 # Healing of format 3
 
-[The specification](../docs/format/remote-3.md#healing) has the rules, and [format-3-pack-model.md](format-3-pack-model.md) the counterexamples
+[The specification](../docs/format/remote.md#healing) has the rules, and [format-3-pack-model.md](format-3-pack-model.md) the counterexamples
 behind them. This note has the choices of `internal/catchup` and `internal/heal`, their measurements, and what was wrong at first.
 [format-3-recovery.md](format-3-recovery.md) has the later changes to the lease, the admission and the return to service.
 

@@ -1,6 +1,6 @@
 # Losses on every server in format 3
 
-[The specification](../docs/format/remote-3.md#slices-without-an-intact-copy) has the rules, and `internal/heal/salvage*.go` the code.
+[The specification](../docs/format/remote.md#slices-without-an-intact-copy) has the rules, and `internal/heal/salvage*.go` the code.
 
 ## Problem
 

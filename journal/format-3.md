@@ -1,6 +1,6 @@
 # Format 3: the decisions behind the specification
 
-[docs/format/remote-3.md](../docs/format/remote-3.md) has the result. [format-3-pack-model.md](format-3-pack-model.md) and
+[docs/format/remote.md](../docs/format/remote.md) has the result. [format-3-pack-model.md](format-3-pack-model.md) and
 [format-3-ref-model.md](format-3-ref-model.md) have the counterexamples. This note has the options, and what the drafts got wrong.
 
 ## The problem

@@ -3,7 +3,7 @@
 The first 61 rows are the known issues of 0.4 (c9f5b82), in the order of its README. Of those, 11 are fixed, 10 ended by a change of the contract, and 3 are limits that an independent
 [review](fault-test-review.md#after-release-04) has checked. 32 are open, and 5 more are open in part. The other 40 rows were found afterwards.
 
-An open issue's format 3 rule is read from [the specification](../docs/format/remote-3.md). **No such rule has been tested against its issue**, and formats 1 and 2 keep the issue.
+An open issue's format 3 rule is read from [the specification](../docs/format/remote.md). **No such rule has been tested against its issue**, and formats 1 and 2 keep the issue.
 The test of an open issue is an expected failure, unless the row says otherwise. Each named test was checked to exist.
 
 | issue | outcome | how, or the rule that will end it | test |

@@ -2,7 +2,7 @@
 //
 // A Copier copies slices verbatim, after verifying every byte, into files whose names determine their content. It deletes nothing,
 // so any number of clients may run it at once, and may be killed or paused at any point. The files on the target are its progress.
-// It appends a move only after every slice that the move reaches is durable there. docs/format/remote-3.md gives the rules.
+// It appends a move only after every slice that the move reaches is durable there. docs/format/remote.md gives the rules.
 package catchup
 
 import (

@@ -4,7 +4,7 @@
 // acknowledged append of its author, who has read the record up to there. By the window rule, an entry is accepted
 // if it starts less than WindowSize bytes after its base, and the base's anchor is there. No entry is shorter than
 // that, so the author of an accepted entry has seen every earlier one. This is a compare-and-swap whose outcome depends
-// on no other writer's bytes. docs/format/remote-3.md gives the formats.
+// on no other writer's bytes. docs/format/remote.md gives the formats.
 package commitlog
 
 import (

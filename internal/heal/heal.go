@@ -5,7 +5,7 @@
 // show short and missing files (ranges.go), and hashing finds bit rot (hash_pass.go). Healer.heal in repair.go puts them in order.
 //
 // Only a rollback and `remote gc` remove bytes, and both first rule out that an accepted move reaches them. Every file under buckets/
-// only saves work. docs/format/remote-3.md gives the rules, and journal/format-3-healing.md the reasons.
+// only saves work. docs/format/remote.md gives the rules, and journal/format-3-healing.md the reasons.
 package heal
 
 import (

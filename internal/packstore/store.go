@@ -3,7 +3,7 @@
 // A slice has one address on both servers. Its bytes are in the pack's data file, in a side file if that append has
 // failed, or in a range file that healing has written. Only the pack's owner appends to the data file, and only a
 // rollback truncates it. Bytes that are readable there may not be durable: they count only for the writer whose append
-// was acknowledged, or if an accepted move reaches them. docs/format/remote-3.md gives the rules.
+// was acknowledged, or if an accepted move reaches them. docs/format/remote.md gives the rules.
 package packstore
 
 import (

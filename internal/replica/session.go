@@ -1,6 +1,6 @@
 // Package replica is the client's session with the servers of a remote. It knows which servers are members
 // in service, reads and moves refs on each, and notices a server that has lost data. It knows no commit: packages above it
-// decide what a ref may move to, and upload the slices first. docs/format/remote-3.md gives the rules.
+// decide what a ref may move to, and upload the slices first. docs/format/remote.md gives the rules.
 //
 // Every use is an operation. A push takes three round trips:
 //

@@ -11,7 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-// The auditor finds the files and applies the window rule by itself, from docs/format/remote-3.md. It shares only the decoders of
+// The auditor finds the files and applies the window rule by itself, from docs/format/remote.md. It shares only the decoders of
 // payloads with the client.
 
 const (

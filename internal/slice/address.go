@@ -3,7 +3,7 @@
 // A slice is one append to a pack: a marker, a header, object records, an object table and a trailer. It has the
 // same bytes and the same Address on both servers of a pair. The address contains the digest of the header, the
 // header that of the table, and the table the hash of each object, so an address determines a slice's objects.
-// docs/format/remote-3.md gives the bytes.
+// docs/format/remote.md gives the bytes.
 package slice
 
 import (

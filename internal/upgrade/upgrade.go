@@ -3,7 +3,7 @@
 // Every old slice that an accepted move reaches is copied into a new store directory, with the same records and translated
 // links. Earlier releases keep working meanwhile, since they ignore that directory. The upgrade then fences them out, converts
 // what they have added, writes the refs' records, and writes the snapshot last. Only DeleteOldFiles deletes an old file, and no other
-// part of format 3 reads one. docs/format/remote-3.md gives the steps, and journal/format-3-upgrade.md the reasons.
+// part of format 3 reads one. docs/format/remote.md gives the steps, and journal/format-3-upgrade.md the reasons.
 package upgrade
 
 import (

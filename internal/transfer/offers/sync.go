@@ -3,7 +3,7 @@
 // A sync uploads its commit, and appends an offer to the branch's offers file on the first usable server. The author of the oldest
 // pending offer, the leader, merges them all and makes an ordinary push. The others wait for its receipt, and take over if it is
 // silent. Any number of leaders is safe. The order of claims and cancellations in the file decides whether a sync with a conflict may
-// report that nothing has changed. docs/format/remote-3.md gives the rules.
+// report that nothing has changed. docs/format/remote.md gives the rules.
 package offers
 
 import (

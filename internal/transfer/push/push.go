@@ -1,4 +1,4 @@
-// Package push saves heads on a remote. attempt.run is the whole protocol, and docs/format/remote-3.md gives its rules.
+// Package push saves heads on a remote. attempt.run is the whole protocol, and docs/format/remote.md gives its rules.
 //
 // Package upload writes the slices, package replica the records, and package catchup copies what a server has missed. This
 // package decides what each ref may move to, sends an entry only to a server that has its closure, and gives the verdict.
