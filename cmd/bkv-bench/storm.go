@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv/internal/bench"
-	"github.com/cuvela/bkv/internal/bench/demo"
 	"github.com/cuvela/bkv/internal/bench/storm"
 )
 
@@ -16,10 +15,6 @@ func init() {
 	registerCommand(newStormServerCommand)
 	registerCommand(func() *cobra.Command { return newReportCommand("storm", storm.MergeResults) })
 	registerCommand(newResumeCommand)
-	registerCommand(func() *cobra.Command {
-		return newWorkloadCommand("demo", "Show labs pushing to two unreliable servers, and an analyst merging their work",
-			demo.Run)
-	})
 }
 
 func newStormCommand() *cobra.Command {

@@ -86,6 +86,7 @@ func TestHistoryWithDiskLossAndBitRot(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	skipWithoutSSHD(t)
 	t.Parallel()
 	mustRunBench(t, "demo", "byte for byte")
 }

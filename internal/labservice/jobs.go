@@ -75,7 +75,7 @@ func (s *Service) repeatJob(ctx context.Context, states *stateFile, index int, r
 		job.recordRun(result, startTime, s.Interval)
 		if job.Error != previousError && result.err != nil { // a failure that persists is logged once
 			level := slog.LevelError
-			if errors.Is(result.err, bkv.ErrPartial) || errors.Is(result.err, bkv.ErrUnreachable) {
+			if errors.Is(result.err, bkv.ErrPartial) || errors.Is(result.err, bkv.ErrUnreachable) || errors.Is(result.err, errOverLimit) {
 				level = slog.LevelWarn
 			}
 			logger.Log(ctx, level, job.Kind+" failed", "error", job.Error)
@@ -184,6 +184,9 @@ func (j *exportJob) exportCommit(ctx context.Context, commit bkv.Hash) error {
 	return nil
 }
 
+// errOverLimit usually ends by itself, once the watcher has saved its commits.
+var errOverLimit = errors.New("the clone exceeds max-size, and its unsaved data, commits and current lists of keys cannot be freed")
+
 type gcJob struct {
 	*Service
 	// lastErr is the failure of the last collection, which is not repeated before retryTime.
@@ -204,10 +207,10 @@ func (j *gcJob) limitSize(ctx context.Context) runResult {
 				"evicted_count", result.EvictedCount, "duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
 		}
 		if j.lastErr = err; err == nil && result.Size > maxSize {
-			j.lastErr = errors.New("the clone exceeds max-size, and its unsaved data, commits and current lists of keys cannot be freed")
+			j.lastErr = errOverLimit
 		}
 		if err != nil || result.Size > maxSize-maxSize/8 { // a repetition at once would free no more
-			j.retryTime = time.Now().Add(pauseFactor * min(time.Since(startTime), j.Interval))
+			j.retryTime = time.Now().Add(min(pauseFactor*time.Since(startTime), missedRunCount*j.Interval))
 		}
 	}
 	return runResult{err: j.lastErr, delay: min(minScanDelay, j.Interval)}
