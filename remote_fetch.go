@@ -130,6 +130,9 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 		}
 		return t.requireStoredTags(listing, options)
 	})
+	if len(result.Updated) > 0 {
+		r.objects.RenewSessions()
+	}
 	result.Add(listingCounters)
 	return result, err
 }

@@ -17,6 +17,8 @@ type downloaderSet struct {
 	firstIndex atomic.Int64
 	// referenceCount is the number of downloads in progress.
 	referenceCount int
+	// isOutdated is set once a fetch has seen heads that the sessions do not know.
+	isOutdated bool
 }
 
 type transferDownloaderKey struct{}
@@ -71,7 +73,7 @@ func (s *Store) acquireDownloaders() (*downloaderSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(s.downloaderSets) == 0 || !slices.EqualFunc(s.getCurrentSet().remotes, remotes, isSameSource) {
+	if len(s.downloaderSets) == 0 || s.getCurrentSet().isOutdated || !slices.EqualFunc(s.getCurrentSet().remotes, remotes, isSameSource) {
 		set := &downloaderSet{remotes: remotes}
 		if set.sessions, err = s.openSessions(remotes); err != nil {
 			return nil, err
@@ -83,6 +85,15 @@ func (s *Store) acquireDownloaders() (*downloaderSet, error) {
 	}
 	s.getCurrentSet().referenceCount++
 	return s.getCurrentSet(), nil
+}
+
+// RenewSessions makes later downloads search the heads that have been seen until now, which hold the newest objects.
+func (s *Store) RenewSessions() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.downloaderSets) > 0 {
+		s.getCurrentSet().isOutdated = true
+	}
 }
 
 func (s *Store) getCurrentSet() *downloaderSet {

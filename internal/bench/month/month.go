@@ -64,6 +64,8 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	if options.LabCount < 1 || options.DayCount < 1 || options.DayDuration <= 0 || options.MaxSize <= 0 || options.Turnover <= 0 {
 		return errors.New("--labs, --days, --day, --max-size and --turnover must be positive")
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	options.Seed = cmp.Or(options.Seed, uint64(rand.Uint32()))
 	w := &workload{Options: options, environment: environment, analyst: environment.NewClient("analyst")}
 	for index, step := range []struct {
@@ -91,6 +93,11 @@ func (w *workload) startServers(ctx context.Context) (err error) {
 	}}); err != nil {
 		return err
 	}
+	go func() {
+		for bench.Sleep(ctx, time.Second) == nil {
+			w.pair.GetCPUTime() // it also reaps the processes of closed connections
+		}
+	}()
 	// A simulated day is shorter than the default, which a command waits for a server that is down.
 	w.environment.Variables = append(w.environment.Variables, "BKV_RETRY_TIMEOUT=10s")
 	if _, err := w.environment.RunBKV(ctx, append([]string{"remote", "init"}, w.pair.RootURLs...)...); err != nil {
