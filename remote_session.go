@@ -13,6 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/protocol"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport"
@@ -91,6 +92,7 @@ func (o RemoteOptions) getEnvironment(author string, open dial.Opener) backend.E
 		LockTimeout:  o.LockTimeout,
 		RetryTimeout: o.RetryTimeout,
 		OnWarning:    o.OnWarning,
+		Sizes:        pipeline.SelectBufferSize(backend.Sizes{}, backend.Sizes{Part: 1 << 20}),
 	}
 	if o.OnProgress != nil {
 		var transferred, total atomic.Int64

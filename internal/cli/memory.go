@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 const (
@@ -55,7 +57,7 @@ func tuneRuntime(commandName string) {
 		for isTransfer && !hasUsedCPUTime(shortTransferCPUTime) {
 			time.Sleep(shortTransferCPUTime / 2)
 		}
-		runtime.GOMAXPROCS(threadCount)
+		runtime.GOMAXPROCS(pipeline.SelectBufferSize(threadCount, min(threadCount, 2))) // each thread has its buffers
 		if commandName != "maintain" { // its large buffers would overshoot the limit on a busy machine
 			setGCPercent(bulkGCPercent)
 		}
@@ -69,11 +71,12 @@ func tuneRuntime(commandName string) {
 func limitServiceMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(serviceMemoryLimit)
+		pipeline.UseSmallBuffers()
 	}
 }
 
-// applyMemoryLimit sets the memory limit of the named command, and never returns. It raises the limit for
-// a live heap that comes close to it, as the collector would then run without a pause.
+// applyMemoryLimit sets the memory limit of the named command, and never returns. It raises the limit while
+// the live heap is close to it, as the collector would then run without a pause.
 func applyMemoryLimit(commandName string) {
 	limit := int64(memoryLimit)
 	if commandName == "repair" || commandName == "maintain" || commandName == "sync" || commandName == "push" {
@@ -85,7 +88,9 @@ func applyMemoryLimit(commandName string) {
 	for range time.Tick(100 * time.Millisecond) {
 		metrics.Read(samples)
 		if liveBytes := int64(samples[0].Value.Uint64()); liveBytes > limit*7/8 {
-			debug.SetMemoryLimit(liveBytes * 8 / 5)
+			debug.SetMemoryLimit(liveBytes * pipeline.SelectBufferSize[int64](8, 6) / 5)
+		} else if liveBytes < limit/2 {
+			debug.SetMemoryLimit(limit)
 		}
 	}
 }

@@ -34,7 +34,7 @@ type Sorter struct {
 
 // NewSorter returns a Sorter that puts its temporary file, if it needs one, in directory.
 func NewSorter(directory string) *Sorter {
-	return &Sorter{directory: directory, limits: sorterLimits{blockSize: 2 << 20, blockCount: 20, spillBlockSize: 128 << 10}}
+	return &Sorter{directory: directory, limits: pipeline.SelectBufferSize(sorterLimits{2 << 20, 20, 128 << 10}, sorterLimits{256 << 10, 4, 32 << 10})}
 }
 
 // Add records an edit, whose key must pass tree.ValidateKey and is not retained. It overrides earlier

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 const pendingShardCount = 64
@@ -118,7 +119,7 @@ func (s *Store) addPendingEntry(hash object.Hash, stored location, queuedCount i
 // finishAppend does the I/O that bounds the memory of unflushed objects, after an append of
 // recordCount records has queued queuedCount segments. The caller holds no lock.
 func (s *Store) finishAppend(recordCount, queuedCount int) error {
-	count, limit := s.pending.activeCount.Add(int64(recordCount)), s.limits.pendingEntries
+	count, limit := s.pending.activeCount.Add(int64(recordCount)), pipeline.SelectBufferSize(s.limits.pendingEntries, s.limits.pendingEntries/16)
 	if count >= limit && count-int64(recordCount) < limit {
 		return s.Flush()
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/reuse"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/tree"
@@ -55,7 +56,7 @@ func (s objectSet) containsFor(hash object.Hash, replaced value.BlobSet) bool {
 }
 
 func (s objectSet) addObject(hash, base object.Hash) {
-	if len(s) == maxSetSize {
+	if len(s) >= pipeline.SelectBufferSize(maxSetSize, maxSetSize/16) {
 		clear(s)
 	}
 	if s[shortHash(hash[:])] = nil; !base.IsZero() {
