@@ -58,7 +58,7 @@ func tuneRuntime(commandName string) {
 			time.Sleep(shortTransferCPUTime / 2)
 		}
 		runtime.GOMAXPROCS(pipeline.SelectBufferSize(threadCount, min(threadCount, 2))) // each thread has its buffers
-		if commandName != "maintain" { // its large buffers would overshoot the limit on a busy machine
+		if commandName != "maintain" {                                                  // its large buffers would overshoot the limit on a busy machine
 			setGCPercent(bulkGCPercent)
 		}
 		if os.Getenv("GOMEMLIMIT") == "" {

@@ -85,7 +85,7 @@ func (l *lab) killWatcher() error {
 	l.watcher.Stop()
 	events, err := bench.DecodeJSONLines[event](l.watcher.Wait().Stdout)
 	l.events, l.peakMemory = append(l.events, events...), max(l.peakMemory, kibibytes<<10)
-	return err
+	return errors.Join(err, os.WriteFile(l.getPath(fmt.Sprintf("watcher-%d.jsonl", l.killCount)), l.watcher.Wait().Stdout, 0o666)) // for --keep
 }
 
 // runInstrument writes the files of each run at a random time, and sometimes kills and restarts the watcher, as a service manager would.

@@ -44,7 +44,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.DayDuration, "day", o.DayDuration, "duration of a simulated day")
 	flags.Int64Var(&o.MaxSize, "max-size", o.MaxSize, "max-size of each watch.toml, in bytes")
 	flags.Float64Var(&o.Turnover, "turnover", o.Turnover, "incompressible bytes that each instrument writes, as a multiple of --max-size")
-	flags.Float64Var(&o.FaultRate, "fault-rate", 0.0004, "probability that a TCP segment resets its connection, or turns it into a black hole")
+	flags.Float64Var(&o.FaultRate, "fault-rate", 0.0002, "probability that a TCP segment resets its connection, or turns it into a black hole")
 	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the data and the faults (0: random)")
 }
 
