@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -104,4 +106,22 @@ func TestQuickRepairRestoresAShortPackBehindUncommittedBytes(t *testing.T) {
 		}
 		servers.ExpectIntact(operator)
 	})
+}
+
+func TestStatusIgnoresTheLostPartsOfABrokenMove(t *testing.T) {
+	servers := startWithSmallPacks(t, 2)
+	SaveNewCommit(t, servers.CloneFrom(), "saved")
+	earlier := servers.GlobFiles(0, "packs/*.data")
+	PushPartially(t, servers.CloneFrom(servers.URLs[0]), "unsaved")
+	parts := slices.DeleteFunc(servers.GlobFiles(0, "packs/*.data"), func(path string) bool { return slices.Contains(earlier, path) })
+	largest := slices.MaxFunc(parts, func(a, b string) int { return int(sumFileSizes([]string{a}) - sumFileSizes([]string{b})) })
+	MustSucceed(os.Remove(largest))
+	if health := servers.GetHealth(0); health != bkv.ServerLost {
+		t.Fatalf("health before the repair = %q, expected %q", health, bkv.ServerLost)
+	}
+	MustSucceed(RunMaintenanceStep(t.Context(), createEmptyClone(servers))) // It takes the server out of service.
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+	if health := servers.GetHealth(0); health != bkv.ServerHealthy {
+		t.Errorf("health after the repair = %q, expected %q", health, bkv.ServerHealthy)
+	}
 }
