@@ -29,13 +29,7 @@ func TestHealingRestoresASliceWhoseRangesHoldAnotherPush(t *testing.T) {
 			servers := startRemote(t, 2)
 			lab := servers.CloneFrom()
 			// The last push has the length of the one before, and lands at its offset, as after a pack has lost its end.
-			var addresses []slice.Address
-			for index := 0; index < 3 || addresses[index-1].Length != addresses[index-2].Length; index++ {
-				CommitKey(t, lab, "frame", getVersion(fmt.Sprint(index)))
-				ExpectPush(t, lab, bkv.PushSaved, nil)
-				addresses = append(addresses, readLastMove(servers, 0, "heads/main").Slice)
-			}
-			lost, foreign := addresses[len(addresses)-2], addresses[len(addresses)-1]
+			lost, foreign := pushEqualSlices(servers, lab)
 			source := MustReturn(os.ReadFile(getPackPath(servers, 0, foreign, ".data")))[foreign.Offset:foreign.GetEnd()]
 			EditFile(getPackPath(servers, 0, lost, ".data"), func(data []byte) []byte {
 				return append(data[:lost.Offset], source...)
@@ -43,14 +37,49 @@ func TestHealingRestoresASliceWhoseRangesHoldAnotherPush(t *testing.T) {
 			servers.EditFiles(0, "format", ZeroMiddle)
 
 			healPair(servers)
-			if health := servers.GetHealth(0); health != bkv.ServerHealthy {
-				t.Fatalf("health = %q, expected %q", health, bkv.ServerHealthy)
-			}
-			servers.ReplaceDisk(1, "")
-			expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{Quick: true}, nil)
-			servers.ExpectIntact(lab)
+			expectFirstServerRestoresTheSecond(servers, lab)
 		})
 	}
+}
+
+// The server is out of service, and the data file has its length.
+func TestHealingRestoresASliceThatAnotherHasOverwritten(t *testing.T) {
+	for name, healPair := range healers {
+		t.Run(name, func(t *testing.T) {
+			servers := startRemote(t, 2)
+			lab := servers.CloneFrom()
+			lost, foreign := pushEqualSlices(servers, lab)
+			source := MustReturn(os.ReadFile(getPackPath(servers, 0, foreign, ".data")))[foreign.Offset:foreign.GetEnd()]
+			EditFile(getPackPath(servers, 0, lost, ".data"), func(data []byte) []byte {
+				copy(data[lost.Offset:], source)
+				return data
+			})
+			servers.ReplaceDisk(0, servers.BackUp(0))
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Start: true}, nil)
+
+			healPair(servers)
+			expectFirstServerRestoresTheSecond(servers, lab)
+		})
+	}
+}
+
+// pushEqualSlices pushes until two consecutive slices have one length.
+func pushEqualSlices(r *Remote, lab *bkv.Repository) (earlier, later slice.Address) {
+	for index := 0; index < 3 || earlier.Length != later.Length; index++ {
+		CommitKey(r.T, lab, "frame", getVersion(fmt.Sprint(index)))
+		ExpectPush(r.T, lab, bkv.PushSaved, nil)
+		earlier, later = later, readLastMove(r, 0, "heads/main").Slice
+	}
+	return earlier, later
+}
+
+func expectFirstServerRestoresTheSecond(r *Remote, lab *bkv.Repository) {
+	if health := r.GetHealth(0); health != bkv.ServerHealthy {
+		r.T.Fatalf("health = %q, expected %q", health, bkv.ServerHealthy)
+	}
+	r.ReplaceDisk(1, "")
+	expectRepair(r.T, r.CloneLazily(), bkv.RepairOptions{Quick: true}, nil)
+	r.ExpectIntact(lab)
 }
 
 // An entry that follows a restore can name a slice that the restore has removed. Each push of that head would then
