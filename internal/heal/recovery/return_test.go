@@ -143,9 +143,17 @@ func runReturnSchedule(t *testing.T, seed uint64) {
 	s.remainingCount.Store(int64(s.drawInt(2) * s.drawInt(1000)))
 	SaveNewCommit(t, servers.CloneFrom(), "first")
 
-	// The branch "long" gets no push after the loss. In every fifth schedule it has more moves than a step compares.
-	idle := servers.CloneFrom()
-	MustSucceed(SwitchTo(ctx, idle, "long"))
+	// The branch "long" gets no push after the loss. It begins with a move that only one server has, on each server. In every fifth
+	// schedule more moves follow than a step compares.
+	var idle *bkv.Repository
+	for _, url := range servers.URLs {
+		idle = servers.CloneFrom()
+		MustSucceed(SwitchTo(ctx, idle, "long", "main"))
+		MustSucceed(idle.SetRemoteURLs(ctx, bkv.DefaultRemote, url))
+		PushPartially(t, idle, fmt.Sprint("diverged", slices.Index(servers.URLs, url)))
+	}
+	MustSucceed(idle.SetRemoteURLs(ctx, bkv.DefaultRemote, servers.URLs...))
+	MustReturn(idle.Sync(ctx, bkv.SyncOptions{}))
 	PushCommits(t, idle, "long", 2+70*int(seed%5/4), 1)
 	var clients sync.WaitGroup
 	for index, branch := range []string{"shared", "shared", "own"} {
