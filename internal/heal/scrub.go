@@ -3,7 +3,6 @@ package heal
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -19,7 +18,6 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
-	"github.com/cuvela/bkv/internal/transport"
 )
 
 // ScrubLimitSetting names the setting of a remote with the bytes that each clone's bounded steps may read in a day for the scrub.
@@ -156,9 +154,7 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 	}
 	if err == nil && continues && progress.IsHashing {
 		lostCount := progress.LostCount
-		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); errors.Is(err, transport.ErrRejected) {
-			m.Warnf("the scrub cannot continue: %v", err) // A step ignores a rejection, which read-only credentials cause too.
-		} else if progress.LostCount > lostCount {
+		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); progress.LostCount > lostCount {
 			m.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
 			t.UpdateCorruptions(sliceutil.Map(progress.Lost, func(address slice.Address) replica.Corruption {
 				return replica.Corruption{URL: m.URL, Address: address}
