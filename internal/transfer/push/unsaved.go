@@ -94,9 +94,15 @@ func (a *attempt) lacksLostObject(commit object.Hash) bool {
 func (a *attempt) readBackUnsaved(ctx context.Context, s *server) error {
 	maySave := a.session.IsEveryServerUsable()
 	unsaved, err := a.listUnsaved(ctx, a.refs, func(u *upload.Upload) bool { return u.IsComplete && (maySave || !u.IsReported) })
-	const maxParallelCount = 8
-	for batch := range slices.Chunk(unsaved, maxParallelCount) {
-		if err := replica.RunParallel(ctx, batch, func(ctx context.Context, u *upload.Upload) error {
+	// After a long repair a lab has hundreds of small uploads, whose cost is in round trips.
+	const minBatchCount, maxBatchSize = 8, 2 << 20
+	for start, end, size := 0, 0, int64(0); start < len(unsaved); start, size = end, 0 {
+		for ; end < len(unsaved) && (end-start < minBatchCount || size < maxBatchSize); end++ {
+			for _, address := range a.uploader.ListAddresses(unsaved[end]) {
+				size += address.Length
+			}
+		}
+		if err := replica.RunParallel(ctx, unsaved[start:end], func(ctx context.Context, u *upload.Upload) error {
 			err := a.uploader.Complete(ctx, s.index, u, false)
 			if u.IsExpired && errors.Is(err, upload.ErrIncomplete) {
 				return a.restart(nil) // `remote gc` may have deleted it, which is no corruption
