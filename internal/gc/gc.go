@@ -111,7 +111,7 @@ func (c Collector) Run(ctx context.Context, options Options) (result Result, err
 		return Result{}, err
 	}
 	sizeBefore := c.Store.MeasureSize()
-	err = c.Store.CompactPacks(ctx, maxSize)
+	err = c.Store.CompactPacks(ctx, options.MaxSize)
 	result.Size = c.Store.MeasureSize()
 	result.FreedBytes = max(max(initialSize, sizeBefore)-result.Size, 0)
 	return result, cmp.Or(err, serverErr)

@@ -122,6 +122,15 @@ func TestUnsavedAndStagedValuesStayEvenIfASavedCommitHasThem(t *testing.T) {
 	remote.ExpectIntact(lab)
 }
 
+// A copy of the unsaved data would double the clone during an outage, when its disk is fullest.
+func TestPackOfUnsavedDataIsNotCopiedForAFewBytes(t *testing.T) {
+	lab := startPair(t).OpenClone(false)
+	MustSucceed(errors.Join(lab.PutBytes(t.Context(), "key", []byte("discarded")), lab.Reset(t.Context())))
+	CommitRandomValues(t, lab, "unsaved", 10, valueSize)
+	expectCollection(t, lab, bkv.GCOptions{MaxSize: valueSize}, nil)
+	MustReturn(os.Stat(filepath.Join(GetStoreDirectory(lab), "packs", "000000")))
+}
+
 func TestNoValueIsFreedUnlessEveryServerReturnsIt(t *testing.T) {
 	for name, fault := range map[string]struct {
 		inject      func(remote *Remote, backup, value string)

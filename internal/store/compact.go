@@ -17,10 +17,10 @@ import (
 const retiredLength = 1 << 34
 
 // CompactPacks deletes each pack in which enough bytes have no index entry, after it has stored the other records again. It
-// needs free space for those of one pack, and skips a pack that a writer is using. While the store exceeds maxSize, one such byte
-// is enough.
+// needs free space for those of one pack, and skips a pack that a writer is using. A few such bytes are enough if
+// freeing them brings the store down to maxSize, or if that is 0 and the pack is small.
 func (s *Store) CompactPacks(ctx context.Context, maxSize int64) error {
-	// A larger pack is copied only if a part of 1 in minFreedRatio is freed.
+	// Otherwise a pack is copied only if a part of 1 in minFreedRatio is freed, since the copy takes space too.
 	const smallPackSize, minFreedRatio = 64 << 20, 16
 	unlock, err := s.lockInternal(ctx, mergeLock) // a rebuild of the index would add entries for any pack
 	if err != nil {
@@ -49,9 +49,10 @@ func (s *Store) CompactPacks(ctx context.Context, maxSize int64) error {
 		return float64(usedSizes[number]) / float64(current.getPackLength(number))
 	}
 	var numbers []uint32
+	var unusedSize int64
 	for number := range unlocks {
 		if usedSizes[number] < current.getPackLength(number) {
-			numbers = append(numbers, number)
+			numbers, unusedSize = append(numbers, number), unusedSize+current.getPackLength(number)%retiredLength-usedSizes[number]
 		} else { // it can take the records of the others
 			unlocks[number]()
 			delete(unlocks, number)
@@ -59,8 +60,10 @@ func (s *Store) CompactPacks(ctx context.Context, maxSize int64) error {
 	}
 	slices.SortFunc(numbers, func(a, b uint32) int { return cmp.Or(cmp.Compare(getUsedPart(a), getUsedPart(b)), cmp.Compare(a, b)) })
 	var corruptErr error
+	canReachMaxSize := s.MeasureSize()-unusedSize <= maxSize
 	for _, number := range numbers {
-		if usedSizes[number] > smallPackSize && getUsedPart(number) > 1-1.0/minFreedRatio && s.MeasureSize() <= maxSize {
+		isNeeded := (maxSize == 0 && usedSizes[number] <= smallPackSize) || (canReachMaxSize && s.MeasureSize() > maxSize)
+		if !isNeeded && getUsedPart(number) > 1-1.0/minFreedRatio {
 			continue
 		}
 		if err := s.retirePack(ctx, number); errors.Is(err, failure.ErrCorrupt) {
