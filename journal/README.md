@@ -98,6 +98,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [import-export.md](import-export.md): Import and export on a directory that is in use
 - [file-versions.md](file-versions.md): A base version for each file
 - [lab-service.md](lab-service.md): Imports and exports in the watcher
+- [local-gc.md](local-gc.md): Freeing a clone's space
 - [segments.md](segments.md): Growing logs as immutable segments
 - [directory-markers.md](directory-markers.md): Binding recorded versions to a directory with markers
 

@@ -43,3 +43,28 @@ truncation, and a daily merge and approval. A new clone of either server then ha
 `TestKilledWatchersSaveEveryLineOfARotatedLog` is the small form. No disk was bounded, because `gc` does not exist yet.
 
 Under Wine 8.0, a watcher saved a growing log and followed an approval. The systemd unit was not started.
+
+## Format 3: the remaining costs
+
+Single runs on a busy machine, unless a count is given.
+
+| cost | before | change | after |
+|---|---|---|---|
+| stored for 600 B appended to a plain log of 330 KB (mean of 40, then of 99) | 63 KB | read back for any delta | 19 KB |
+| | | **and for the unchanged chunks of an edited value** | 2.1 KB |
+| the same at 10 KB, and at 40 KB | 4.8 and 10 KB | both | 2.0 and 1.6 KB |
+| an approval after a merge of 50 labs, by separate commands | 17 to 59 KB, of which up to 39 were the labs' heads | no eager history | |
+| the same in one process, on the second day | 190 KB without the eager history | **new download sessions after a fetch** | 15 KB; 13 on the first day |
+| peak memory of the first import and push of 100,000 files | 95 MiB | smaller sorters, parts and sets | 78 MiB |
+| | | **two threads, and a limit that rises less and falls again** (three runs) | 54 to 55 MiB; 57 with a collection |
+
+**Deltas.** I expected the delta to be all. But once a chunk has ended, the new last one is below 4 KiB, so nothing triggered a read-back, and the finished chunk was sent again with each
+append. The cost is about four round trips, and reading the old value from each server: 86 KB of counted reads for that log, against 129 KB sent before. A rename keeps the threshold of 128 KiB.
+
+**Approvals.** Separate commands hid the larger fault. The sessions that download on demand kept the heads that they had at their start, so a watcher looked for each approval's nodes in
+the index, and then behind every lab. An approval whose merge precedes any maintenance was not measured again after that fix.
+
+**Idle polls.** A sync reads 1.1 KB and a fetch 2.0 KB, mostly the last entries again, since a power loss can replace them. Reading less would weaken every read, so a watcher instead
+compares the sizes and times of `state` and of the ref's record, which decides only whether to transfer. Over HTTP a poll was 4 requests and 40 B for each job. Computed for a month at 30 s,
+with a transfer every ten minutes, that is 8 MB for the syncs, and 20 MB with one export. SFTP's replies are about four times as long, which gives about 41 MB; neither figure includes
+the framing of SSH and TCP, keepalives or the scrub.
