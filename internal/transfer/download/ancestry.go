@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/replica"
@@ -27,7 +29,9 @@ const (
 
 // ancestryCache has the indexes that the queries of a Downloader share.
 type ancestryCache struct {
-	mutex sync.Mutex
+	// slot guards the other fields. Its holder sends requests, so a wait for a mutex would stop a simulated clock.
+	slot       *semaphore.Weighted
+	createSlot sync.Once
 	// pair is zero if the servers have no usable indexes.
 	pair    ancestry.Pair
 	expiry  time.Time
@@ -63,8 +67,9 @@ func (d *Downloader) QueryAncestry(ctx context.Context, query func(ancestry.Pair
 // maintenance may have replaced a segment.
 func (d *Downloader) getAncestry(ctx context.Context, failed ancestry.Pair, err error) ancestry.Pair {
 	c, now := &d.ancestry, d.session.Config.Environment.Now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.createSlot.Do(func() { c.slot = semaphore.NewWeighted(1) })
+	_ = c.slot.Acquire(context.WithoutCancel(ctx), 1) // It cannot fail. A cancelled caller must still discard the pair.
+	defer c.slot.Release(1)
 	switch hasFailed := err != nil && c.pair == failed; {
 	case hasFailed && (c.isRetry || !errors.Is(err, failure.ErrCorrupt)):
 		if c.pair = (ancestry.Pair{}); errors.Is(err, ancestry.ErrDisagreement) && !d.options.IsQuiet {
