@@ -257,18 +257,21 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePa
 // is usually one commit, or its author's merge of one with the branch.
 func (u *Uploader) listOfferedCommits(ctx context.Context, next *step) (bodies [][]byte) {
 	const minCount, maxSize = 4, 1 << 10
+	isAdded := map[object.Hash]bool{}
 	addCommit := func(hash object.Hash) (parents []object.Hash) {
 		commit, err := object.ReadCommit(ctx, u.Local.Store, hash)
-		if err != nil || len(commit.Encode()) > maxSize {
+		if err != nil || isAdded[hash] || len(commit.Encode()) > maxSize {
 			return nil
 		}
+		isAdded[hash] = true
 		bodies = append(bodies, commit.Encode())
 		return commit.Parents
 	}
 	for index, base := range next.bases {
 		if base.Link.Ref.IsZero() && len(next.bases) >= minCount {
-			if parents := addCommit(next.parents[index]); len(parents) > 1 {
+			if parents := addCommit(next.parents[index]); len(parents) == 2 { // Their order does not tell which is the author's.
 				addCommit(parents[0])
+				addCommit(parents[1])
 			}
 		}
 	}
