@@ -127,7 +127,7 @@ func (r *remoteAccess) listUnreadable(ctx context.Context, batches [][]Hash) (un
 // refreshGraph loads the commits that other processes have indexed, and forgets those that they have removed.
 func (r *Repository) refreshGraph() {
 	if state, err := r.store.GetState(); err == nil && r.removalCount.Swap(state.GetRemovalCount()) != state.GetRemovalCount() {
-		r.graph.Unload()
+		r.graph.Reload()
 	}
 	r.graph.Refresh()
 }
