@@ -83,6 +83,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 ### Merging
 
 - [merge.md](merge.md): Merging many heads, deterministically
+- [ancestry-index.md](ancestry-index.md): Merges without the whole history
 - [nested-bases.md](nested-bases.md): Version 2 of the merge algorithm, for nested bases
 - [resolutions.md](resolutions.md): Conflicts among many heads
 - [globs-and-reset.md](globs-and-reset.md): One glob grammar, `reset REV`, and a lab's pull of `main`
@@ -126,6 +127,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [ported-tests/membership-and-restores.md](ported-tests/membership-and-restores.md): membership, restores and catch-up
 - [ported-tests/push-and-upload.md](ported-tests/push-and-upload.md): push, upload, the servers of a remote, and the length record
 - [ported-tests/reads-and-syncs.md](ported-tests/reads-and-syncs.md): reads, syncs, status and maintenance
+- [ported-tests/review-of-healing.md](ported-tests/review-of-healing.md): a review of the ported tests of healing
 - [ported-tests/schedules-and-selection.md](ported-tests/schedules-and-selection.md): schedules and the selection of a format
 - [ported-tests/simulation.md](ported-tests/simulation.md): the directed simulation
 - [ported-tests/upgrade.md](ported-tests/upgrade.md): the upgrade, and the decoders of formats 1 and 2
