@@ -29,5 +29,12 @@ interface that hides the remote from `tracking`, `lazy`, `branchsync` and `maint
 
 ## Types with over 100 methods
 
-`bkv.Repository` declared 153, `store.Store` 137 and `replica.Member` 120. Each now embeds a lower layer with the methods that need only that layer's fields, so the compiler checks the direction of the dependency.
+`bkv.Repository` declared 153, `store.Store` 137, `replica.Member` 120 and `merge.merger` 108. Each now embeds a lower layer with the methods that need only that layer's fields, so the compiler checks the direction of the dependency.
 Named fields would also have shrunk the method sets, and would have changed every call. With the promoted methods, those sets are as large as before.
+
+## What the shifted seeds found
+
+One session fewer before each maintenance step gave every schedule other nonces. Three seeds and one directed test then failed, and the two faults below are fixed.
+
+- A comparison of packs failed if `remote gc` had removed a file since its listing.
+- A merge of offers copied only the first parent of each offered merge into its header. Parents are in hash order, so a lazy fetch of 32 combined syncs read up to 13 packs. It now read at most 4 in each of 6 seeds.

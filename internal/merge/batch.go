@@ -16,7 +16,7 @@ var batchSizeLimit = 32 << 20
 func estimateSize(keyLength, changeCount int) int { return keyLength + 500 + 250*changeCount }
 
 // visitBatches sets folded.keys to each batch of the contended keys, in key order, and calls visit.
-func (m *merger) visitBatches(ctx context.Context, folded *fold, visit func() error) error {
+func (m *commitCache) visitBatches(ctx context.Context, folded *fold, visit func() error) error {
 	if !folded.isStreamed {
 		return visit()
 	}

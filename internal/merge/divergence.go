@@ -232,6 +232,6 @@ func (m *merger) findCurrentValue(ctx context.Context, d *divergence, key string
 }
 
 // readKeyOfMembers returns the value of key in each of members.
-func (m *merger) readKeyOfMembers(ctx context.Context, members []object.Hash, key string) ([]value.Ref, error) {
+func (m *commitCache) readKeyOfMembers(ctx context.Context, members []object.Hash, key string) ([]value.Ref, error) {
 	return tree.GetInTrees(ctx, m.objects, sliceutil.Map(members, m.getTree), []byte(key))
 }

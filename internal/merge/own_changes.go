@@ -122,7 +122,7 @@ func (m *merger) prefetchOwnCommits(ctx context.Context, steps []step) error {
 }
 
 // compareCommits orders commits that were read by generation and hash.
-func (m *merger) compareCommits(a, b object.Hash) int {
+func (m *commitCache) compareCommits(a, b object.Hash) int {
 	return cmp.Or(cmp.Compare(m.commits[a].Generation, m.commits[b].Generation), a.Compare(b))
 }
 
@@ -220,7 +220,7 @@ func (m *merger) exposeWrites(ctx context.Context, entries []tree.Entry, own *ow
 }
 
 // addSegmentedKeys sets isSegmented for the owner of each segment among keys, and for each that may have a manifest in one of roots.
-func (m *merger) addSegmentedKeys(ctx context.Context, isSegmented map[string]bool, roots []object.Hash, keys []string) error {
+func (m *commitCache) addSegmentedKeys(ctx context.Context, isSegmented map[string]bool, roots []object.Hash, keys []string) error {
 	for _, key := range keys {
 		if owner, isSegment := segment.CutKey(key); isSegment {
 			isSegmented[owner] = true

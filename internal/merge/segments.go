@@ -15,7 +15,7 @@ import (
 // A segmented key merges as one value: the manifest decides, and the segments are those of a commit that has that manifest.
 
 // settleSegments settles the contended segments of the batch, withholds manifests from the rules, and adds the keys of both to folded.segmentedKeys.
-func (m *merger) settleSegments(ctx context.Context, folded *fold) error {
+func (m *commitCache) settleSegments(ctx context.Context, folded *fold) error {
 	for _, entry := range folded.keys {
 		if owner, isSegment := segment.CutKey(entry.key); isSegment {
 			entry.isSettled, entry.result, folded.segmentedKeys[owner] = true, value.Ref{}, true
@@ -51,7 +51,7 @@ func (m *merger) addSegmentedKeysOfFold(ctx context.Context, folded *fold) error
 	return nil
 }
 
-func (m *merger) containsManifest(ctx context.Context, refs []value.Ref) (bool, error) {
+func (m *commitCache) containsManifest(ctx context.Context, refs []value.Ref) (bool, error) {
 	for _, ref := range refs {
 		if ref.Size == segment.ManifestSize {
 			data, err := value.ReadAll(ctx, m.objects, ref, ref.Size)
@@ -102,7 +102,7 @@ func (m *merger) replaceSegments(ctx context.Context, folded *fold, root object.
 
 // findSegmentSource returns the tree of the first of commits in which key is as in the tree root, or else the empty tree.
 // An ordinary value keeps its unused segments too, because a later import on its branch can use them again.
-func (m *merger) findSegmentSource(ctx context.Context, commits []object.Hash, root object.Hash, key string) (object.Hash, error) {
+func (m *commitCache) findSegmentSource(ctx context.Context, commits []object.Hash, root object.Hash, key string) (object.Hash, error) {
 	result, _, err := tree.Get(ctx, m.objects, root, []byte(key))
 	if err != nil {
 		return tree.EmptyRoot, err

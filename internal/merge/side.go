@@ -59,7 +59,7 @@ func (m *merger) readSide(ctx context.Context, folded *fold, entry *contendedKey
 }
 
 // readContendedKey returns the value of entry's key in the tree root, without a lookup if the fold has seen it.
-func (m *merger) readContendedKey(
+func (m *commitCache) readContendedKey(
 	ctx context.Context, folded *fold, entry *contendedKey, root object.Hash,
 ) (value.Ref, error) {
 	if len(folded.steps) == 2 {

@@ -17,22 +17,6 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// corruptObject changes one byte of each record of hash on every server.
-func corruptObject(servers *Remote, hash bkv.Hash) {
-	recordCount := 0
-	for index := range servers.URLs {
-		for _, stored := range servers.ListRecords(index) {
-			if stored.Hash == hash {
-				stored.EditBytes(func(record []byte) { record[len(record)/2] ^= 1 })
-				recordCount++
-			}
-		}
-	}
-	if recordCount < len(servers.URLs) {
-		servers.T.Fatalf("the servers have %d records of object %s", recordCount, hash)
-	}
-}
-
 // withWriteErrors returns a copy of servers whose clones get the error of getError for each write to the first server.
 func withWriteErrors(servers *Remote, getError func(data []byte) error) *Remote {
 	return servers.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
