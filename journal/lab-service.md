@@ -68,3 +68,21 @@ the index, and then behind every lab. An approval whose merge precedes any maint
 compares the sizes and times of `state` and of the ref's record, which decides only whether to transfer. Over HTTP a poll was 4 requests and 40 B for each job. Computed for a month at 30 s,
 with a transfer every ten minutes, that is 8 MB for the syncs, and 20 MB with one export. SFTP's replies are about four times as long, which gives about 41 MB; neither figure includes
 the framing of SSH and TCP, keepalives or the scrub.
+
+## The simulated month
+
+`bkv-bench month --labs 16 --day 6s`: two OpenSSH servers at 40 ms, a `max-size` of 2 MiB, and 21 MB for each lab. A lab takes about 25 processes, mostly of sshd, and the runs had to
+stay below 500 processes, so **the default of 40 labs has not been run.**
+
+| run | transfers | connection faults | kills | collections | largest clone | result |
+|---|---|---|---|---|---|---|
+| 1 | 2,125 | 344 | 78 | 357 | 11.7 MB | every byte on each server |
+| 2, with 18 labs | | | | | | stopped on day 12, at the limit of processes |
+| 3 | | | | | | a watcher crashed after day 23 |
+| 4 | 1,891 | 110 | 66 | 259 | 10.5 MB | every byte on each server; a watcher peaked at 60 MiB |
+
+- The crash: after a collection the commit graph was dropped, to be loaded by the next query, and a concurrent query got none. It is now replaced in one step.
+- A collection during an outage copied all unsaved data to free a few kilobytes. It now copies a pack only for a sixteenth of it, or to reach the limit.
+- A failed collection waited 20 intervals, and unsaved data above the limit was logged as an error.
+- A clone still grows to five times its limit around an outage of two days. Logins and the catch-up are not accelerated, so their 20 s are three more simulated days of unsaved files, and the collection
+  afterwards needs space for its copy. Every lab was within the limit at the end.
