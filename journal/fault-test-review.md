@@ -445,6 +445,14 @@ The drops were judged by their names and reasons, and each subject is gone. The 
 | the upgrade overwrites a move of format 3 | none, as the check of the snapshot stops it too. Without both, `PausedUpgrade…` |
 | a push rewrites no known corruption | `PushAfterACorruptRead…`, `PushIsNotSavedUntil…`. The three tests of a write-back pass, so another path rewrites it there, which was not identified |
 
+### Repeated runs
+
+Repeated runs of these packages, several at once on three cores, found two faults of the product:
+
+- `FaultOfAnyItemOnlyDelaysTheSyncs` hung. A mutex was held while the ancestry indexes were opened, and its waiters stopped the simulated clock.
+- `ConcurrentUpgradesGiveOneRemote` failed once. The loser of a race for the store directory had left its own, and every later upgrade refused both.
+  An upgrade now deletes such an empty directory (`EmptyStoreDirectoryOfARivalDoesNotStopTheUpgrade`).
+
 ### Not examined
 
 - The rows that no table above names: most plain ports, the replacements in `commitlog`, `packstore`, `slice` and `oldformat`, the fuzz tests, the other replaced tests of dates, and the rows of `cli` and the root package.

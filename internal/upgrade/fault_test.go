@@ -346,3 +346,13 @@ func TestConcurrentUpgradesGiveOneRemote(t *testing.T) {
 		}
 	})
 }
+
+// The loser of a race for the store directory has ended before it could delete its own.
+func TestEmptyStoreDirectoryOfARivalDoesNotStopTheUpgrade(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, "small-0.4")
+	MustSucceed(f.upgradeWith(bkv.ConvertOptions{Prepare: true}))
+	MustSucceed(os.Mkdir(filepath.Join(f.Roots[0], "store-0000000000000001"), 0o777))
+	f.completeUpgrade()
+	f.expectOldContent()
+}

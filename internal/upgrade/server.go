@@ -106,13 +106,16 @@ func (s *server) createStore(ctx context.Context) error {
 	}
 	names, err := s.listStoreDirectories(ctx)
 	if err == nil && len(names) == 0 {
-		name := replica.StorePrefix + s.GenerateID().String()
-		if err = s.makeDirectory(ctx, name); err == nil {
+		if err = s.makeDirectory(ctx, replica.StorePrefix+s.GenerateID().String()); err == nil {
 			names, err = s.listStoreDirectories(ctx)
 		}
-		if len(names) > 1 {
+	}
+	// Concurrent runs can each have created one. Only an empty directory can be deleted, and its creator then fails.
+	if err == nil && len(names) > 1 {
+		for _, name := range names {
 			_ = s.Client.Delete(ctx, name) // the error below names what is left
 		}
+		names, err = s.listStoreDirectories(ctx)
 	}
 	if err != nil {
 		return err
