@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 )
@@ -39,4 +40,41 @@ func TestPushSendsAResentCommitAgainOnlyWithABranchThatHasIt(t *testing.T) {
 		w.killProcess(p)
 		w.requireStatus(w.startCommand(lab, "push", pushEverything), bkv.PushSaved)
 	})
+}
+
+// The reader has seen the move before the collection, which has listed its side file and has not marked it. The auditor checks the delete.
+func TestPushLinksToNoVanishedMoveThatACollectionIsDeleting(t *testing.T) {
+	for serverCount := 2; serverCount >= 1; serverCount-- {
+		runDirected(t, serverCount, func(w *world, operator *client) {
+			w.killsBackgroundSteps, w.retryTimeout = true, time.Minute
+			s, reader, writer := w.servers[0], w.addClone(false), w.startPush(w.addClone(false), 3)
+			isAppend := func(r *request) bool { return r.server == s && matchRequest(operationAppend, ".data")(r) }
+			w.deliverRequest(w.holdRequest(writer, isAppend), delivery{isTorn: true})
+			entry := w.holdRequest(writer, isCommitAppend)
+			w.killProcess(writer)
+			w.landUnsynced(entry)
+			w.runCommand(reader, "pull", func(p *process, r *bkv.Repository) error {
+				_, err := r.Pull(p.ctx, bkv.PullOptions{Branch: sharedBranch}) // no note names the entry
+				return err
+			})
+			s.losePower(nil, 0)
+			collector := w.startCommand(operator, "remote gc", collectGarbage)
+			var deletions []*request
+			w.intercept = func(r *request) bool {
+				isHeld := r.process == collector && matchRequest(operationDelete, "packs/")(r)
+				if isHeld {
+					deletions = append(deletions, r)
+					w.pauseProcess(collector, 10*time.Second)
+				}
+				return isHeld
+			}
+			w.runUntil("a delete", func() bool { return len(deletions) > 0 })
+			w.requireStatus(w.startPush(reader, 1), bkv.PushSaved)
+			w.intercept = nil
+			for _, held := range deletions {
+				w.deliverRequest(held, delivery{})
+			}
+			w.requireSuccess(collector)
+		})
+	}
 }

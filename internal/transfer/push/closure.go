@@ -117,7 +117,12 @@ func (a *attempt) copyClosures(ctx context.Context, s *server, links []slice.Lin
 		source = nil
 	}
 	copier := catchup.New(a.session, source, s.Member)
-	err := copier.CopyClosure(ctx, slices.Clone(links))
+	links, vanished, err := a.selectVanished(ctx, s, copier, links)
+	if err == nil && len(vanished) > 0 {
+		return a.excludeLinks(ctx, s, vanished, nil)
+	} else if err == nil {
+		err = copier.CopyClosure(ctx, slices.Clone(links))
+	}
 	// A walk ignores a replaced slice, so that gives the upload none of its commits.
 	if err == nil && slices.ContainsFunc(links, copier.Absent.IsReplaced) {
 		links = slices.DeleteFunc(links, func(link slice.Link) bool { return !copier.Absent.IsReplaced(link) })
@@ -135,6 +140,35 @@ func (a *attempt) copyClosures(ctx context.Context, s *server, links []slice.Lin
 		return absentErr
 	}
 	return a.excludeLinks(ctx, s, links, err)
+}
+
+// selectVanished returns those of links whose move the clone has seen before a collection, and no server has now. That collection may
+// still delete any copy of their slices. remaining omits the links that it has proven on s.
+func (a *attempt) selectVanished(ctx context.Context, s *server, copier *catchup.Copier, links []slice.Link) (remaining, vanished []slice.Link, err error) {
+	isCurrent := map[slice.Address]bool{}
+	for _, m := range a.session.Members {
+		for _, seen := range m.ListSeenMoves() {
+			isCurrent[seen.Slice] = isCurrent[seen.Slice] || seen.CollectionCount == a.session.GetSnapshot().CollectionCount
+		}
+	}
+	for _, link := range links {
+		if link.Ref.IsZero() || isCurrent[link.Address] {
+			remaining = append(remaining, link)
+		} else {
+			vanished = append(vanished, link)
+		}
+	}
+	if copier.Absent, err = catchup.ReadAbsent(ctx, s.Member); err != nil {
+		return links, nil, err
+	}
+	replaced := slices.DeleteFunc(slices.Clone(vanished), func(link slice.Link) bool { return !copier.Absent.IsReplaced(link) })
+	vanished, err = catchup.SelectUnproven(ctx, s.Member, copier.Absent, vanished)
+	remaining = slices.Concat(remaining, replaced, vanished)
+	if source := copier.GetSource(); source != nil && err == nil {
+		vanished, err = catchup.SelectUnproven(ctx, source, &catchup.Absent{}, vanished)
+		err = catchup.WrapSourceError(err)
+	}
+	return remaining, vanished, err
 }
 
 // excludeLinks restarts the push, so that the clone sends the commits of links again. The head that a link's ref has on s keeps
