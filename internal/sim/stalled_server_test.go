@@ -37,3 +37,19 @@ func TestHealthyServerGetsTheCommitWhileTheOtherHangs(t *testing.T) {
 		}
 	}
 }
+
+// While server0 is stalled, the parts go to server1 alone, whose disk becomes full at each of their appends in turn.
+func TestPushContinuesOnAStalledServerIfTheOtherFails(t *testing.T) {
+	isPackAppend := func(r *request) bool { return r.server.index == 1 && matchRequest(operationAppend, ".data")(r) }
+	forEachRequest(t, 2, isPackAppend, func(w *world, lab *client, hold func(*process) *request) {
+		w.sizes.Part, w.retryTimeout = 300, time.Minute
+		w.servers[0].hungUntil = w.getElapsed() + 15*time.Second
+		p := w.startPush(lab, 20)
+		if held := hold(p); held != nil {
+			w.fillDisk(held.server, 0, time.Minute)
+			w.deliverRequest(held, delivery{})
+			w.requireStatus(p, bkv.PushPartial)
+			w.require(w.servers[0].holdsHead(w.getLastCommit()), "server0 lacks the head")
+		}
+	})
+}

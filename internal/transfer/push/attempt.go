@@ -116,7 +116,9 @@ func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
 	if err := a.startUpload(ctx, selectUsable(servers)); err != nil {
 		return err
 	}
-	if err := cmp.Or(a.runRound(ctx, servers, a.sending.waitOn, bypassesStall), a.sending.getError()); err != nil {
+	if err := cmp.Or(a.runRound(ctx, servers, a.sending.waitOn, bypassesStall), a.sending.getError()); errors.Is(err, upload.ErrSkipped) {
+		return a.restart(nil)
+	} else if err != nil {
 		return err
 	}
 	if err := a.runRound(ctx, servers, a.ensureClosures, bypassesCopy); err != nil || a.IsUploadOnly {

@@ -25,7 +25,8 @@ func GetWindowSize(byteCount int) int {
 	return windowSize
 }
 
-var errSkipped = errors.New("the server has stalled")
+// ErrSkipped means that a slice was not sent to a stalled server, and that the other one has then failed. A new upload can succeed.
+var ErrSkipped = errors.New("one server has stalled, and the other has failed")
 
 // write is the transfer of one slice to all servers.
 type write struct {
@@ -75,7 +76,7 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 	for _, t := range u.targets {
 		// A stalled server must not make slices pile up in memory. Complete later copies what it has missed.
 		if err := t.getError(); err != nil || t.isStalled && u.getPeer(t).getError() == nil {
-			w.results <- writeResult{t, cmp.Or(err, errSkipped), 0}
+			w.results <- writeResult{t, cmp.Or(err, ErrSkipped), 0}
 			continue
 		}
 		u.announceBytes(w.slice.Address.Length)
@@ -214,7 +215,9 @@ func (u *Uploader) waitForWrite(ctx context.Context, w *write) (err error) {
 			t.isStalled = t.writeCount > 0 && !w.written.Acknowledged[t.index]
 			return nil
 		case result := <-w.results:
-			if result.err != nil {
+			if errors.Is(result.err, ErrSkipped) && result.target.getError() == nil || errors.Is(err, ErrSkipped) && result.err != nil {
+				err = ErrSkipped
+			} else if result.err != nil {
 				err = cmp.Or(result.target.getError(), err, result.err)
 			} else if slowest = result; remainingCount > 1 {
 				go func() {
