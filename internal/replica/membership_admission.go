@@ -62,11 +62,16 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 		return nil, failure.Errorf(failure.ErrInvalid, "both servers have the store directory %q; rename one", s.Members[0].GetDirectory())
 	}
 	for _, m := range admitted {
-		vacant := &next.Members[slices.IndexFunc(next.Members, func(member commitlog.Membership) bool {
-			return !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.GetDirectory() == member.Directory })
-		})]
+		index := next.FindMember(m.GetDirectory()) // The snapshot of a renamed directory can name one that has lost its own.
+		isNamed := index >= 0
+		if !isNamed {
+			index = slices.IndexFunc(next.Members, func(member commitlog.Membership) bool {
+				return !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.GetDirectory() == member.Directory })
+			})
+		}
+		vacant := &next.Members[index]
 		*vacant = commitlog.Membership{Directory: m.GetDirectory(), Epoch: s.GenerateID(), EpochCount: vacant.EpochCount, StaleReasons: commitlog.StaleAdmission}
-		if errors.Is(m.GetError(), ErrRetired) {
+		if isNamed || errors.Is(m.GetError(), ErrRetired) {
 			vacant.StaleReasons |= commitlog.StaleLoss // Earlier requests can still reach a directory that has kept its identity.
 		}
 	}
