@@ -130,7 +130,8 @@ func (s *salvage) cacheSlice(ctx context.Context, address slice.Address) (*damag
 func (s *salvage) indexUnreached(ctx context.Context) error {
 	hasLostHeader := slices.ContainsFunc(slices.Collect(maps.Values(s.damaged)), func(damaged *damagedSlice) bool { return damaged.header == nil })
 	for _, m := range s.listMembers() {
-		addresses, err := listUnreached(ctx, m, &s.check.walk)
+		// A side file can have a slice in a range that reached slices cover, so no pack is skipped.
+		addresses, err := listUnreached(ctx, m, &storeWalk{isQueued: s.check.walk.isQueued})
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -41,5 +42,26 @@ func TestStatusExpectsNoPartOfABrokenMove(t *testing.T) {
 		w.restoreServer(s, renameStore(w.omitParts(s.disk, p), storePrefix+w.drawName()))
 		w.stopFaults()
 		w.runCommand(lab, "repair, status", repairRemote(false), requireHealthyRemote)
+	})
+}
+
+// The slice of the lost head is a side file, whose range the data file fills with a slice that a move reaches.
+func TestLazyCloneRestoresALostHeadFromADisplacedSlice(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		w.runUntilIdle()
+		copied := w.copyClient(lab)
+		w.runCommand(lab, "commit, push", switchTo(lab.branch), w.commitKeys(40), pushBranch)
+		w.runUntilIdle()
+		s := w.servers[0]
+		records := s.disk.selectFiles("heads")
+		w.requireStatus(w.startPush(copied, 3), bkv.PushSaved)
+		w.runUntilIdle()
+		w.sizes.EagerHistory = 1 // A clone with the history uploads the head again.
+		analyst := w.addClone(true)
+		s.replaceDisk(s.disk, 0)
+		maps.Copy(s.disk, records)
+		w.runCommand(analyst, "repair", repairRemote(false))
+		w.require(s.holdsHead(w.getLastCommit()), "the repair has not restored the head")
 	})
 }
