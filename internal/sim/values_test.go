@@ -183,6 +183,11 @@ func (w *world) checkSalvage(state *valueState, commit object.Hash, decoded *obj
 		}
 	}
 	model.applyEdits(state, changes)
+	for target, content := range changes { // The discarded commit can be on a side of a merge that the parent has overwritten.
+		if content != "" {
+			state.superseded.SetBit(&state.superseded, model.getWriteIndex(target, content), 0)
+		}
+	}
 	mismatch := model.findMismatch(state, values)
 	w.require(mismatch == "", "accepted loss: commit %.8s has a wrong value of %.8s: %s", commit, original, mismatch)
 }
