@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
@@ -79,5 +80,24 @@ func TestUncertainRefusalBesideAnEmptyServerIsUnreachable(t *testing.T) {
 		w.requireStatus(w.startPush(rival, 1), bkv.PushPartial)
 		w.deliverRequest(entry, delivery{isDropped: true})
 		w.require(errors.Is(w.waitForExit(p).err, bkv.ErrUnreachable), "%s ended with %v, expected ErrUnreachable", p.name, p.err)
+	})
+}
+
+// The handle has downloaded before the fetch, in a session of its own.
+func TestOpenLazyCloneReadsAProvisionalHeadThatVanishesAfterItsFetch(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		reader, writer := w.addClone(true), w.startPush(lab, 3)
+		entry := w.holdRequest(writer, isCommitAppend)
+		w.killProcess(writer)
+		w.landUnsynced(entry)
+		p := w.startCommand(reader, "read, fetch, read", readValues(1), func(p *process, r *bkv.Repository) error {
+			_, err := r.Fetch(p.ctx, bkv.FetchOptions{Branches: []string{sharedBranch}}) // no note names the entry
+			time.Sleep(time.Minute)
+			return err
+		}, readValues(1))
+		w.runFor(30 * time.Second)
+		entry.server.losePower(nil, 0)
+		w.requireSuccess(p)
 	})
 }

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"bytes"
+	"maps"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -147,4 +147,21 @@ func TestMaintenanceReplacesAnOldOrCorruptFormatFile(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Only the file of server1 has the witness of the zeroed entry, and only that of server0 has a later one.
+func TestVerifyOfAPairChecksTheWitnessesOfBothServers(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		w.runUntilIdle()
+		s := w.servers[1]
+		witnesses, length := s.disk.selectFiles("feeds/witness"), len(s.getRecordBytes(sharedRef))
+		w.requireStatus(w.startPush(w.addClone(false), 1), bkv.PushSaved)
+		w.runUntilIdle()
+		s.replaceDisk(s.disk, 0)
+		maps.Copy(s.disk, witnesses)
+		clear(s.getRecordBytes(sharedRef)[windowSize : length-windowSize/8])
+		s.hasHadBitRot = true
+		w.requireCorruption(w.startCommand(w.addClone(false), "verify", verifyRemote))
+	})
 }
