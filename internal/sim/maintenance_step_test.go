@@ -263,3 +263,22 @@ func TestMissingCommitStaysListedDuringTheNextScrub(t *testing.T) {
 		w.require(w.lacksCommits(operator), "the missing commit is no longer listed")
 	})
 }
+
+// The recovery of a schedule runs verify, whose findings direct maintenance. Here no command reads the corrupt byte before the scrub.
+func TestScrubAloneHealsBitRotInAnyPartOfASlice(t *testing.T) {
+	for offset, isInSlice := int64(0), true; isInSlice; offset += 37 {
+		runDirected(t, 2, func(w *world, lab *client) {
+			s, address := w.servers[offset%2], w.servers[0].getHeadAddress(sharedRef)
+			w.runCommand(lab, "maintain", runCompleteUpkeep)
+			w.runUntilIdle()
+			s.replaceDisk(s.disk, 0)
+			s.getStoreView().readFile(getDataFileName(address))[offset] ^= 0xff
+			isInSlice = offset+37 < address.Length
+			w.runForDays(8)
+			for range 3 {
+				w.runCommand(lab, "maintenance step", runUpkeepStep)
+			}
+			w.require(s.getStoreView().hasSlice(address), "server%d has no intact copy of %s after bit rot at %d", s.index, address, offset)
+		})
+	}
+}
