@@ -258,7 +258,8 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 	if err == nil {
 		err = copyAbsent(ctx, m, c)
 	}
-	if err == nil && (isStale(m) || t.isRestoredInPlace) && !progress.IsPrepared {
+	wasPrepared := progress.IsPrepared
+	if err == nil && (isStale(m) || t.isRestoredInPlace) && !wasPrepared {
 		broken, err = t.prepareStale(ctx, m, c, progress)
 	}
 	var pass scrubProgress // A quick repair must not succeed while a slice is known to be lost.
@@ -268,7 +269,8 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 	if err != nil || (!progress.NeedsHash && t.request.Mode != backend.RepairFull && pass.LostCount == 0) {
 		return broken, err
 	}
-	progress.isHashed = true
+	// The member can lose files after the pass of an earlier step, which only the listings then show.
+	progress.isHashed = !wasPrepared || t.request.Mode == backend.RepairFull
 	return t.hashMember(ctx, m)
 }
 

@@ -65,3 +65,22 @@ func TestLazyCloneRestoresALostHeadFromADisplacedSlice(t *testing.T) {
 		w.require(s.holdsHead(w.getLastCommit()), "the repair has not restored the head")
 	})
 }
+
+// A directory that was seeded by a file copy is hashed. The next step finds that pass finished. The auditor checks the return to service.
+func TestReturnToServiceFindsAPackThatIsLostAfterAnEarlierStepsHash(t *testing.T) {
+	forEachRequest(t, 2, isServiceAppend, func(w *world, lab *client, hold func(*process) *request) {
+		w.killsBackgroundSteps = true
+		w.runUntilIdle()
+		s, stem := w.servers[1], getPackStem(w.servers[0].getHeadAddress(sharedRef).Pack)
+		s.replaceDisk(renameStore(w.servers[0].disk.copyFiles(), storePrefix+w.drawName()), 0)
+		w.runCommand(lab, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+		p := w.startCommand(lab, "maintenance step", runUpkeepStep)
+		if hold(p) == nil {
+			return
+		}
+		w.killProcess(p)
+		s.replaceDisk(s.disk.omitFiles(stem), 0)
+		w.expireLocks()
+		w.waitForExit(w.startCommand(lab, "maintenance step", runUpkeepStep))
+	})
+}
