@@ -1,0 +1,69 @@
+# Failing seeds of format 3, and a review of the changed checks
+
+## Method
+
+A seed replays only at its commit, so a passing seed on a later commit proves nothing. Each fix was applied to the tree that had failed, or got a
+directed test that was seen to fail without it. A replay counts only if its trace first differs where the fix acts.
+The trace now has a line for each sent slice, with its links and objects. That explained most closure failures at once.
+
+## Fixed
+
+| fault | cause | evidence |
+|---|---|---|
+| **Promise 1.** `remote gc` deleted a slice of a saved push | After a new collection count, a push copied the closure of a move that had vanished from both servers. A copy keeps the names that the collection had listed | directed test |
+| **Promise 1.** A sync was saved without parts that its offer reaches | The author checked the uploads whose head is its ancestor. An offer also links to an upload for an earlier commit. The author now checks what its own push would | directed test |
+| **Promise 2.** A move lacked its closure | A discarded upload's resent commits went to the first ref of the push, and the ref that had them then named that slice | directed test; 4 seeds |
+| **Promise 2.** A clone missed an object while `verify` passed | The indexer took a scan of the records for a corrupt table, and kept that after the slice was restored | directed test |
+| **Promise 3.** A plain `repair` moved a branch back | Every closure check judged every head again. After the third regression here the contract became: only an acceptance moves a branch back | directed test |
+| A member returned to service without a pack | A step reused the finished hash of an earlier one, and skipped the listings | directed test |
+| A salvage's move linked to a lost slice | The check and the new move read `absent` at different times | directed test |
+| A `recovered/` branch lacked its root, and a second salvage moved it back | The salvage had rebuilt the lost node, but had cached its absence | directed test |
+| A tracked head behind a lost commit got a branch, on one server only | A healing move with the same head counted as one backwards | directed test |
+| A lazy clone could not restore a lost head | Its side file lay in a range that reached slices cover | directed test |
+| `remote status` took an intact server out of service | It expected the parts of a broken move | directed test |
+| `verify` reported corruption without any damage | An index file listed a displaced slice | directed test |
+| A date gave an older head | A time that only a fast server had given refuted a right client on another branch | directed test |
+| A date gave a head before its push | A precise reading of a clock followed the slow one that had set the clock lead | directed test |
+| The first push of a new clone took 6 s | It yielded to a leader that had been killed long before | directed test |
+| A push ended with the bare error of one server | The other was stalled, and had been skipped | replay. The directed test passes without the fix |
+| An admission panicked | A directory that only the other snapshot named took that server's vacancy | replay only |
+| A reader of one URL flagged an intact server | A witness pointed at a receipt behind torn appends | replay only |
+| A push that ran out of restarts reported corruption | `remote gc` had deleted an expired upload | neither: by reading the trace |
+
+Wrong guesses:
+
+- That the missing object came from the read of a corrupt data file beside a side file. The warning of that read was unrelated.
+- That a second salvage should simply keep the first one's heads. That would have hidden the missing root node.
+- That the check I5 needed its exemption for a salvage. The fallback links had made it unnecessary, and no seed since has needed it.
+
+## Review of the changed checks
+
+The reviewer wrote none of them. The verdicts are model-labelled.
+
+| change | verdict |
+|---|---|
+| An extra sync while a loss is unnoticed | Kept. With an intact server, the check that each server has every saved commit precedes it. Without one, format 2 exempts those commits too |
+| I5 exempts a salvage's moves | **Restored.** |
+| I5 exempts a move that needs an accepted loss, and counts the whole server behind a replaced slice | Kept. Format 2 had no auditor after a loss |
+| An idle pack may stay locked if the file times never advance | Kept. Only one directed test stops that clock, and torn bytes must still be rolled back |
+| A rollback may cut another slice at a lost slice's offset | Kept. An intact marker shows that those bytes are not its remains, and I2 still protects every reached slice |
+| A corrupt `format` without a store directory is deleted | Kept. Format 2 did the same without `claims/` |
+| The recovery admits a directory that the newest snapshot does not name | Kept. Admission is a documented change, and a second one fails the run |
+| Fragments are reassembled | Kept. The auditor still compares every byte |
+| Bit rot is healed because the recovery runs `verify` | Weaker: the scrub of format 2 ran within a schedule. `TestScrubAloneHealsBitRotInAnyPartOfASlice` now requires healing without `verify`. The schedules still let no week pass |
+
+Two checks were wrong, and their changes need a review of their own. A date need not show an entry that a power loss removed before its acknowledgement, if
+the same push sent it again with a later time. The model of a salvage's commit accepts a value of the discarded commit that its parent has overwritten.
+
+## Runs
+
+Each cell has the new seeds and the failures. The commits are those before a rebase, so they only order the runs.
+
+| commit | transient | failed fsyncs | losses | reports | last copy | corrupt record |
+|---|---|---|---|---|---|---|
+| 34d894f2 | | | 1,500: 0 | | | |
+| 566dcf0c | 2,000: 3 | 1,000: 0 | | 1,000: 0 | 1,000: 3 | 600: 3 |
+| cb77aff7 | | | 3,000: 7 | | 1,500: 3 | |
+| cebd7956, the only protocol | 2,380: 1 | | 4,000: 6 | 2,000: 3 | 1,500: 3 | |
+
+The failures that remain are in [known-issues.md](../docs/known-issues.md).
