@@ -139,7 +139,10 @@ func (c *Copier) CatchUp(ctx context.Context, refs []commitlog.RefID) error {
 			break
 		}
 		// 2. Take the oldest missed moves of all refs together, since their slices link to each other.
-		roots, err := c.takeWindow(ctx)
+		roots, isLast, err := c.takeWindow(ctx)
+		for err == nil && !isLast && 2*len(roots) < c.WindowSize { // The links are idle between two windows.
+			roots, isLast, err = c.takeWindow(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -282,10 +285,11 @@ func (c *Copier) confirmTag(ctx context.Context, record replica.Record) (isConfi
 }
 
 // takeWindow reads more moves of each backlog, and takes those that precede the first unread one. It returns links to their slices.
-func (c *Copier) takeWindow(ctx context.Context) (roots []slice.Link, _ error) {
+// Unless isLast is set, another call takes more: it doubles the moves of the ref that has limited this one.
+func (c *Copier) takeWindow(ctx context.Context) (roots []slice.Link, isLast bool, _ error) {
 	slices.SortFunc(c.backlogs, func(a, b *backlog) int { return a.ref.Compare(b.ref) })
 	if err := replica.RunParallel(ctx, c.backlogs, c.readMoves); err != nil {
-		return nil, WrapSourceError(err)
+		return nil, false, WrapSourceError(err)
 	}
 	horizon := int64(math.MaxInt64) // A wrong time only makes the walk follow more links.
 	for _, b := range c.backlogs {
@@ -305,7 +309,7 @@ func (c *Copier) takeWindow(ctx context.Context) (roots []slice.Link, _ error) {
 		b.readCount = min(2*b.takenCount, c.WindowSize)
 		c.selectLeasedRef(b.ref.Digest, b.last.Sequence)
 	}
-	return roots, nil
+	return roots, horizon == math.MaxInt64, nil
 }
 
 func (c *Copier) readMoves(ctx context.Context, b *backlog) error {

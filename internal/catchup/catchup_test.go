@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -277,4 +278,23 @@ func TestBackwardMoveOfARepairIsNotCopiedToAMemberInService(t *testing.T) {
 	later := f.pushChain(mainRef, 1, f.push(restored, 0))
 	MustSucceed(t, f.catchUp(f.newCopier(), mainRef))
 	f.expectMoves(mainRef, base, head, later[0])
+}
+
+func TestWindowIsFilledIfTheRefsHaveMovedOneAfterAnother(t *testing.T) {
+	const refCount, moveCount, windowSize = 16, 12, 64
+	f, pushes := newFixture(t), map[string][]testPush{}
+	var names []string
+	for index := range refCount {
+		names = append(names, fmt.Sprint("heads/lab", index))
+		pushes[names[index]] = f.pushChain(names[index], moveCount)
+	}
+	c, windowCount := f.newCopier(), -1
+	c.WindowSize, c.AfterWindow = windowSize, func(context.Context, int64) { windowCount++ }
+	MustSucceed(t, f.catchUp(c, names...))
+	if maxCount := 2 * refCount * moveCount / windowSize; windowCount > maxCount {
+		t.Errorf("the catch-up has used %d windows, expected at most %d", windowCount, maxCount)
+	}
+	for _, name := range names {
+		f.expectMoves(name, pushes[name]...)
+	}
 }
