@@ -79,7 +79,7 @@ func limitServiceMemory() {
 // the live heap is close to it, as the collector would then run without a pause.
 func applyMemoryLimit(commandName string) {
 	limit := int64(memoryLimit)
-	if commandName == "repair" || commandName == "maintain" || commandName == "sync" || commandName == "push" {
+	if commandName == "repair" || commandName == "copy" || commandName == "maintain" || commandName == "sync" || commandName == "push" {
 		limit = stepMemoryLimit
 	}
 	limit = min(limit, debug.SetMemoryLimit(-1)) // see limitServiceMemory

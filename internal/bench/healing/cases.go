@@ -242,46 +242,46 @@ func (w *workload) healOutage(ctx context.Context) (measurement, error) {
 	return measurement{start, time.Now(), fmt.Sprintf("%d missed pushes", w.BranchCount*template.pushCount)}, err
 }
 
-// getScrubbedPercent returns the mean progress of the servers' passes.
-func (w *workload) getScrubbedPercent(ctx context.Context, client *bench.Client) (percent float64, _ error) {
+// readScrubbedPercent returns the progress of the second server's pass.
+func readScrubbedPercent(ctx context.Context, client *bench.Client) (int, error) {
 	result, err := client.Run(ctx, "--json", "remote", "status", "origin")
 	statuses, decodeErr := bench.DecodeJSONLines[struct{ Servers []bkv.ServerStatus }](result.Stdout)
-	if len(statuses) != 1 {
-		return 0, errors.Join(err, decodeErr)
+	if len(statuses) != 1 || len(statuses[0].Servers) != 2 {
+		return 0, errors.Join(err, decodeErr, errors.New("the status lacks the second server"))
 	}
-	for _, server := range statuses[0].Servers {
-		percent += float64(server.ScrubbedPercent) / 2
-	}
-	return percent, nil
+	return statuses[0].Servers[1].ScrubbedPercent, nil
 }
 
-// scrubByLabs lets each lab spend one day's limit, which is lowered if the labs would otherwise finish the pass.
+// scrubByLabs lets each lab spend one day's limit on the second server, whose return to service has started a pass. The limit is
+// lowered if the labs would otherwise hash more than half of the store.
 func (w *workload) scrubByLabs(ctx context.Context) (measurement, error) {
 	const defaultLimit, fleetSize, storeSize = 256 << 20, 600, 1.5e12
-	limit := min(defaultLimit, w.Megabytes*1e6/w.LabCount)
+	limit := min(defaultLimit, w.Megabytes*1e6/w.LabCount/2)
 	observer, err := w.newOperator(ctx, w.roots)
-	if err == nil { // A return to service starts a new pass.
+	if err == nil {
 		_, err = w.refillNear(ctx, func() (measurement, error) { return measurement{}, nil })
 	}
 	if err != nil {
 		return measurement{}, err
 	}
-	start, percent := time.Now(), 0.0
+	result, percent := measurement{start: time.Now(), end: time.Now()}, 0
+	// The labs take turns, so the limits are spent once the pass has stood still for longer than one lab's turn.
+	idleTimeout := 10*time.Second + bench.ConvertSeconds(float64(limit+w.Megabytes*1e6/100)/float64(w.Link.Bandwidth))
 	err = w.runOperator(ctx, w.roots, fmt.Sprint("remote config origin scrub-bytes-per-day ", limit))
-	for previous := -1.0; err == nil && percent != previous; {
+	for err == nil && time.Since(result.end) < idleTimeout {
 		for _, lab := range w.labs {
 			_, stepErr := lab.Run(ctx, "maintain", "origin", "--step")
 			err = errors.Join(err, stepErr)
 		}
-		var statusErr error
-		previous = percent
-		percent, statusErr = w.getScrubbedPercent(ctx, observer)
-		err = errors.Join(err, statusErr)
+		next, statusErr := readScrubbedPercent(ctx, observer)
+		if err = errors.Join(err, statusErr); next != percent {
+			percent, result.end = next, time.Now()
+		}
 	}
-	hashedShare := percent / 100 * 2 * float64(w.Megabytes) * 1e6 / float64(limit*w.LabCount)
-	details := fmt.Sprintf("%d daily limits of %d MB hash %.0f%% of the store, so %d labs would need %.0f days for 1.5 TB",
+	hashedShare := float64(percent) / 100 * float64(w.Megabytes) * 1e6 / float64(limit*w.LabCount)
+	result.details = fmt.Sprintf("%d daily limits of %d MB hash %d%% of one server, so %d labs would need %.0f days for two copies of 1.5 TB",
 		w.LabCount, limit/1e6, percent, fleetSize, 2*storeSize/(fleetSize*defaultLimit*hashedShare))
-	return measurement{start, time.Now(), details}, errors.Join(err, w.runOperator(ctx, w.roots, "remote config origin scrub-bytes-per-day 0"))
+	return result, errors.Join(err, w.runOperator(ctx, w.roots, "remote config origin scrub-bytes-per-day 0"))
 }
 
 // scrubNear times a whole pass over both servers from local paths. It must correct a changed byte.
