@@ -24,3 +24,7 @@ A commit that `reset` has dropped stays while it is the origin of a recorded fil
 
 `TestKillOrPowerLossAtEachFileOperationLosesNothing` found that a lazy clone's unflushed downloads were not counted. `TestGCSchedules` adds collections to the
 simulation's schedules, also beside other commands and with kills and losses, and compares each freed object with the durable bytes of each server.
+
+Of 700 schedules, two failed. In seed 9700000000332 a full clone had pushed a merge as the leader of other syncs. No ref or seen head of its own led to that merge, so `gc` freed it as
+unreachable, and the only server then lost it. A full clone now keeps every merge. Why the seen heads lacked it was not examined, nor why the repair that followed gave a recovered branch
+an incomplete closure. In seed 9700000000257 a zeroed reply to a concurrent fetch was stored as a corruption, so `gc` refused to run. That loses nothing, and the schedule still reports it.

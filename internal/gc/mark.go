@@ -114,10 +114,7 @@ func (c Collector) markObjects(ctx context.Context, isOverLimit, isLocked bool) 
 			}
 		}
 	}
-	if isLazy || len(losses) > 0 {
-		return m, m.markUnreferenced(ctx, len(losses) > 0, isOverLimit)
-	}
-	return m, nil
+	return m, m.markUnreferenced(ctx, isLazy, len(losses) > 0, isOverLimit)
 }
 
 // walkObjects gives flag to each stored object that next leads to, and calls visit, unless that is nil, after those that it refers to.
@@ -304,9 +301,10 @@ func (m *marking) markBaseline(ctx context.Context, isOverLimit bool) (commits [
 	return references.Commits, err
 }
 
-// markUnreferenced keeps every commit, since a lazy clone may lack the history that leads to it. After a loss it also keeps their
-// closures and the lost objects, of which the clone may have the last copy.
-func (m *marking) markUnreferenced(ctx context.Context, hasLosses, isEvicting bool) error {
+// markUnreferenced keeps what no root leads to, but of which the clone may have the last copy. A lazy clone keeps every commit, since
+// it may lack the history that leads to it. A full one keeps the closure of each merge, which it may have pushed as the leader of other
+// clones' syncs. After a loss, both keep every commit's closure and the lost objects.
+func (m *marking) markUnreferenced(ctx context.Context, isLazy, hasLosses, isEvicting bool) error {
 	for index, entry := range m.inventory {
 		isLost := hasLosses && m.Graph.GetLosses().IsLost(entry.Hash)
 		if m.inventory[index].Flags != 0 && !isLost {
@@ -319,9 +317,9 @@ func (m *marking) markUnreferenced(ctx context.Context, hasLosses, isEvicting bo
 			return err
 		}
 		switch kind := pack.GetRecordKind(record); {
-		case kind == object.KindCommit && hasLosses:
+		case kind == object.KindCommit && (hasLosses || (!isLazy && m.isMerge(ctx, entry.Hash))):
 			err = m.markUnsaved(ctx, []object.Hash{entry.Hash}, isEvicting)
-		case kind == object.KindCommit:
+		case kind == object.KindCommit && isLazy:
 			m.inventory[index].Flags |= flagRetained
 		case isLost:
 			err = m.walkObjects(ctx, object.Reference{Hash: entry.Hash, Kind: kind}, -1, flagLost, nil)
@@ -331,4 +329,9 @@ func (m *marking) markUnreferenced(ctx context.Context, hasLosses, isEvicting bo
 		}
 	}
 	return nil
+}
+
+func (m *marking) isMerge(ctx context.Context, hash object.Hash) bool {
+	commit, err := object.ReadCommit(ctx, m.Store, hash)
+	return err == nil && len(commit.Parents) > 1
 }

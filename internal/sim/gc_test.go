@@ -19,6 +19,9 @@ var gcCoverage = []string{"gc: value evicted", "gc: unreachable object freed", "
 
 func TestGCSchedules(t *testing.T) { runSchedules(t, firstGCSeed, firstGCSeed+200) }
 
+// In this schedule a leader collects after its merge has reached the server, which then loses it.
+func TestGCKeepsTheMergeOfALeader(t *testing.T) { runSchedules(t, firstGCSeed+332, firstGCSeed+333) }
+
 func TestChecksCatchEachMutationOfGC(t *testing.T) {
 	runMutations(t, map[uint64][]mutation{firstGCSeed: {
 		{"gc: evict without a read-back", "^gc: .* has freed", "gc.go", "func listUnreadable", "return nil, nil"},
