@@ -26,12 +26,12 @@ const (
 )
 
 // getMaxSize returns the limit of this push. A recovery sends only what the remote has had.
-func (a *attempt) getMaxSize() int64 {
-	size, err := units.RAMInBytes(a.session.GetSnapshot().Settings[MaxSizeSetting])
+func (p *push) getMaxSize() int64 {
+	size, err := units.RAMInBytes(p.session.GetSnapshot().Settings[MaxSizeSetting])
 	if err != nil {
 		size = DefaultMaxSize
 	}
-	if size == 0 || a.AllowsLarge || a.IsRecovery {
+	if size == 0 || p.AllowsLarge || p.IsRecovery {
 		return math.MaxInt64
 	}
 	return size

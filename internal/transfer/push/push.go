@@ -75,6 +75,8 @@ type push struct {
 	// outcomes has an element for each of Heads.
 	outcomes   []outcome
 	hasStarted bool
+	// earlyByteCount is the size of the last early upload, which was checked against the stored snapshot only.
+	earlyByteCount int64
 	// excluded are slices whose closure a server lacks and cannot get, and found are moves that may replace them.
 	excluded map[slice.Address]bool
 	found    []upload.Source
@@ -102,6 +104,10 @@ func (p *Pusher) Run(ctx context.Context, request Request) (Result, error) {
 	var last *attempt
 	runAttempt := func(ctx context.Context) (err error) {
 		current.restartCause = nil
+		if current.earlyByteCount > current.getMaxSize() { // the limit has been lowered, and a link to the early upload would not count its bytes
+			current.earlyByteCount = 0
+			p.state.Expire()
+		}
 		if last, err = newAttempt(ctx, current); err != nil {
 			return err
 		}

@@ -363,3 +363,24 @@ func TestPushAboveTheRemotesLimitSendsNothing(t *testing.T) {
 		f.expectHeads(request.Heads...)
 	})
 }
+
+// The early upload precedes the read of the snapshot, so it starts under the limit that the clone has stored.
+func TestLoweredLimitRefusesTheNextPushAndItsRepetition(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		writer := f.newLab()
+		saved := writer.commit("first")
+		writer.expectPush(backend.Saved, saved)
+		f.updateSnapshot(func(next *commitlog.Snapshot) { next.Settings[push.MaxSizeSetting] = "2K" })
+		request := newRequest(writer.commitValues("large", 3, 5_000))
+		for range 2 {
+			if _, _, err := writer.run(t.Context(), request); !errors.Is(err, bkv.ErrInvalid) {
+				t.Fatalf("the push has returned %v, expected ErrInvalid", err)
+			}
+			f.expectHeads(saved)
+		}
+		request.AllowsLarge = true
+		_, _, err := writer.run(t.Context(), request)
+		MustSucceed(err)
+		f.expectHeads(request.Heads...)
+	})
+}

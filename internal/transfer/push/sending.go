@@ -87,7 +87,7 @@ func (a *attempt) startEarlyUpload(ctx context.Context) error {
 	limit := min(int64(a.uploader.Sizes.Part), a.getMaxSize())
 	if byteCount, err := plan.CountBytes(ctx, a.local, limit); err == nil && byteCount <= limit {
 		a.startSending(plan, byteCount)
-		a.early = a.sending
+		a.early, a.earlyByteCount = a.sending, byteCount
 	}
 	return nil
 }
