@@ -11,7 +11,7 @@ After a day's outage, watchers had copied a fifth of 13,800 small pushes in 13 m
 
 ## Measurements
 
-`go test ./internal/heal -run '^$' -bench . -benchtime 1x`. OpenSSH behind a loopback proxy; *far* is 40 ms and 100 Mbit/s each way for each client.
+These are from a Go benchmark that `bkv-bench heal` has replaced ([healing-speed.md](healing-speed.md)). OpenSSH behind a loopback proxy; *far* is 40 ms and 100 Mbit/s each way for each client.
 Everything shared four cores, on a machine with a load of 20 to 75. The fill is 984 MB in 3,300 pushes of 300 branches; the link alone needs 79 s.
 The figures are seconds until the server is in service, one for each run.
 
