@@ -15,7 +15,6 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3-tests.md](format-3-tests.md): The existing tests on format 3
 - [format-3-healing.md](format-3-healing.md): Catch-up, return to service, the scrub and salvage of format 3
 - [healing-speed.md](healing-speed.md): The speed of healing at 2 and 20 GB, and each change to it
-- [remote-copy.md](remote-copy.md): Offsite copies, and the rebuild of a pair from one
 - [format-3-recovery.md](format-3-recovery.md): Admission, return to service and the copy lease of format 3
 - [format-3-salvage.md](format-3-salvage.md): Losses on every server in format 3
 - [format-3-dates.md](format-3-dates.md): Dates, the reflog and exclusions on format 3
