@@ -134,7 +134,12 @@ func (t *task) newHeaderVisitor(members ...*replica.Member) visitor {
 				return err
 			}}
 		}
-		return headers, download.NewReader(t.Session, members...).Read(ctx, extents)
+		reader := download.NewReader(t.Session, members...)
+		err := reader.Read(ctx, extents)
+		if err == nil && slices.Contains(headers, nil) {
+			err = reader.GetFailure() // A server that has not answered may have the header.
+		}
+		return headers, err
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -77,4 +78,18 @@ func TestPushLinksToNoVanishedMoveThatACollectionIsDeleting(t *testing.T) {
 			w.requireSuccess(collector)
 		})
 	}
+}
+
+// Only server0 has the slice of the partial push. The checks of the error's class permit no report of corruption.
+func TestCollectionReportsNoUnreadableHeaderIfItsServerTimesOut(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		operator, reconnect := w.addClone(false), w.refuseConnections(lab, w.servers[1])
+		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+		reconnect()
+		p := w.startCommand(operator, "remote gc", collectGarbage)
+		w.intercept = func(r *request) bool { return r.server.index == 0 && matchRequest(operationRead, ".data")(r) }
+		w.require(errors.Is(w.waitForExit(p).err, bkv.ErrUnreachable), "%s ended with %v, expected ErrUnreachable", p.name, p.err)
+		w.intercept = nil
+	})
 }
