@@ -25,6 +25,7 @@ The trace now has a line for each sent slice, with its links and objects. That e
 | A date gave an older head | A time that only a fast server had given refuted a right client on another branch | directed test |
 | A date gave a head before its push | A precise reading of a clock followed the slow one that had set the clock lead | directed test |
 | The first push of a new clone took 6 s | It yielded to a leader that had been killed long before | directed test |
+| `remote gc` reported an unreadable header | The only server with that slice had timed out | directed test |
 | A push ended with the bare error of one server | The other was stalled, and had been skipped | replay. The directed test passes without the fix |
 | An admission panicked | A directory that only the other snapshot named took that server's vacancy | replay only |
 | A reader of one URL flagged an intact server | A witness pointed at a receipt behind torn appends | replay only |
