@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"testing"
 	"time"
 
@@ -59,23 +60,7 @@ func TestPushLinksToNoVanishedMoveThatACollectionIsDeleting(t *testing.T) {
 				return err
 			})
 			s.losePower(nil, 0)
-			collector := w.startCommand(operator, "remote gc", collectGarbage)
-			var deletions []*request
-			w.intercept = func(r *request) bool {
-				isHeld := r.process == collector && matchRequest(operationDelete, "packs/")(r)
-				if isHeld {
-					deletions = append(deletions, r)
-					w.pauseProcess(collector, 10*time.Second)
-				}
-				return isHeld
-			}
-			w.runUntil("a delete", func() bool { return len(deletions) > 0 })
-			w.requireStatus(w.startPush(reader, 1), bkv.PushSaved)
-			w.intercept = nil
-			for _, held := range deletions {
-				w.deliverRequest(held, delivery{})
-			}
-			w.requireSuccess(collector)
+			w.pushDuringDeletion(operator, reader)
 		})
 	}
 }
@@ -91,5 +76,47 @@ func TestCollectionReportsNoUnreadableHeaderIfItsServerTimesOut(t *testing.T) {
 		w.intercept = func(r *request) bool { return r.server.index == 0 && matchRequest(operationRead, ".data")(r) }
 		w.require(errors.Is(w.waitForExit(p).err, bkv.ErrUnreachable), "%s ended with %v, expected ErrUnreachable", p.name, p.err)
 		w.intercept = nil
+	})
+}
+
+// pushDuringDeletion saves a new commit of author between the last pass of a collection and its deletes.
+func (w *world) pushDuringDeletion(operator, author *client) {
+	collector := w.startCommand(operator, "remote gc", collectGarbage)
+	var deletions []*request
+	w.intercept = func(r *request) bool {
+		isHeld := r.process == collector && matchRequest(operationDelete, "packs/")(r)
+		if isHeld {
+			deletions = append(deletions, r)
+			w.pauseProcess(collector, 10*time.Second)
+		}
+		return isHeld
+	}
+	w.runUntil("a delete", func() bool { return len(deletions) > 0 })
+	w.requireStatus(w.startPush(author, 1), bkv.PushSaved)
+	w.intercept = nil
+	for _, held := range deletions {
+		w.deliverRequest(held, delivery{})
+	}
+	w.requireSuccess(collector)
+}
+
+// The third push has sent the second commit again, with a link to the first upload. The auditor checks the deletes.
+func TestResentUploadLinksToNoExpiredUploadThatACollectionIsDeleting(t *testing.T) {
+	runDirected(t, 1, func(w *world, operator *client) {
+		w.killsBackgroundSteps, w.retryTimeout = true, time.Minute
+		s, author := w.servers[0], w.addClone(false)
+		first := w.startPush(author, 1)
+		w.deliverRequest(w.holdRequest(first, matchRequest(operationAppend, ".data")), delivery{isTorn: true})
+		w.holdRequest(first, isCommitAppend)
+		w.killProcess(first)
+		w.runUntilIdle()
+		packs := s.disk.selectFiles("packs")
+		w.abandonPush(author)
+		s.replaceDisk(s.disk.omitFiles("packs"), 0)
+		maps.Copy(s.disk, packs)
+		third := w.startCommand(author, "push", pushBranch)
+		w.holdRequest(third, isCommitAppend)
+		w.killProcess(third)
+		w.pushDuringDeletion(operator, author)
 	})
 }
