@@ -237,8 +237,9 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 		_, err := c.target.TakeBase(ctx, ref, false)
 		return err
 	}
-	// Nobody would look at the ref again if a power loss removed the unsynced entry of a killed push.
-	if last.Head == head.Head && own.IsOnPeer && !own.IsConfirmed && !own.IsOwn && c.target.GetError() == nil {
+	// Nobody would look at the ref again if a power loss removed the unsynced entry of a killed push or healer.
+	isDurable := own.IsConfirmed || own.IsOwn || head.Kind == commitlog.MoveUpgrade || (!own.IsOnPeer && (record.IsOnPeer || c.IsForeign))
+	if last.Head == head.Head && !isDurable && c.target.GetError() == nil {
 		if synced, err := c.target.TakeBase(ctx, ref, false); err != nil {
 			return err
 		} else if synced.GetMove().Head != head.Head {

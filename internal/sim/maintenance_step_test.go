@@ -282,3 +282,27 @@ func TestScrubAloneHealsBitRotInAnyPartOfASlice(t *testing.T) {
 		})
 	}
 }
+
+func TestStepCopiesAgainAKilledHealersEntryThatAPowerLossRemoves(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, operator, reconnect := w.servers[1], w.addClone(false), w.refuseConnections(lab, w.servers[1])
+		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+		reconnect()
+		p := w.startCommand(w.addClone(false), "maintenance step", runUpkeepStep)
+		held := w.holdRequest(p, isCommitAppend)
+		w.killProcess(p)
+		w.landUnsynced(held)
+		w.expireLocks()
+		for range 2 { // the second step reads the note that the first has added
+			w.runCommand(operator, "maintenance step", runUpkeepStep)
+		}
+		s.disk = s.disk.omitFiles("buckets/")
+		s.losePower(nil, 0)
+		for range 2 {
+			w.expireLocks()
+			w.runCommand(operator, "maintenance step", runUpkeepStep)
+		}
+		w.require(s.holdsHead(w.getLastCommit()), "server1 lacks the head of server0")
+	})
+}
