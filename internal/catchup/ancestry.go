@@ -57,7 +57,11 @@ func HasHead(ctx context.Context, session *replica.Session, m *replica.Member, m
 // readParents returns the parents of the commits above generation in the slices that descendant reaches.
 func readParents(ctx context.Context, session *replica.Session, m *replica.Member, generation int64, descendant commitlog.Move,
 ) (map[object.Hash][]object.Hash, Closure, error) {
-	parents, reader := map[object.Hash][]object.Hash{}, download.NewReader(session, m)
+	members := []*replica.Member{m}
+	if peer := m.GetPeer(); peer != nil && peer.GetError() == nil && m.GetError() != nil {
+		members = append(members, peer) // A stale member gets its older slices back only after its refs.
+	}
+	parents, reader := map[object.Hash][]object.Hash{}, download.NewReader(session, members...)
 	// linkedCommits has the commit that is needed from each slice. A slice with resent commits may have only older ones, and link to that.
 	linkedCommits := map[slice.Address]codec.ID{}
 	visit := func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {

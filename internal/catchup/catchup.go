@@ -55,6 +55,8 @@ type Copier struct {
 	HashesFound bool
 	// IsForeign is set if the source is a member of another remote. The Copier then writes nothing there.
 	IsForeign bool
+	// SyncsCopies also syncs an equal head that another healer has copied, or that only a killed push may have sent.
+	SyncsCopies bool
 	// ReportsLoss takes a target out of service that lacks a head which its author has confirmed as saved.
 	ReportsLoss bool
 	// Rebuild, if not nil, is called concurrently for a slice without an intact copy. It returns the slice's bytes, or nil.
@@ -238,7 +240,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 		return err
 	}
 	// Nobody would look at the ref again if a power loss removed the unsynced entry of a killed push or healer.
-	isDurable := own.IsConfirmed || own.IsOwn || head.Kind == commitlog.MoveUpgrade || (!own.IsOnPeer && (record.IsOnPeer || c.IsForeign))
+	isDurable := own.IsConfirmed || own.IsOwn || head.Kind == commitlog.MoveUpgrade || (!own.IsOnPeer && (record.IsOnPeer || !c.SyncsCopies))
 	if last.Head == head.Head && !isDurable && c.target.GetError() == nil {
 		if synced, err := c.target.TakeBase(ctx, ref, false); err != nil {
 			return err

@@ -193,7 +193,7 @@ func (t *task) getCopier(ctx context.Context, m *replica.Member) (_ *catchup.Cop
 		t.copiers[m] = c
 	}
 	t.mutex.Unlock()
-	if c.IgnoresLease, c.ReportsLoss = !t.respectsLease, t.duration == 0; c.Absent == nil {
+	if c.IgnoresLease, c.ReportsLoss, c.SyncsCopies = !t.respectsLease, t.duration == 0, true; c.Absent == nil {
 		c.Absent, err = catchup.ReadAbsent(ctx, m)
 	}
 	return c, err
