@@ -16,6 +16,8 @@ The trace now has a line for each sent slice, with its links and objects. That e
 | **Promise 2.** A clone missed an object while `verify` passed | The indexer took a scan of the records for a corrupt table, and kept that after the slice was restored | directed test |
 | **Promise 3.** A plain `repair` moved a branch back | Every closure check judged every head again. After the third regression here the contract became: only an acceptance moves a branch back | directed test |
 | A member returned to service without a pack | A step reused the finished hash of an earlier one, and skipped the listings | directed test |
+| A stale member with a diverged head never returned to service | The comparison of the heads read their base only from that member | directed test |
+| A partial push stayed on one server | A step passed a killed healer's unsynced copy, which a power loss then removed | by reading two traces. The directed test passes without the fix |
 | A salvage's move linked to a lost slice | The check and the new move read `absent` at different times | directed test |
 | A `recovered/` branch lacked its root, and a second salvage moved it back | The salvage had rebuilt the lost node, but had cached its absence | directed test |
 | A tracked head behind a lost commit got a branch, on one server only | A healing move with the same head counted as one backwards | directed test |
@@ -35,6 +37,7 @@ Wrong guesses:
 
 - That the missing object came from the read of a corrupt data file beside a side file. The warning of that read was unrelated.
 - That a second salvage should simply keep the first one's heads. That would have hidden the missing root node.
+- That a blocked return to service needed a new check of the member's heads. The seed passed with that, but only because one more write had shifted it.
 - That the check I5 needed its exemption for a salvage. The fallback links had made it unnecessary, and no seed since has needed it.
 
 ## Review of the changed checks

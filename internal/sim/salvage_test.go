@@ -84,3 +84,22 @@ func TestReturnToServiceFindsAPackThatIsLostAfterAnEarlierStepsHash(t *testing.T
 		w.waitForExit(w.startCommand(lab, "maintenance step", runUpkeepStep))
 	})
 }
+
+// The comparison of the heads reads the slice of their base, which only the member in service has.
+func TestStaleMemberWithADivergedHeadReturnsWithoutTheSliceOfItsBase(t *testing.T) {
+	runDirected(t, 2, func(w *world, _ *client) {
+		w.killsBackgroundSteps = true
+		s, operator, labs := w.servers[1], w.addClone(true), w.addClones(2)
+		base := s.getHeadAddress(sharedRef)
+		for index, lab := range labs {
+			reconnect := w.refuseConnections(lab, w.servers[1-index])
+			for range index {
+				w.runCommand(lab, "commit", w.commitKeys(1))
+			}
+			w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+			reconnect()
+		}
+		s.replaceDisk(renameStore(s.disk.omitFiles(getPackStem(base.Pack)), storePrefix+w.drawName()), 0)
+		w.runCommand(operator, "repair --quick", repairRemote(true))
+	})
+}
