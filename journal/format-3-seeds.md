@@ -61,13 +61,14 @@ the same push sent it again with a later time. The model of a salvage's commit a
 
 ## Runs
 
-Each cell has the new seeds and the failures. The commits are those before a rebase, so they only order the runs.
+Each cell has the new seeds and the failures. The third commit is one from before a rebase.
 
 | commit | transient | failed fsyncs | losses | reports | last copy | corrupt record |
 |---|---|---|---|---|---|---|
 | 34d894f2 | | | 1,500: 0 | | | |
 | 566dcf0c | 2,000: 3 | 1,000: 0 | | 1,000: 0 | 1,000: 3 | 600: 3 |
 | cb77aff7 | | | 3,000: 7 | | 1,500: 3 | |
-| cebd7956, the only protocol | 2,380: 1 | | 4,000: 6 | 2,000: 3 | 1,500: 3 | |
+| cebd7956, the only protocol | 3,000: 1 | | 4,000: 6 | 2,000: 3 | 1,500: 3 | |
+| b217c1a8 | 600: 0 | | 900: 0 | | 300: 0 | |
 
 The failures that remain are in [known-issues.md](../docs/known-issues.md).
