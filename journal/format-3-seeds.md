@@ -72,3 +72,16 @@ Each cell has the new seeds and the failures. The third commit is one from befor
 | b217c1a8 | 600: 0 | | 900: 0 | | 300: 0 | |
 
 The failures that remain are in [known-issues.md](../docs/known-issues.md).
+
+## Seeds of the open cases
+
+docs/known-issues.md describes these. `go test ./internal/sim -run '^TestTrace$' -seed N -v` replays one at commit cebd7956.
+
+| seed | case |
+|---|---|
+| 9000000300122 | a date gives a slow client's head too early |
+| 7000000300249; 7000000300914; 8000000301471 | maintenance does not heal an unsaved upload; a diverged partial push; a missing object |
+| 7000000303830 | `repair --start` fails after losses on both servers |
+| 7000000301627 | a directory with only `format` is reported as no remote |
+
+Seeds 7000000000208 (a superseded entry) and 9000000000189 (a lazy fetch after `--accept-loss`) failed on a draft of the switch. [local-gc.md](local-gc.md) has the two of `gc`.

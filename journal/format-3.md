@@ -76,3 +76,25 @@ concurrent fsyncs that the prototype showed, and is not diagnosed. Nothing was m
 Two later single rounds of the standard storm, at afbc4afe and beside another load, did finish their checks: 30,000 values were on both servers, with a p99 of 1.05 s in format 2 and 0.83 s in format 3.
 
 An update of the index with nothing to do still follows the fleet: it reads 13 KB among 200 branches, and 77 KB among 3,000. Its test's limit permits that.
+
+## After the switch
+
+Format 3 became the only protocol at 2f06fdcf. At that commit every ported fault test passed, with two exceptions. One was an expected failure (RV1), a refusal after three faults, which 1dd3781e fixed.
+The other was a limit on the reads of a lazy fetch, which the switch's shift of the random draws exceeded. The fix of one of three failing loss schedules, a wrong date, landed only after the switch; its seed had passed by that shift. Reviews then found that several ports were weaker than their originals;
+[fault-test-review.md](fault-test-review.md) and [review-of-healing.md](ported-tests/review-of-healing.md) have what was restored, and docs/known-issues.md what stays weaker.
+
+Three comparisons with c9f5b82 followed, each alternating three times, with the flags above.
+
+| commit | result |
+|---|---|
+| a9115b0e | With 3,000 small pushers the benchmark crashed after about 40 s, and its output hid the standard storm's. Raising the limit of open files was refused. |
+| 73db0af2 | Standard storm, one round: 0.88, 0.80 and 0.82 s, against 1.28, 1.18 and 1.01 s; the floor was 0.43 to 0.52 s. Each first push took 1.59, 1.52 and 1.37 s, against 1.59, 1.46 and 1.29 s. With 1,500 small pushers, `pthread_create` failed. Both builds used cgo, unlike a release. |
+| c99ad723 | docs/performance.md has the table. The host made the virtual CPUs wait for 1,194, 147 and 32 s in the three passes of format 3, and for 246, 538 and 29 s in those of 0.4. |
+
+The machine has 32,768 process ids, and each lab has an agent, a push and several server processes. So it holds between 1,000 and 1,500 labs, if that limit is the cause. **Whether a pair serves 3,000 needs several machines.**
+
+Leads, none of them diagnosed:
+
+- A branch's first push takes 2.5 to 3 times as long as a later one at the median, and 2 to 3 times the servers' CPU time. It creates a record, a pack and their directories. The round of 4.8 s above was perhaps such a round.
+- 300 syncs of one branch took 7.5 s with faults and 2.6 s without, and read 68 MB of index against 18 MB. In the quietest pass the round with faults had not ended at the time limit, so a sync may hang there.
+- Of the standard storm's 0.5 s at the median, the floor is 0.3 to 0.4 s. Its p99 is the same with and without faults.
