@@ -458,3 +458,37 @@ Repeated runs of these packages, several at once on three cores, found two fault
 - The rows that no table above names: most plain ports, the replacements in `commitlog`, `packstore`, `slice` and `oldformat`, the fuzz tests, the other replaced tests of dates, and the rows of `cli` and the root package.
 - The bodies of the dropped tests, and the product code of the ten earlier ports.
 - The items of the previous section that concern 8bd131f and `TestReportSchedules`.
+
+## Selected changes from the switch to format 3 up to 42a704d
+
+The verdicts follow from the diffs. Each run named here was made once, with `go test -overlay` where it needed an edit.
+
+### Weaker
+
+| change | what is lost | what would restore it |
+|---|---|---|
+| d2fb17e deletes `TestAdmissionAcceptsARenamedDirectoryBesideOneWithoutASnapshot`, and 882b7f6 deletes `TestPushReportsNoCorruptionOfACollectedUpload` | The regression tests of 1cc4194 and 1029229. Neither commit message mentions the deletion, and no test has either name now. Both pass on 42a704d | Restore both from those commits; `runOnFormat3` is now `runDirected` |
+| `checkHeadAtDate` exempts a resent move (78c64bd) | The old check was wrong for an entry that a power loss had removed. But `isResent` does not test for a power loss, so it also exempts a durable entry that its push sends again | Require a power loss of that server between the two moves |
+| The oracle of `two_values_test.go` (aef1902) | It replaces a comparison with deleted code, and is independent of the product. Its comment names one exception, for version 1. The code has a second: a last decision that is a resolution may be lost in any version. The count of exceptions has no limit, and neither has that of conflicts, each of which counts as a new last decision | Fail on a lost resolution, and bound both counts. The default seeds give no exception, and 895 and 49 conflicts |
+| `TestLazyHistoryTakesFewRequests` (42a704d) | 76 for 150 pushes is accepted: this is a test of costs, and 74 was within the variation, whose cause is unknown. But the formula also raises the limits for 21 and 24 pushes from 32 to 33 and 34, without a measurement | Add the 2 only for 150 pushes. The test passes with that limit |
+
+### Accepted
+
+| change | reason |
+|---|---|
+| The model of a salvage (81428f8) | The old model rejected the discarded commit's own value. Only the writes that the model predicts for that commit stop being superseded, so any other value still fails |
+| The mutation "ignore an unreadable object" (c8244af) | It changes no tested result: `TestNoValueIsFreedUnlessEveryServerReturnsIt` also passes with it. "Evict without a read-back" still triggers the same check. Neither test covers the filter in `verifyBatches` by itself |
+| `TestConcurrentUpkeepWithFaults` (8a67157) | The comparison is deleted from the product. Every entry is found with its location, and the exact count excludes any other entry |
+| `TestCorruptionOfOldEntriesOnBothServersStopsNoPush` (a164ff8) | The fault and the saved push are unchanged. The old test passed after two steps because `verify` did not see the damage. The added push after the scrub is unnecessary: the test passes without it |
+| `Admit` in `TestRefilledServerHasTheMarkerOfAnAcceptedLoss/disk` and `TestPushesAfterAURLChangeDoNotKeepReading…` (2f06fdc) | A replaced disk needs `repair --admit`, as docs/backups.md says. The assertions are unchanged, and the case `packs` passes no `Admit` |
+| The byte limit of `TestLookupCost` | An entry has 31 bytes instead of 24. The limit is 3% above the size of all entries, where it was 7%. The limits of requests and round trips are unchanged |
+| The deleted `TestOnlyASlowSyncAmongManyOthersCausesAPause` (8a89e97) | It tested only `getOverloadPauseLimit`, which is deleted too |
+| `TestRepairOfGeneratedRacesKeepsSavedHeads` (982fe22) | The seeds, faults, options and assertions are the same. Only the clock differs |
+| The ancestry tests (a0721ed) | At most 5 old commits may be stored, where most of the history fitted the byte bound. The cases with `needsHistory` are the control. Bytes that are read and not stored have no bound in these tests |
+| `nested_bases_test.go` (aef1902) | The comparison with conflicting rules no longer exempts conflicts; its reference is now the merge without an index of writes, as the shortcuts are deleted. The brute-force comparison remains. Merge 43 with 38 must give the last write instead of a conflict, and GR1 and GR2 are assertions. `addReleasedMerge` builds the old histories without the product's merge |
+
+### Not examined
+
+- The product code of these commits, except `verifyBatches`, and the other tests that they change, such as the model of version 2.
+- The other changed mutation of c8244af, and any mutation of the product against the new checks of dates, salvages and merges.
+- The 60 runs of `TestLazyHistoryTakesFewRequests`, and whether watchers under overload need a pause in format 3.
