@@ -492,3 +492,5 @@ The verdicts follow from the diffs. Each run named here was made once, with `go 
 - The product code of these commits, except `verifyBatches`, and the other tests that they change, such as the model of version 2.
 - The other changed mutation of c8244af, and any mutation of the product against the new checks of dates, salvages and merges.
 - The 60 runs of `TestLazyHistoryTakesFewRequests`, and whether watchers under overload need a pause in format 3.
+
+The two deleted tests are restored, the oracle of last writes has lost its second exception and bounds its counts, and only the limit for 150 pushes is raised. The exemption of the date check is still too wide.

@@ -96,5 +96,6 @@ The machine has 32,768 process ids, and each lab has an agent, a push and severa
 Leads, none of them diagnosed:
 
 - A branch's first push takes 2.5 to 3 times as long as a later one at the median, and 2 to 3 times the servers' CPU time. It creates a record, a pack and their directories. The round of 4.8 s above was perhaps such a round.
-- 300 syncs of one branch took 7.5 s with faults and 2.6 s without, and read 68 MB of index against 18 MB. In the quietest pass the round with faults had not ended at the time limit, so a sync may hang there.
+- 300 syncs of one branch took 7.5 s with faults and 2.6 s without, and read 68 MB of index against 18 MB. In the quietest pass the round with faults had not ended at the time limit, and five later runs at 42a704d0 showed why: in three, one sync took 46 to 55 s, while the p99 was 2.5 to 5.5 s.
+  One such sync sent 2,787 requests without a retry and used 1.6 s of CPU time, so it was busy and did not hang. Without `--lazy`, which 0.4's figure used, each sync also downloads the previous round's 300 pushes.
 - Of the standard storm's 0.5 s at the median, the floor is 0.3 to 0.4 s. Its p99 is the same with and without faults.

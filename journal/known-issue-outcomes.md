@@ -122,3 +122,16 @@ An omitted read of an empty index changed every later draw of format 2's simulat
 
 At afbc4afe, on format 2 over OpenSSH: a storm of 300 warm pushes with connection faults lost none of 30,000 values. `history --sftp --agents --disk-loss --bit-rot --corpus` (seed 5999687)
 had 2,912 operations and no violation.
+
+## After the switch to format 3
+
+The tables above are from before the switch. These rows were still open then. The files in [ported-tests/](ported-tests/) name each one's test.
+
+| outcome | ids |
+|---|---|
+| fixed, with a passing test on format 3 | KB14, TA6, TA7, UP5, KB25, ZS2, YP1, YP2, XV5, KB27, KB33, TS5, UO7, PR5, YQ6, GP15, GP16, GR1, GR2, TN5, YP4, XV2, XV3 |
+| fixed if the admission runs in a clone that had the old URL, while that server answers | UI1, MV1 |
+| fixed on Windows, tested only under Wine; open on macOS and BSD | KB17 |
+| gone by a changed contract, and so not counted as fixed | PR4, YC3, XC2 (refs move separately); YP3, TO1, XS3 (no earlier release writes) |
+| narrower, and open | KB15, H1 |
+| open | LIM12, UG21, UG22, ZS1, KB6, UF5 |

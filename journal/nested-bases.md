@@ -125,6 +125,8 @@ Two kinds remain, with 7 cases in 2 million. In version 1, a side that has the v
 every own commit of every merge. And a resolution that keeps a value is no write, so a side whose value only comes from another order of merges can replace it. Treating it as a write made
 a resolution conflict again as soon as a third head still had the discarded value, by reasoning.
 
+The test permits only the first kind, so it fails on the second with more histories than CI runs, as for seed 198.
+
 ### Segments
 
 `TestNestedMergesKeepSegmentsWithTheirManifest` gives labs the same contents in different segments. It found merges whose segments were not those of their manifest, in three ways: two sides changed the

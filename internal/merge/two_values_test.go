@@ -15,7 +15,7 @@ var (
 	valueCount    = flag.Int("values", 2, "number of values of each key in that test")
 )
 
-// Equal writes and reverts make a merge's value depend on the order of earlier merges. In every order, a write
+// Equal writes and reverts make a merge's value depend on the order of earlier merges. In every order, a write or resolution
 // that descends from all other writes and resolutions of its key must give the result. The only exception is that of any three-way
 // merge, and of version 1: a side that has the value of all its bases counts as unchanged.
 func TestLastWriteOfKeysWithTwoValuesIsNeverLost(t *testing.T) {
@@ -89,7 +89,7 @@ func checkLastWrites(t *testing.T, historyCount uint64, sharedDayCount, dayCount
 					if counts[fmt.Sprint("version ", version)]++; len(last) > 1 || f.contents[merged][key] == f.contents[last[0]][key] {
 						continue
 					}
-					if len(f.readCommit(last[0]).Parents) < 2 && (version == nestedVersion || !f.hasBasesWith(merged, key, f.contents[last[0]][key])) {
+					if version == nestedVersion || !f.hasBasesWith(merged, key, f.contents[last[0]][key]) {
 						t.Errorf("seed %d, day %d: key %s lacks the value of its last write after a merge of version %d:\n%s", seed, day, key, version, f.describeKey(merged, key))
 					}
 					decisions[merged][key] = []object.Hash{merged}
@@ -98,8 +98,8 @@ func checkLastWrites(t *testing.T, historyCount uint64, sharedDayCount, dayCount
 			}
 		}
 	}
-	if t.Log(counts); counts["version 2"] < 5000 {
-		t.Errorf("the histories cover too little: %v", counts)
+	if t.Log(counts); counts["version 2"] < 5000 || counts["exceptions"] > 2 || counts["conflicts"] > counts["version 2"]/100 {
+		t.Errorf("the histories cover too little, or have too many exceptions or conflicts: %v", counts)
 	}
 }
 

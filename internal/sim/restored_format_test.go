@@ -20,3 +20,14 @@ func TestRepairAcceptsAFormatFileThatWasRestoredAfterItsRead(t *testing.T) {
 		w.requireSuccess(repair)
 	})
 }
+
+// The only snapshot is that of the renamed directory, and names the other one.
+func TestAdmissionAcceptsARenamedDirectoryBesideOneWithoutASnapshot(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.runUntilIdle()
+		w.servers[1].replaceDisk(renameStore(w.servers[1].disk.copyFiles(), storePrefix+w.drawName()), 0)
+		w.servers[0].replaceDisk(w.servers[0].disk, 0)
+		clear(w.servers[0].getStoreView().readFile("state"))
+		w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
+	})
+}

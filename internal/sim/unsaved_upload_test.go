@@ -120,3 +120,28 @@ func TestResentUploadLinksToNoExpiredUploadThatACollectionIsDeleting(t *testing.
 		w.pushDuringDeletion(operator, author)
 	})
 }
+
+// Each collection restarts the push, and so does the deleted upload that its next attempt finds. The checks of the error's class
+// permit no report of corruption once the push has no restart left.
+func TestPushReportsNoCorruptionOfACollectedUpload(t *testing.T) {
+	for barrierCount := range 3 {
+		runDirected(t, 1, func(w *world, lab *client) {
+			w.killsBackgroundSteps, w.retryTimeout = true, time.Hour
+			operator, p := w.addClone(false), w.startPush(w.addClone(false), 1)
+			for count := 0; ; count++ {
+				held := w.tryHoldRequest(p, func(r *request) bool {
+					return isCommitAppend(r) || (count < barrierCount && matchRequest(operationAppend, "heads/")(r))
+				})
+				if held == nil {
+					return
+				}
+				w.pauseProcess(p, 4*time.Second)
+				abandoned := w.startPush(lab, 1)
+				w.holdRequest(abandoned, isCommitAppend)
+				w.killProcess(abandoned)
+				w.runCommand(operator, "remote gc", collectGarbage)
+				w.deliverRequest(held, delivery{})
+			}
+		})
+	}
+}

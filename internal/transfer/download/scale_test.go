@@ -67,7 +67,7 @@ func TestLazyHistoryTakesFewRequests(t *testing.T) {
 	var commits []bkv.Hash
 	for _, pushCount := range []int{1, 2, 21, 150, 24} {
 		commits = append(commits, PushCommits(t, source, fmt.Sprint("round-", pushCount), pushCount, 1)...)
-		limit := int64(max(32, 26+pushCount/3)) // 150 pushes take 73 to 75
+		limit := int64(max(32, 24+pushCount/3+pushCount/75)) // 150 pushes take 73 to 75
 		if result := MustReturn(namingFollower.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"main"}})); result.RequestCount > limit {
 			t.Errorf("a lazy fetch of %d pushes by name sent %d requests, expected at most %d", pushCount, result.RequestCount, limit)
 		}
