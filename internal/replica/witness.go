@@ -128,7 +128,8 @@ func (m *Member) getWitnessSource() *lossCheck {
 func (m *Member) GetWitnessCount() int64 { return m.witnessCount.Load() }
 
 func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witness, _ error) {
-	snapshot, index := m.session.GetSnapshot(), m.GetIndex()
+	snapshot := m.session.GetSnapshot()
+	index := snapshot.FindMember(m.GetDirectory()) // GetIndex could use a newer snapshot, since this runs beside a refresh
 	if index < 0 || (len(snapshot.Members) == 2 && m.GetPeer() == nil) {
 		return nil, nil
 	}
