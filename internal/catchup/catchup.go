@@ -122,9 +122,12 @@ func NewLink(ref commitlog.RefID, move commitlog.Move) slice.Link {
 	return slice.Link{Address: move.Slice, Commit: slice.Abbreviate(move.Head), Ref: ref.Digest, IsTag: ref.IsTag, Sequence: move.Sequence}
 }
 
-// CatchUp appends to the target the moves of refs that it has missed, and those that an earlier call has left. It needs a source. If a
+// CatchUp appends to the target the moves of refs that it has missed, and those that an earlier call has left. If a
 // slice has no intact copy, it copies all that does not depend on that one, and then returns an ErrNoCopy.
 func (c *Copier) CatchUp(ctx context.Context, refs []commitlog.RefID) error {
+	if c.source == nil { // It has failed in a concurrent step.
+		return WrapSourceError(failure.ErrUnreachable)
+	}
 	defer c.releaseLease()
 	isPlanned := map[commitlog.RefID]bool{}
 	for _, b := range c.backlogs {

@@ -298,3 +298,12 @@ func TestWindowIsFilledIfTheRefsHaveMovedOneAfterAnother(t *testing.T) {
 		f.expectMoves(name, pushes[name]...)
 	}
 }
+
+// The steps of both members start at once, so one can fail before the other selects its source.
+func TestCatchUpWithoutASourceReportsTheFailureOfTheSource(t *testing.T) {
+	f := newFixture(t)
+	f.push(f.prepare(mainRef), 0)
+	c := f.newCopier()
+	c.source = nil
+	ExpectError(t, c.CatchUp(t.Context(), []commitlog.RefID{commitlog.GetRefID(mainRef)}), ErrSourceFailed)
+}

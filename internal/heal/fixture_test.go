@@ -36,6 +36,10 @@ type fixture struct {
 
 func runOnRemote(t *testing.T, serverCount int, test func(*testing.T, *fixture)) {
 	t.Parallel()
+	runInBubble(t, serverCount, test)
+}
+
+func runInBubble(t *testing.T, serverCount int, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Remote: NewLocal(t, serverCount), expected: map[string]map[string]string{}}
 		f.Options.Remote.AllowPartial = false

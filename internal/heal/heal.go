@@ -186,9 +186,9 @@ func (t *task) getCopier(ctx context.Context, m *replica.Member) (_ *catchup.Cop
 	if t.snapshotID != id || t.copiers == nil {
 		t.snapshotID, t.copiers = id, map[*replica.Member]*catchup.Copier{}
 	}
-	c := t.copiers[m]
-	if c == nil || c.GetSource() != getSource(m) {
-		c = catchup.New(t.Session, getSource(m), m)
+	c, source := t.copiers[m], getSource(m)
+	if c == nil || c.GetSource() != source {
+		c = catchup.New(t.Session, source, m)
 		c.Rebuild, c.MaxBytesWithoutLease, c.MaxLeaseWait = t.rebuildSlice, maxBytesWithoutLease, 0
 		t.copiers[m] = c
 	}

@@ -200,7 +200,7 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 	if _, now := c.GetTimeBounds(); replaces {
 		var order int64
 		for _, ref := range c.refs {
-			order = max(order, c.ListUsable()[0].GetCachedRecord(ref).GetMove().Order)
+			order = max(order, c.GetPrimary().GetCachedRecord(ref).GetMove().Order)
 		}
 		next.MarkAsReplacement(now, order)
 	}

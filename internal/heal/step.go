@@ -231,7 +231,7 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 			t.hasMore.Store(true) // The pushes that it has missed meanwhile.
 		}
 	} else if len(usable) == 2 {
-		err = t.replicateChanges(ctx)
+		err = t.replicateChanges(ctx, usable)
 	}
 	// The work on one server does not depend on the other.
 	if !isFatal(ctx, err) && step.Kind != backend.StepHealing {
@@ -278,8 +278,7 @@ type replication struct {
 const replicationFileName = "replication"
 
 // replicateChanges catches up, in both directions, the refs that either server's feeds have named since the last call.
-func (t *task) replicateChanges(ctx context.Context) error {
-	members := t.ListUsable()
+func (t *task) replicateChanges(ctx context.Context, members []*replica.Member) error {
 	var previous, next replication
 	if err := t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) (err error) {
 		if !t.runsEveryPass() {

@@ -168,7 +168,7 @@ func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head)
 	lost, err := t.selectLost(ctx, usable, slices.Compact(heads))
 	for _, head := range lost {
 		if t.WasDurable(head) {
-			t.addProblem(usable[0], usable[0].GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit,
+			t.addProblem(t.GetPrimary(), t.GetPrimary().GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit,
 				"no server has commit %.12s, which was saved on %s; `bkv sync` in this clone pushes it back", head.Commit, head.Name)
 		} else {
 			usable[0].Warnf("no server has commit %.12s, which this clone has seen on %s", head.Commit, head.Name)

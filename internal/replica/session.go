@@ -14,6 +14,10 @@
 //
 // A read of heads is ReadRefs, any downloads, CheckLosses, and after the operation CheckReadComplete.
 //
+// The members and their commit order are fixed for an attempt at an operation: a call that finds others returns ErrChanged, unless it is
+// the admission. So a member that has been usable keeps its index. A member can become unusable at any time, so a caller that needs a usable
+// one keeps the result of one ListUsable, or calls GetPrimary.
+//
 // The methods of a Member are safe for concurrent use, and belong into a step, where the server's failure is detected.
 // Those of a Session are for the operation's goroutine, unless their comment says otherwise.
 package replica
@@ -175,6 +179,9 @@ func (s *Session) ListUsable() []*Member {
 	slices.SortStableFunc(usable, func(a, b *Member) int { return a.GetIndex() - b.GetIndex() })
 	return usable
 }
+
+// GetPrimary returns the first usable member, or else the first of Members, so that a concurrent failure cannot leave the caller without one.
+func (s *Session) GetPrimary() *Member { return append(s.ListUsable(), s.Members[0])[0] }
 
 // ListReachable returns the members that have not failed and have a store directory, including those that are out of service.
 func (s *Session) ListReachable() []*Member {

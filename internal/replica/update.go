@@ -143,7 +143,11 @@ func (s *Session) publishSnapshot(ctx context.Context, next commitlog.Snapshot, 
 	if writtenCount == 0 {
 		return s.GetFailure(ctx)
 	}
-	return s.evaluate()
+	// The read after the entry can show the admission of another client.
+	if err := s.evaluate(); err != nil || slices.EqualFunc(next.Members, s.GetSnapshot().Members, func(a, b commitlog.Membership) bool { return a.Directory == b.Directory }) {
+		return err
+	}
+	return ErrChanged
 }
 
 func compareBools(a, b bool) int {

@@ -88,7 +88,7 @@ func (r *reading) combineRefs(ctx context.Context, usable []*replica.Member, res
 // isFinal reports whether a tag that every usable server has can never name another commit. The second server of a pair gets an entry
 // once that is durable on the first. On a single server, a receipt or an acknowledgement shows that.
 func (r *reading) isFinal(name string) bool {
-	record := r.refs[r.ListUsable()[0]][name]
+	record := r.refs[r.GetPrimary()][name]
 	return r.IsEveryServerUsable() && (len(r.GetSnapshot().Members) == 2 || record.ArrivalTime != 0 || record.IsOwn)
 }
 

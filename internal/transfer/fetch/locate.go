@@ -92,7 +92,7 @@ func (l *locator) LocateCommits(ctx context.Context, commits []object.Hash) ([]b
 				locations = append(locations, location)
 			}
 		}
-		if len(locations) == len(usable) {
+		if len(locations) == len(usable) && len(usable) > 0 {
 			results[index].Redundancy = backend.RedundancySaved
 			if single, isSingle := l.singleCopies[catalog.GetMarkerLocation(catalog.GetPartialAddress(locations[0]))]; isSingle {
 				results[index] = single

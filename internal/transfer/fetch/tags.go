@@ -15,7 +15,7 @@ import (
 // syncProvisionalTags keeps a fetch from storing a tag whose name a power loss could free for another commit. The second server gets a
 // tag only once that is durable on the first. So each unacknowledged tag that only the first has gets a barrier, whose fsync covers it.
 func (r *reading) syncProvisionalTags(ctx context.Context) error {
-	m := r.ListUsable()[0]
+	m := r.GetPrimary()
 	provisional := slices.DeleteFunc(r.refs.ListNames(), func(name string) bool {
 		record := r.refs[m][name]
 		return m.GetIndex() != 0 || !record.Ref.IsTag || record.ArrivalTime != 0 || record.GetOwnEnd().Offset > record.Start ||

@@ -162,7 +162,7 @@ func (r Reader) readRecentMoves(ctx context.Context, maxCount int) (map[*replica
 		}); err != nil {
 			return nil, err
 		}
-		first := r.session.ListUsable()[0]
+		first := r.session.GetPrimary()
 		missingCount = maxCount
 		for _, moves := range servers[first] {
 			for _, next := range moves {

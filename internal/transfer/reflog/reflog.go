@@ -159,9 +159,9 @@ func (r Reader) ListMoves(ctx context.Context, patterns backend.Patterns, maxCou
 	}
 	shown := listed[:min(len(listed), cmp.Or(maxCount, len(listed)))]
 	if index := slices.IndexFunc(shown, func(next backend.Move) bool { return next.FollowsGap }); index >= 0 {
-		r.session.ListUsable()[0].Warnf("the reflog may omit pushes, most recently before the move of %s to %.12s", shown[index].Name, shown[index].Commit)
+		r.session.GetPrimary().Warnf("the reflog may omit pushes, most recently before the move of %s to %.12s", shown[index].Name, shown[index].Commit)
 	} else if slices.ContainsFunc(r.session.GetSnapshot().Losses, func(loss commitlog.Loss) bool { return !loss.HadIntactPeer }) {
-		r.session.ListUsable()[0].Warnf("the reflog may omit pushes: after a loss of data, no intact server has supplied the entries")
+		r.session.GetPrimary().Warnf("the reflog may omit pushes: after a loss of data, no intact server has supplied the entries")
 	}
 	return listed, nil
 }
