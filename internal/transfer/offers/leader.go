@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
@@ -22,6 +23,7 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
 	"github.com/cuvela/bkv/internal/transfer/push"
+	"github.com/cuvela/bkv/internal/transfer/upload"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -52,6 +54,8 @@ type leader struct {
 	id       codec.ID
 	batch    []*offer
 	rejected []codec.ID
+	// heads are those of the servers that the attempt has merged.
+	heads []upload.Source
 }
 
 // lead pushes merges of own and the other pending offers. Unless isDone, the queue has changed, and the caller looks at it again.
@@ -101,7 +105,7 @@ func (l *leader) getHost() *replica.Member {
 // runAttempt merges and pushes once, and returns the receipt if a server has the merge. Without mayHaveMoved, a leader that has no
 // follower assumes that the branch still has the fetched head.
 func (l *leader) runAttempt(ctx context.Context, mayHaveMoved bool) (*commitlog.Item, error) {
-	l.id, l.rejected = l.session.GenerateID(), nil
+	l.id, l.rejected, l.heads = l.session.GenerateID(), nil, nil
 	l.batch = l.selectBatch()
 	attemptContext, stopWatch := l.startWatch(ctx)
 	merged, startTime, err := l.own.Head, time.Now(), error(nil)
@@ -217,6 +221,7 @@ func (l *leader) mergeBatch(ctx context.Context) (merged object.Hash, err error)
 		for _, m := range l.fork.ListUsable() {
 			if record := refs[m][l.name]; record.Name != "" && !slices.Contains(required, record.GetMove().Head) {
 				required, moves = append(required, record.GetMove().Head), append(moves, l.listNewMoves(ctx, m, record)...)
+				l.heads = append(l.heads, upload.Source{Head: record.GetMove().Head, Link: catchup.NewLink(record.Ref, record.GetMove())})
 			}
 		}
 		l.downloadSmallSlices(ctx, moves)
@@ -322,7 +327,7 @@ func (l *leader) pushMerge(ctx context.Context, merged object.Hash) (push.Result
 	var isClaimed atomic.Bool
 	ids := getIDs(l.batch)
 	return l.pusher.Run(ctx, push.Request{
-		PushRequest: backend.PushRequest{Heads: []backend.Head{{Name: l.name, Commit: merged}}}, SkipsFailed: true,
+		PushRequest: backend.PushRequest{Heads: []backend.Head{{Name: l.name, Commit: merged}}}, SkipsFailed: true, Known: l.heads,
 		Offers: sliceutil.Map(l.batch, func(o *offer) push.Uploaded {
 			return push.Uploaded{Head: o.Head, Address: o.Address, Servers: o.Servers}
 		}),

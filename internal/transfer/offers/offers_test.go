@@ -362,3 +362,39 @@ func TestLazyFetchReadsTheOfferedCommitsFromTheirMerge(t *testing.T) {
 		}
 	})
 }
+
+// A leader that plans from its clone's last fetch uploads every commit that the branch has gained since, and looks up each one's tree.
+func TestLeaderUploadsNoCommitOfTheHeadThatItMerges(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		const valueSize = 20_000
+		late, other := f.newLab("late", "1"), f.newLab("other", "1")
+		var crowd []*bkv.Repository
+		for index := range 12 {
+			crowd = append(crowd, f.newLab(fmt.Sprint("crowd/", index), "1"))
+		}
+		f.syncAll(append(crowd, other), bkv.PushSaved)
+		MustReturn(other.Pull(t.Context(), bkv.PullOptions{}))
+		CommitRandomValues(t, other, "large", 1, valueSize)
+
+		var uploadedByteCount atomic.Int64
+		f.interceptItem(commitlog.ItemOffer, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			MustReturn(other.Push(t.Context(), bkv.PushOptions{}))
+			for _, server := range f.Servers {
+				server.SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+					if strings.Contains(request.Path, "/packs/") {
+						uploadedByteCount.Add(int64(len(request.Data)))
+					}
+					return apply(request)
+				})
+			}
+			return apply(request)
+		})
+		f.sync(late, bkv.PushSaved)
+		if count := uploadedByteCount.Load(); count == 0 || count > valueSize {
+			t.Errorf("the leader has uploaded %d bytes, expected only its merge", count)
+		}
+		if values := f.readValues(); values["late"] != "1" || len(values["large/0"]) != valueSize {
+			t.Errorf("main lacks a value of the merged heads")
+		}
+	})
+}

@@ -53,6 +53,8 @@ type Request struct {
 	IsUploadOnly bool
 	// Offers are other clients' uploads, to which the push may link. The caller has checked their epochs and collection count.
 	Offers []Uploaded
+	// Known are moves that the caller has read since the clone's last fetch. Without them, an early upload would repeat their commits.
+	Known []upload.Source
 	// FirstStep, if not nil, runs on each server in round trip 1, and again after a restart. If MayCommit, which may be nil, then
 	// returns false, the push is refused.
 	FirstStep replica.Step
