@@ -23,8 +23,7 @@ func (w *world) holdLargeCopy(lagging *server) (upload *request, others []*clien
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	w.runCommand(clients[0], "commit", commitValue("large", string(value)))
 	w.syncDuringOutage(clients, lagging)
-	isCopy := func(r *request) bool { return matchRequest(operationReplace, "packs/")(r) && len(r.data) > 0 }
-	upload = w.holdRequest(w.startCommand(clients[0], "sync", syncBranch), matchServer(lagging.index, isCopy))
+	upload = w.holdRequest(w.startCommand(clients[0], "sync", syncBranch), matchServer(lagging.index, isSliceCopy))
 	w.require(lagging.getStoreView().readFile(copyLeasePath) != nil, "%s has no lease", upload)
 	return upload, clients[1:]
 }

@@ -57,7 +57,11 @@ func (w *world) holdCatchUp(lagging *server) (upload *request, others []*client)
 	clients := w.addClones(5)
 	w.syncDuringOutage(clients, lagging)
 	holder := w.startCommand(clients[0], "sync", syncBranch)
-	return w.holdRequest(holder, isPackAppendRequest), clients[1:]
+	return w.holdRequest(holder, matchServer(lagging.index, isSliceCopy)), clients[1:]
+}
+
+func isSliceCopy(r *request) bool {
+	return matchRequest(operationReplace, "packs/")(r) && len(r.data) > 0
 }
 
 func TestKilledHolderOfTheCatchUpLeaseCostsOnlyTime(t *testing.T) {

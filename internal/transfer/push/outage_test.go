@@ -147,8 +147,14 @@ func TestReplicationDoesNotDelayTheCommitOnTheHealthyServer(t *testing.T) {
 					expectEqual(t, "the head of the healthy server after 10 s", servers.ReadHeads(0)["heads/left"], head)
 				})
 				startTime := time.Now()
-				if ExpectPush(t, other, bkv.PushSaved, nil); branch == "right" {
+				if branch == "right" {
+					ExpectPush(t, other, bkv.PushSaved, nil)
 					expectAtMost(t, "the time of a push that does not need the value", time.Since(startTime), 10*time.Second)
+				} else {
+					ExpectPush(t, other, bkv.PushPartial, bkv.ErrPartial)
+					expectAtMost(t, "the time of a push behind the value", time.Since(startTime), 90*time.Second)
+					MustReturn(other.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+					servers.ExpectOnEachServer(other, "left")
 				}
 				monitor.Wait()
 			})

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/object"
@@ -86,6 +87,8 @@ type push struct {
 	restored []object.Reference
 	// restartCause is why an attempt has last discarded its plan.
 	restartCause error
+	// copyDurations are the times that runCopy has taken for each server.
+	copyDurations [2]time.Duration
 }
 
 // Push implements backend.Pusher.

@@ -216,7 +216,8 @@ func (a *attempt) catchUp(ctx context.Context, s *server, refs []*ref) error {
 		ids[index] = commitlog.GetRefID(r.Name)
 	}
 	// The clone may still be able to send what the other server cannot supply.
-	if err := catchup.New(a.session, s.GetPeer(), s.Member).CatchUp(ctx, ids); errors.Is(err, catchup.ErrSourceFailed) {
+	copier := catchup.New(a.session, s.GetPeer(), s.Member)
+	if err := a.runCopy(ctx, s, func(ctx context.Context) error { return copier.CatchUp(ctx, ids) }); errors.Is(err, catchup.ErrSourceFailed) {
 		s.GetPeer().SetError(err)
 	} else if err != nil && !errors.Is(err, catchup.ErrNoCopy) {
 		return err

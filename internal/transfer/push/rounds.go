@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -27,7 +28,33 @@ const (
 	bypassesCopy
 
 	maxCopyWait = 5 * time.Second
+	// maxCopyDuration bounds a push's copies to a lagging server, so that a lab's next commits do not wait for a backlog. It exceeds
+	// the wait for another client's copy, and a longer retry timeout replaces it.
+	maxCopyDuration = 75 * time.Second
 )
+
+var errLagging = failure.Errorf(failure.ErrUnreachable, "the server is behind, and maintenance will copy the rest of what it lacks")
+
+// runCopy runs copyMissing, which copies from the other server to s, within the push's time limit for s. It counts the seconds in
+// which the process runs, so a pause ends no copy.
+func (a *attempt) runCopy(ctx context.Context, s *server, copyMissing func(context.Context) error) error {
+	copyContext, cancel := context.WithCancelCause(ctx)
+	var counter sync.WaitGroup
+	counter.Go(func() {
+		for reliable.Sleep(copyContext, time.Second) == nil {
+			if a.copyDurations[s.index] += time.Second; a.copyDurations[s.index] >= max(maxCopyDuration, a.session.Config.Environment.RetryTimeout) {
+				cancel(errLagging)
+			}
+		}
+	})
+	err := copyMissing(copyContext)
+	if err != nil && copyContext.Err() != nil {
+		err = context.Cause(copyContext)
+	}
+	cancel(nil)
+	counter.Wait()
+	return err
+}
 
 // runRound runs step on the usable ones of servers at once.
 func (a *attempt) runRound(ctx context.Context, servers []*server, step func(context.Context, *server) error, mode bypass) error {

@@ -375,6 +375,10 @@ func TestLongCatchUpDoesNotDelayTheOtherServer(t *testing.T) {
 		})
 		var moveCount atomic.Int64
 		time.AfterFunc(10*time.Second, func() { moveCount.Store(int64(len(f.listMoves(1, mainRef)))) })
+		if writer.expectPush(backend.Partial, head); time.Since(start) > 90*time.Second {
+			t.Errorf("the push has taken %s of the copy's 200 s, expected at most 90 s", time.Since(start))
+		}
+		f.Servers[0].SetHook(nil)
 		writer.expectPush(backend.Saved, head)
 		f.expectHeads(head)
 		expectEqual(t, "the moves of the healthy server after 10 s", moveCount.Load(), 3)
