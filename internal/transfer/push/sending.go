@@ -177,7 +177,9 @@ func (a *attempt) newPlanRequest(servers []*server, refs []*ref) upload.PlanRequ
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	slices.SortFunc(a.found, func(a, b upload.Source) int { return a.Head.Compare(b.Head) })
-	a.uploader.UpdateState(func(state *upload.State) { request.Known = slices.Concat(request.Known, a.Known, a.found, state.ListSources()) })
+	a.uploader.UpdateState(func(state *upload.State) {
+		request.Known = slices.Concat(request.Known, a.Known, a.found, state.ListSources())
+	})
 	request.Known = slices.DeleteFunc(request.Known, func(source upload.Source) bool { return a.excluded[source.Link.Address] })
 	return request
 }
