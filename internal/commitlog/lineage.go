@@ -3,6 +3,7 @@ package commitlog
 import (
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,6 +40,25 @@ func (s Snapshot) GetCopyTime() (unixTime int64, isCopy bool) {
 // Replaces reports whether s is that of a successor of repository.
 func (s Snapshot) Replaces(repository codec.ID) bool {
 	return s.Settings[replacementPrefix+repository.String()] != ""
+}
+
+// listLineage returns the repository of s, and then those that s copies or replaces.
+func (s Snapshot) listLineage() []string {
+	ids := []string{s.Repository.String()}
+	for name := range s.Settings {
+		for _, prefix := range []string{copyPrefix, replacementPrefix} {
+			if id, hasPrefix := strings.CutPrefix(name, prefix); hasPrefix {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// CompareLineage reports whether s and source have a repository in common, and whether s copies or replaces any.
+func (s Snapshot) CompareLineage(source Snapshot) (isRelated, hasPredecessor bool) {
+	own, others := s.listLineage(), source.listLineage()
+	return slices.ContainsFunc(own, func(id string) bool { return slices.Contains(others, id) }), len(own) > 1
 }
 
 // MarkAsCopy records that s has every push of source up to unixTime, and so those of each repository that source copies or replaces.

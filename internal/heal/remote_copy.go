@@ -111,6 +111,8 @@ func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
 		return nil
 	} else if c.GetSnapshot().Repository == c.source.GetSnapshot().Repository {
 		return failure.Errorf(failure.ErrInvalid, "the source and the destination are the same remote; create the destination with `bkv remote init`")
+	} else if err := c.checkLineage(ctx); err != nil {
+		return err
 	}
 	// 1. Read the time, and then which refs have moved since the last copy.
 	fileName := "copy-" + c.source.GetSnapshot().Repository.String()
@@ -157,6 +159,24 @@ func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
 		}
 		return writeDerivedFile(ctx, m, fileName, next)
 	})
+}
+
+// checkLineage refuses a destination that is neither new nor related to the source. The mark of a copy is permanent, and a
+// replacement would make the clones of each marked repository accept the destination.
+func (c *remoteCopy) checkLineage(ctx context.Context) error {
+	isRelated, isUsed := c.GetSnapshot().CompareLineage(c.source.GetSnapshot())
+	if isRelated {
+		return nil
+	}
+	err := c.RunFirst(ctx, func(ctx context.Context, m *replica.Member) error {
+		sizes, err := listRecordSizes(ctx, m)
+		isUsed = isUsed || len(sizes) > 0
+		return cmp.Or(err, m.CheckSnapshot(ctx)) // A concurrent copy may have written both the mark and those records.
+	})
+	if err == nil && isUsed {
+		return failure.Errorf(failure.ErrInvalid, "the destination holds another repository than the source; check both, or create the destination with `bkv remote init`")
+	}
+	return err
 }
 
 // runOnSource runs step on each of members. It fails once no server of the source is usable.
