@@ -33,15 +33,36 @@ func findWrittenContent(t *testing.T, directory string) error {
 }
 
 // An O_PATH descriptor is in the state of an open call that has resolved its path, and has no write access yet.
-// This export has no retention directory, as if that were on another file system.
-func TestKnownIssueSuspendedOpenWritesToTheReplacedFile(t *testing.T) {
+// This export has no retention directory in a repository, as if that were on another file system or full.
+func TestWriteOfASuspendedOpenIsKeptInTheOutputDirectory(t *testing.T) {
+	for _, operation := range []string{"replace", "delete"} {
+		directory := createRacedDirectory(t)
+		resolved, err := os.OpenFile(filepath.Join(directory, racedName), unix.O_PATH, 0)
+		mustSucceed(t, err)
+		defer resolved.Close()
+		exportRace{operation: operation, hasExchange: true}.runExport(t, directory)
+		mustSucceed(t, os.WriteFile(fmt.Sprint("/proc/self/fd/", resolved.Fd()), []byte(writtenContent), 0o666))
+		next, err := OpenDestination(directory)
+		mustSucceed(t, err)
+		mustSucceed(t, next.RetainDisplaced(t.TempDir()), next.Close(), findWrittenContent(t, directory))
+		if paths := next.ListPreserved(); len(paths) != 1 {
+			t.Errorf("%s: the next export reports %q, expected the written file", operation, paths)
+		}
+	}
+}
+
+func TestFileThatOnlyAReaderHadOpenIsReleasedByTheNextExport(t *testing.T) {
 	directory := createRacedDirectory(t)
-	resolved, err := os.OpenFile(filepath.Join(directory, racedName), unix.O_PATH, 0)
+	reader, err := os.Open(filepath.Join(directory, racedName))
 	mustSucceed(t, err)
-	defer resolved.Close()
+	defer reader.Close()
 	exportRace{operation: "replace", hasExchange: true}.runExport(t, directory)
-	mustSucceed(t, os.WriteFile(fmt.Sprint("/proc/self/fd/", resolved.Fd()), []byte(writtenContent), 0o666))
-	knownissue.ExpectFailure(t, "UF5", "no file has the written content", findWrittenContent(t, directory))
+	next, err := OpenDestination(directory)
+	mustSucceed(t, err)
+	mustSucceed(t, next.RetainDisplaced(t.TempDir()), next.Close())
+	if entries, _ := os.ReadDir(directory); len(entries) != 1 || len(next.ListPreserved()) > 0 {
+		t.Errorf("the directory has %v and the export reports %q, expected only the exported file", entries, next.ListPreserved())
+	}
 }
 
 func TestKnownIssueRenameBeforeAReplacementWithoutExchangeIsLost(t *testing.T) {

@@ -2,6 +2,7 @@ package filetree
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/windows"
@@ -20,3 +21,6 @@ func queryWriter(file *os.File) (hasWriter, isKnown bool) {
 	hasWriter = errors.Is(err, windows.ERROR_SHARING_VIOLATION)
 	return hasWriter, hasWriter
 }
+
+// listWriters finds no writer, because Windows has no list beside the share modes.
+func listWriters() writerList { return func(*os.File, fs.FileInfo, string) bool { return false } }

@@ -4,48 +4,134 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"sync"
 )
 
-// An open call that has resolved the path of a file can get write access after the last check of that displaced file. So the file
-// is moved to a retention directory instead of being deleted, and a later export checks it again.
+// An open call that has resolved the path of a file can get write access after the last check of that displaced file. So a
+// displaced file is retained, and checked again later:
+//   - by the next export, if the file fits into the repository's retention directory;
+//   - otherwise by this export, once removeDirectoryAndProbe shows that no such call remains. Until then the file has a link in
+//     outputRetentionName, where the next export finds it.
 
 const (
-	// maxRetainedSize bounds the bytes that one export retains, so that replacing or deleting many files frees their space.
+	// maxRetainedSize bounds the bytes that one export retains in the repository, so that replacing or deleting many files frees
+	// their space. It also bounds a retentionBatch.
 	maxRetainedSize = 64 << 20
 	// minRetainedSize is what a smaller file counts as, which bounds the number of files to 1,024.
 	minRetainedSize = 64 << 10
+	// outputRetentionName is the retention directory in the root of a Destination. It exists only while it has files.
+	outputRetentionName = temporaryPrefix + "retained"
 )
 
+// retentionBatch is a set of displaced files that are probed together.
+type retentionBatch struct {
+	// directory is the temporary directory that holds the files' original directory entries, or "" if there is none yet.
+	directory string
+	names     []string
+	size      int64
+}
+
+// retention is the state of a Destination's retained files.
+type retention struct {
+	// repositoryDirectory is empty unless RetainDisplaced was called.
+	repositoryDirectory string
+
+	mutex          sync.Mutex
+	repositorySize int64
+	batch          retentionBatch
+}
+
 // RetainDisplaced makes d move the files that it replaces or deletes to directory, if that is on their file system. It first
-// deletes the unmodified files that earlier exports have left there, and adds the others to ListPreserved.
+// deletes the unmodified files that earlier exports have retained, and adds the others to ListPreserved.
 func (d *Destination) RetainDisplaced(directory string) error {
-	d.retentionDirectory = directory
-	parent, err := os.OpenRoot(directory)
-	if err != nil {
+	d.retention.repositoryDirectory = directory
+	return errors.Join(d.releaseDirectory(directory), d.releaseDirectory(filepath.Join(d.directory, outputRetentionName)))
+}
+
+// releaseDirectory calls releaseRetained for the displaced files in directory.
+func (d *Destination) releaseDirectory(directory string) error {
+	if info, err := os.Lstat(directory); err != nil || !info.IsDir() {
 		return nil // no export has retained a file that this user can read
 	}
-	defer parent.Close()
-	for entry, err := range listDirectory(directory) {
-		if err == nil && isOwnName(entry.Name()) {
-			err = d.releaseDisplaced(parent, entry.Name())
+	entries, _ := os.ReadDir(directory) // likewise
+	var names []string
+	for _, entry := range entries {
+		if isOwnName(entry.Name()) {
+			names = append(names, entry.Name())
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a concurrent export has released the file
+	}
+	return d.releaseRetained(directory, names)
+}
+
+// releaseRetained makes the last check of the named files in directory.
+func (d *Destination) releaseRetained(directory string, names []string) error {
+	parent, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil // a concurrent export has released the files
+	}
+	defer parent.Close()
+	for _, name := range names {
+		if err := d.releaseDisplaced(parent, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-// retireDisplaced retains the disposable file displaced, or else deletes it.
+// retireDisplaced retains the disposable file displaced, which has size bytes. Where that is impossible, it deletes the file.
 func (d *Destination) retireDisplaced(parent *os.Root, displaced temporaryFile, size int64) error {
-	if d.retentionDirectory == "" || size > maxRetainedSize || d.retainedSize.Add(max(size, minRetainedSize)) > maxRetainedSize {
-		return d.removeTemporary(parent, displaced)
+	filePath, size := filepath.Join(parent.Name(), displaced.name), max(size, minRetainedSize)
+	d.retention.mutex.Lock()
+	isRetained := d.moveToRepository(filePath, size) || d.moveToBatch(filePath, size)
+	var fullBatch retentionBatch
+	if d.retention.batch.size >= maxRetainedSize {
+		fullBatch, d.retention.batch = d.retention.batch, retentionBatch{}
 	}
-	_ = os.Mkdir(d.retentionDirectory, 0o700) // it may exist, and the rename reports any other failure
-	if os.Rename(filepath.Join(parent.Name(), displaced.name), filepath.Join(d.retentionDirectory, displaced.name)) != nil {
+	d.retention.mutex.Unlock()
+	if !isRetained {
 		return d.removeTemporary(parent, displaced)
 	}
 	d.pendingCount.Add(-1)
-	return nil
+	return d.releaseBatch(fullBatch)
+}
+
+func (d *Destination) moveToRepository(filePath string, size int64) (isMoved bool) {
+	directory := d.retention.repositoryDirectory
+	if directory == "" || d.retention.repositorySize+size > maxRetainedSize {
+		return false
+	}
+	d.retention.repositorySize += size
+	_ = os.Mkdir(directory, 0o700) // it may exist, and the rename reports any other failure
+	return os.Rename(filePath, filepath.Join(directory, filepath.Base(filePath))) == nil
+}
+
+func (d *Destination) moveToBatch(filePath string, size int64) (isMoved bool) {
+	batch, name := &d.retention.batch, filepath.Base(filePath)
+	if batch.directory == "" && canProbeDirectory {
+		_ = d.root.Mkdir(outputRetentionName, 0o700) // it may exist, and the link reports any other failure
+		batch.directory = d.createTemporaryDirectory(d.root)
+	}
+	source, err := filepath.Rel(d.directory, filePath)
+	if batch.directory == "" || err != nil || d.root.Link(source, path.Join(outputRetentionName, name)) != nil {
+		return false
+	}
+	batch.names, batch.size = append(batch.names, name), batch.size+size
+	return d.root.Rename(source, path.Join(batch.directory, name)) == nil
+}
+
+// releaseBatch makes the last check of the files of batch, unless a process still refers to one of them.
+func (d *Destination) releaseBatch(batch retentionBatch) error {
+	if batch.directory == "" {
+		return nil
+	}
+	isReferenced, err := removeDirectoryAndProbe(filepath.Join(d.directory, batch.directory))
+	if err != nil {
+		return nil // Close deletes batch.directory, and the next export checks the files
+	}
+	if d.pendingCount.Add(-1); isReferenced {
+		return nil
+	}
+	return d.releaseRetained(filepath.Join(d.directory, outputRetentionName), batch.names)
 }
