@@ -162,7 +162,7 @@ func (d *Destination) replaceFile(ctx context.Context, parent *os.Root, file pen
 	}
 	d.reportStep()
 	if d.isDisposable(parent, displaced.name) {
-		return d.retireDisplaced(parent, displaced, file.replaced.Size())
+		return d.retireDisplaced(parent, displaced, file.replaced)
 	}
 	d.reportStep()
 	_ = d.exchangeFiles(parent, displaced.name, name) // Close checks whichever file has the displaced name
@@ -183,7 +183,7 @@ func (d *Destination) replaceLinkedFile(parent *os.Root, file pendingFile, tempo
 	}
 	d.reportStep()
 	if d.isDisposable(parent, displaced.name) {
-		return d.retireDisplaced(parent, displaced, file.replaced.Size())
+		return d.retireDisplaced(parent, displaced, file.replaced)
 	}
 	return nil // name has its value, and Close preserves the displaced file
 }
@@ -209,7 +209,7 @@ func (d *Destination) removeUnmodified(ctx context.Context, parent *os.Root, nam
 	d.pendingCount.Add(1)
 	d.reportStep()
 	if d.isDisposable(parent, displaced.name) {
-		return d.retireDisplaced(parent, displaced, info.Size())
+		return d.retireDisplaced(parent, displaced, info)
 	}
 	return cmp.Or(d.createFile(parent, displaced, name), ErrEdited)
 }

@@ -1,16 +1,19 @@
 package filetree
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // createRacedDirectory returns a directory whose file racedName has recordedContent.
@@ -48,6 +51,21 @@ func TestWriteOfASuspendedOpenIsKeptInTheOutputDirectory(t *testing.T) {
 		if paths := next.ListPreserved(); len(paths) != 1 {
 			t.Errorf("%s: the next export reports %q, expected the written file", operation, paths)
 		}
+	}
+}
+
+// The suspended open completes, and its program finishes, between the check of the displaced file and the end of the export.
+func TestWriteBeforeTheProbeOfItsBatchIsReported(t *testing.T) {
+	directory := createRacedDirectory(t)
+	d, err := OpenDestination(directory)
+	mustSucceed(t, err)
+	resolved, err := os.OpenFile(filepath.Join(directory, racedName), unix.O_PATH, 0)
+	mustSucceed(t, err, os.Chtimes(resolved.Name(), time.Time{}, time.Now().Add(-time.Hour)))
+	version := hashFile(t.Context(), d.root.OpenFile, racedName)
+	mustSucceed(t, d.removeObsolete(t.Context(), racedName, DeleteOptions{GetDeletable: func(context.Context, string) (value.Ref, error) { return version, nil }}))
+	mustSucceed(t, os.WriteFile(fmt.Sprint("/proc/self/fd/", resolved.Fd()), []byte(writtenContent), 0o666), resolved.Close())
+	if mustSucceed(t, d.Close(), findWrittenContent(t, directory)); len(d.ListPreserved()) != 1 {
+		t.Errorf("the export reports %q, expected the written file", d.ListPreserved())
 	}
 }
 

@@ -29,8 +29,9 @@ const (
 type retentionBatch struct {
 	// directory is the temporary directory that holds the files' original directory entries, or "" if there is none yet.
 	directory string
-	names     []string
-	size      int64
+	// files holds the metadata of each file at its last check, by its displaced name.
+	files map[string]fs.FileInfo
+	size  int64
 }
 
 // retention is the state of a Destination's retained files.
@@ -50,41 +51,32 @@ func (d *Destination) RetainDisplaced(directory string) error {
 	return errors.Join(d.releaseDirectory(directory), d.releaseDirectory(filepath.Join(d.directory, outputRetentionName)))
 }
 
-// releaseDirectory calls releaseRetained for the displaced files in directory.
+// releaseDirectory makes the last check of the displaced files in directory.
 func (d *Destination) releaseDirectory(directory string) error {
 	if info, err := os.Lstat(directory); err != nil || !info.IsDir() {
-		return nil // no export has retained a file that this user can read
+		return nil // no export has retained a file
 	}
-	entries, _ := os.ReadDir(directory) // likewise
-	var names []string
-	for _, entry := range entries {
-		if isOwnName(entry.Name()) {
-			names = append(names, entry.Name())
-		}
-	}
-	return d.releaseRetained(directory, names)
-}
-
-// releaseRetained makes the last check of the named files in directory.
-func (d *Destination) releaseRetained(directory string, names []string) error {
 	parent, err := os.OpenRoot(directory)
 	if err != nil {
-		return nil // a concurrent export has released the files
+		return nil // the files are another user's
 	}
 	defer parent.Close()
-	for _, name := range names {
-		if err := d.releaseDisplaced(parent, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for entry, err := range listDirectory(directory) {
+		if err == nil && isOwnName(entry.Name()) {
+			err = d.releaseDisplaced(parent, entry.Name())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a concurrent export has released the file
 			return err
 		}
 	}
 	return nil
 }
 
-// retireDisplaced retains the disposable file displaced, which has size bytes. Where that is impossible, it deletes the file.
-func (d *Destination) retireDisplaced(parent *os.Root, displaced temporaryFile, size int64) error {
-	filePath, size := filepath.Join(parent.Name(), displaced.name), max(size, minRetainedSize)
+// retireDisplaced retains the disposable file displaced, which info describes. Where that is impossible, it deletes the file.
+func (d *Destination) retireDisplaced(parent *os.Root, displaced temporaryFile, info fs.FileInfo) error {
+	filePath, size := filepath.Join(parent.Name(), displaced.name), max(info.Size(), minRetainedSize)
 	d.retention.mutex.Lock()
-	isRetained := d.moveToRepository(filePath, size) || d.moveToBatch(filePath, size)
+	isRetained := d.moveToRepository(filePath, size) || d.moveToBatch(filePath, size, info)
 	var fullBatch retentionBatch
 	if d.retention.batch.size >= maxRetainedSize {
 		fullBatch, d.retention.batch = d.retention.batch, retentionBatch{}
@@ -107,17 +99,17 @@ func (d *Destination) moveToRepository(filePath string, size int64) (isMoved boo
 	return os.Rename(filePath, filepath.Join(directory, filepath.Base(filePath))) == nil
 }
 
-func (d *Destination) moveToBatch(filePath string, size int64) (isMoved bool) {
+func (d *Destination) moveToBatch(filePath string, size int64, info fs.FileInfo) (isMoved bool) {
 	batch, name := &d.retention.batch, filepath.Base(filePath)
 	if batch.directory == "" && canProbeDirectory {
 		_ = d.root.Mkdir(outputRetentionName, 0o700) // it may exist, and the link reports any other failure
-		batch.directory = d.createTemporaryDirectory(d.root)
+		batch.directory, batch.files = d.createTemporaryDirectory(d.root), map[string]fs.FileInfo{}
 	}
 	source, err := filepath.Rel(d.directory, filePath)
 	if batch.directory == "" || err != nil || d.root.Link(source, path.Join(outputRetentionName, name)) != nil {
 		return false
 	}
-	batch.names, batch.size = append(batch.names, name), batch.size+size
+	batch.files[name], batch.size = info, batch.size+size
 	return d.root.Rename(source, path.Join(batch.directory, name)) == nil
 }
 
@@ -133,5 +125,22 @@ func (d *Destination) releaseBatch(batch retentionBatch) error {
 	if d.pendingCount.Add(-1); isReferenced {
 		return nil
 	}
-	return d.releaseRetained(filepath.Join(d.directory, outputRetentionName), batch.names)
+	parent, err := d.root.OpenRoot(outputRetentionName)
+	if err != nil {
+		return nil // a concurrent export has released the files
+	}
+	defer parent.Close()
+	for name, before := range batch.files {
+		// No writer remains, and one that has come and gone has changed the modification time.
+		after, err := parent.Lstat(name)
+		if err == nil && isSameVersion(before, after) {
+			err = parent.Remove(name)
+		} else if err == nil {
+			err = d.releaseDisplaced(parent, name)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
