@@ -35,7 +35,7 @@ func (m *commitCache) visitBatches(ctx context.Context, folded *fold, visit func
 			continue
 		}
 		// Repeat the fold for this key alone.
-		entry := &contendedKey{key: string(merged.Key), initial: merged.Old}
+		entry := &contendedKey{key: string(merged.Key), initial: merged.Old, steps: folded.steps}
 		for index := range cursors {
 			changed, found, err := cursors[index].seekKey(merged.Key)
 			isContended := len(entry.changes) > 0

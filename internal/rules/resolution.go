@@ -23,6 +23,9 @@ type Resolution struct {
 	// OmitsValues leaves out the Base and Heads of the elements that remain in conflict, which saves parsing
 	// every head again.
 	OmitsValues bool
+	// ReadWithout, unless nil, returns a reader that gives each head its base against the earlier heads other than rejectedHeads.
+	// The usual base may have edits that only a rejected head contains, and the other heads would seem to have undone those.
+	ReadWithout func(rejectedHeads []int) (HeadReader, error)
 }
 
 // Choice decides the conflict at one Location.

@@ -1,27 +1,19 @@
-# TE2: the report of a table conflict among several heads can be wrong (open)
+# TE2: the report of a table conflict among several heads can be wrong (fixed)
 
 **Found by** a tester's random daily merges, in one of 14 runs.
 
 **How it shows.** Three or more heads conflict in a table, and one forked before most rows were rewritten with equal values. The merge is refused, as it must be.
 The report can claim renumbered rows, quote a value that no head has changed, and omit a conflicting cell.
 
-**Cause.** Not diagnosed. This script shows it, with a control:
+**Cause.** Each head's base is its merge base with the earlier heads. The rule leaves out a head whose whole value it rejects. If that head was the only earlier one
+with the commits of main, a later head was still merged against main, but into a table without main's edits. That table seemed to have undone them, which gave the old value in a conflict, and hid a real one.
 
-```sh
-#!/bin/bash
-# l0 and l3 conflict in row 2, gain (l0d6, l3d6). l1 forked earlier, and conflicts with main in row 2, off.
-# Defect: the reason names "l1d3", which no head wrote since its base, and the conflict in "off" is not listed.
-# Control: the merges of two heads name the right cells and values. The fold order follows the hashes, so the script runs 8 times.
-cd "$(mktemp -d)" || exit
-commit_table(){ printf '%s\n' ch,gain,off "$@" | bkv put -q cal.csv; bkv commit -q -m "$run"; }
-for run in 1 2 3 4 5 6 7 8; do bkv init -q $run; cd $run
-printf '[[rule]]\npattern="*.csv"\nmerge="csv"\nkey="ch"\n' | bkv put -q .bkv-merge.toml
-commit_table 0,r4,0 1,l1d4,0 2,l1d3,l3d3 3,r5,l1d2 4,l1d5,0 5,r4,0
-bkv switch -q -c l1; commit_table 0,r4,0 1,l1d4,0 2,l1d3,l1d6 3,r5,l1d2 4,l1d5,0 5,r4,0
-bkv switch -q main; commit_table 0,r9,0 1,r9,0 2,r9,0 3,l2d5,0 4,r10,0 5,r9,l3d5
-bkv switch -q -c l0 main; commit_table 0,r9,0 1,r9,0 2,l0d6,0 3,l2d5,0 4,r10,0 5,r9,l3d5
-bkv switch -q -c l2 main; commit_table 0,r9,0 1,r9,0 2,r9,0 3,l2d5,0 4,r10,l2d6 5,r9,l3d5
-bkv switch -q -c l3 main; commit_table 0,r9,0 1,r9,0 2,l3d6,0 3,l2d5,0 4,r10,0 5,r9,l3d5
-bkv switch -q main; bkv merge l0 l1 l2 l3 2>/dev/null | head -1
-[ $run = 8 ] && for heads in "l0 l3" "l0 l1"; do echo "control: $(bkv merge $heads 2>/dev/null | head -1)"; done; cd ..; done
-```
+**Fix.** After a rejection, the rule asks the merge for each head's base against the heads that remain. The key conflicts either way, so no hash changes.
+A head that would have several bases keeps that of its step.
+
+- Deciding from the contents alone failed on paper: a table does not show whether a base is older or newer than the merged heads.
+- Merging only heads with equal bases after a rejection gives no false statement, but hides most conflicts of a fleet behind one malformed file.
+
+The claim of renumbered rows was no effect of the number of heads. The rejected head and the stale one give it in a merge of two, as [KB36](bug-KB36-edits-resemble-renumbering.md) describes, and `stable_rows` ends it.
+
+**Test.** `TestReportBesideARejectedHeadHasTheValuesOfTheOtherHeads` fails without the fix for the seeds whose hashes put the rejected head first.
