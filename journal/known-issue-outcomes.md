@@ -135,3 +135,12 @@ The tables above are from before the switch. These rows were still open then. Th
 | gone by a changed contract, and so not counted as fixed | PR4, YC3, XC2 (refs move separately); YP3, TO1, XS3 (no earlier release writes) |
 | narrower, and open | KB15, H1 |
 | open | LIM12, UG21, UG22, ZS1, KB6, UF5 |
+
+## Files and tables, later
+
+| id | outcome | test |
+|---|---|---|
+| KB6 | fixed for renumbered equal rows, by a conflict that `stable_rows` turns off | `TestRenumberedEqualRowKeepsItsEdit`, `TestShiftOfEqualRowsNeverMovesAnEdit` |
+| TE2 | fixed | `TestReportBesideARejectedHeadHasTheValuesOfTheOtherHeads` |
+| KB17 | fixed on macOS and BSD, and not run there | `TestLsofFindsOnlyCurrentWriters`, `TestFstatOutputGivesTheWrittenInodes` |
+| UF5 | fixed on Linux for a suspended `open`; [the rest](bugs/bug-UF5-export-loses-racing-write.md) is a proposed limit, unchecked | `TestWriteOfASuspendedOpenIsKeptInTheOutputDirectory` |

@@ -34,7 +34,7 @@ func TestAmbiguousEditsOfATableConflict(t *testing.T) {
 		ambiguousEdit
 	}{
 		"cut in the padding":         {aligned, ambiguousEdit{padded + "   3   1.2\n", "  id  gain\n   1   1.5\n   2   1.1\n   3   1.2\n", padded + "  ", padded}},
-		"cut in an empty first cell": {keyed, ambiguousEdit{"note,id\n,1\n,2\n", "note,id\nx,1\n,2\n", "note,id\n,1\n,", "note,id\n,1\n"}},
+		"cut in an empty first cell": {keyed, ambiguousEdit{"note,id\ny,1\n,2\n", "note,id\nx,1\n,2\n", "note,id\ny,1\n,", "note,id\ny,1\n"}},
 		"two blank rows filled": {positional, ambiguousEdit{
 			"result,errors\nFAIL,3\n,\n,\nFAIL,5\n", "result,errors\nFAIL,3\nPASS,0\n,\nFAIL,5\n",
 			"result,errors\nFAIL,3\n,\nPASS,0\nFAIL,5\n", "result,errors\nFAIL,3\nPASS,0\n,\nFAIL,5\nFAIL,6\n",

@@ -227,6 +227,12 @@ func TestEveryEditOfManyHeadsIsMergedOrInConflict(t *testing.T) {
 		slices.Reverse(priorities)
 
 		outcome, err := mergeTexts(rule, base.encodeAs(rule.Strategy), texts, Resolution{})
+		// All rows of the base are equal, so a head without the last one may have deleted another, and renumbered the rest.
+		lacksLastRow := func(head modelTable) bool { return head["7"] == [2]string{} }
+		if slices.ContainsFunc(heads, lacksLastRow) && strings.Contains(outcome.DescribeConflicts(), stableRowsAdvice) {
+			rule.HasStableRows = true
+			outcome, err = mergeTexts(rule, base.encodeAs(rule.Strategy), texts, Resolution{})
+		}
 		if err != nil || outcome.ConflictCount != conflictCount {
 			t.Fatalf("seed %d: %q gives %s, %v; expected %d conflicts",
 				seed, texts, formatOutcome(outcome), err, conflictCount)

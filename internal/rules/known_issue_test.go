@@ -7,8 +7,8 @@ import (
 	"github.com/cuvela/bkv/internal/knownissue"
 )
 
-// Each test has two histories that give the same three tables, and need different answers. The merge gives that
-// of the first, so that of the second is an expected failure.
+// Each test has two histories that give the same three tables, and need different answers. Unless the rule
+// declares which history applies, the merge gives the answer of the first, and that of the second is an expected failure.
 
 // expectCleanMerge returns the failure of a history that must conflict. A merge to other bytes than expected fails t.
 func expectCleanMerge(t *testing.T, rule *Rule, base, left, right, expected string) error {
@@ -25,9 +25,11 @@ func expectCleanMerge(t *testing.T, rule *Rule, base, left, right, expected stri
 
 // First history: one side deletes channel 2. Second: it deletes channel 1, and renumbers channel 2 as 1.
 func TestRenumberedEqualRowKeepsItsEdit(t *testing.T) {
-	failure := expectCleanMerge(t, newTableRule("id"), "id,gain\n1,1.00\n2,1.00\n", "id,gain\n1,1.00\n",
-		"id,gain\n1,1.25\n2,1.00\n", "id,gain\n1,1.25\n")
-	knownissue.ExpectFailure(t, "KB6", "without a conflict", failure)
+	const base, left, right = "id,gain\n1,1.00\n2,1.00\n", "id,gain\n1,1.00\n", "id,gain\n1,1.25\n2,1.00\n"
+	runMergeCases(t, mustParseRule(t, "merge='csv'", "key='id'", "stable_rows=true"), []mergeCase{
+		{"first history", base, left, right, "id,gain\n1,1.25\n"},
+	})
+	runMergeCases(t, newTableRule("id"), []mergeCase{{"second history", base, left, right, "conflict: set stable_rows = true"}})
 }
 
 // First history: one side corrects a serial number. Second: it deletes the row, and inserts another sensor's.

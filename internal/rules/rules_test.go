@@ -164,9 +164,22 @@ func (g grid) hasContendedMove(side, other grid, source, target string) bool {
 	return isMoved && (isChanged(source) || isChanged(target))
 }
 
+// hasEqualRow reports whether one of sides has the values of the row key under another key.
+func (g grid) hasEqualRow(key string, sides ...grid) bool {
+	for _, side := range sides {
+		for otherKey, row := range side {
+			if otherKey != key && row == g[key] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // TestRandomTablesMatchModel merges tables that encoding/csv wrote, and compares them cell by cell.
 func TestRandomTablesMatchModel(t *testing.T) {
 	suspectedRows := regexp.MustCompile(`renumbered rows \(row "(\d)" as "(\d)"\)`)
+	tiedRow := regexp.MustCompile(`renumbered rows, and the other changed or deleted row "(\d)"`)
 	texts := []string{"", "x", "a,b", "a;b", "q\"q", "l\nl", " s ", "é"}
 	cleanCount := 0
 	for seed := range uint64(3000) {
@@ -221,6 +234,10 @@ func TestRandomTablesMatchModel(t *testing.T) {
 			}
 		}
 		merged, err := newTableRule("id").Merge(encode(base), encode(left), encode(right))
+		// A row that equals another may have been renumbered, unless the rule declares stable rows.
+		if row := tiedRow.FindStringSubmatch(fmt.Sprint(err)); row != nil && base.hasEqualRow(row[1], left, right) {
+			merged, err = (&Rule{Strategy: CSV, KeyColumns: []string{"id"}, HasStableRows: true}).Merge(encode(base), encode(left), encode(right))
+		}
 		// With so few distinct texts, a row often gets the value that another lost.
 		if rows := suspectedRows.FindStringSubmatch(fmt.Sprint(err)); rows != nil && isClean {
 			isClean = !base.hasContendedMove(left, right, rows[1], rows[2]) && !base.hasContendedMove(right, left, rows[1], rows[2])

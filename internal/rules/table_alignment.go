@@ -46,23 +46,35 @@ func getPairCost(base, side []alignedRow, oldIndex, newIndex int) int32 {
 	return 1
 }
 
-// alignRows returns, for each row of base, its index in side, absentIndex or ambiguousIndex. If maxAlignmentArea
-// limits the search, a row whose content repeats is ambiguous. The search starts from hunks, which is any diff of
-// the two. cost is that of a shortest script.
-func alignRows(base, side []alignedRow, hunks []hunk) (matches []int, cost int) {
+// alignment is what the shortest scripts between two tables agree on.
+type alignment struct {
+	// matches holds, for each row of the base, its index in the side, absentIndex or ambiguousIndex.
+	matches []int
+	// cost is that of a shortest script.
+	cost int
+	// isLimited is set if maxAlignmentArea has limited the search.
+	isLimited bool
+}
+
+// alignRows searches the shortest scripts around hunks, which is any diff of base and side.
+func alignRows(base, side []alignedRow, hunks []hunk) alignment {
 	radius := computeSearchRadius(base, side, hunks)
 	limit := max(neighborCount, maxAlignmentArea/(len(base)+1))
 	prefixCosts := computePrefixCosts(base, side, hunks, min(radius, limit))
-	matches = traceShortestScripts(base, side, prefixCosts)
-	if radius > limit {
-		baseCounts, sideCounts := countElements(base), countElements(side)
-		for index, row := range base {
-			if max(baseCounts[row], sideCounts[row]) > 1 {
-				matches[index] = ambiguousIndex
-			}
+	return alignment{traceShortestScripts(base, side, prefixCosts), int(prefixCosts[len(base)].getCost(len(side))), radius > limit}
+}
+
+// markUnsearchedRows makes each row whose content repeats ambiguous, if the search was limited.
+func (a alignment) markUnsearchedRows(base, side []alignedRow) {
+	if !a.isLimited {
+		return
+	}
+	baseCounts, sideCounts := countElements(base), countElements(side)
+	for index, row := range base {
+		if max(baseCounts[row], sideCounts[row]) > 1 {
+			a.matches[index] = ambiguousIndex
 		}
 	}
-	return matches, int(prefixCosts[len(base)].getCost(len(side)))
 }
 
 func countElements[T comparable](elements []T) map[T]int {
@@ -124,7 +136,7 @@ func computePrefixCosts(base, side []alignedRow, hunks []hunk, radius int) []cos
 	return rows
 }
 
-// traceShortestScripts follows all shortest scripts backward, and returns the result of alignRows.
+// traceShortestScripts follows all shortest scripts backward, and returns alignment.matches.
 func traceShortestScripts(base, side []alignedRow, rows []costRow) []int {
 	matches := make([]int, len(base))
 	pending := []int{len(side)} // where the scripts leave the current base index, in descending order

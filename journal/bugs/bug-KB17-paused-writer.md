@@ -1,4 +1,4 @@
-# KB17: `import` stages the partial file of a writer that it cannot see (open)
+# KB17: `import` stages the partial file of a writer that it cannot see (fixed for an open file)
 
 **Found by** the developers of release 0.3, as a known fault.
 
@@ -20,4 +20,16 @@ because programs keep complete files open for days. The next import stages the r
 
 **Fixed on Windows.** `ReOpenFile` without `FILE_SHARE_WRITE` fails while any process has the file open for writing. `TestIncompleteLineIsNotReadUntilItsWriterClosesIt` fails
 without that under Wine 8.0, and passes with it; it has not run on Windows. A writer that opens the file between the two system calls gets a sharing violation. An import
-asks only about recent text that ends inside a line. macOS and BSD stay open.
+asks only about recent text that ends inside a line.
+
+**Fixed on macOS and BSD, without a run there.** bkv asks the base system's `lsof` or `fstat` for the inodes that are open for writing, and confirms a match with a second run for that path.
+
+| option | why not |
+|---|---|
+| `proc_listpidspath`, `proc_pidfdinfo`; the `kern.proc.filedesc` sysctl | They need cgo or hand-written structure layouts, which no test here could check. |
+| gopsutil | We found `OpenFiles` for Linux and Windows in its pull requests, and only a count of descriptors for macOS. |
+| One run for each file | An export asks three times for each file that it replaces. |
+
+`TestLsofFindsOnlyCurrentWriters` runs the code with Linux's `lsof`. `TestFstatOutputGivesTheWrittenInodes` uses lines that we wrote after the manuals' columns. A slow listing showed a flaw that Linux had too:
+a writer that started during the listing was missed for as long as the list was reused. A file that was modified since the start of the list now renews it.
+Another user's writer stays invisible where the kernel hides that user's processes, as on Linux without a lease. That is the limit of a writer on another machine.

@@ -35,3 +35,29 @@ A conflict for every tie was rejected: appending a channel with default values w
 A conflict for the second pair would end merging by cell.
 
 **Review after 0.4.** Accepted as a limit for a row without a unique key. Renumbering stays open. See [fault-test-review.md](../fault-test-review.md#after-release-04).
+
+**Renumbering among equal rows now conflicts.** If the script by key is only one of the shortest, and another gives a row another key, the other side's edit of that row conflicts, provided that its values
+occur under another key. `stable_rows` merges it. The price is the one rejected above: appending a channel with default values conflicts with an edit of an equal channel, if all later channels are equal too.
+
+- A conflict for every tie was tried first, since it deletes the special case of an index. It refused independent edits of distinct rows, such as an edit beside an insertion, in `table_property_test.go`. Hence the condition of equal values.
+- The other side's deletion of an equal row merges, because each reading leaves the same values. It conflicts only if this side deleted another key, since the two may have deleted one row.
+
+| 2,000 merges of independent increments: rows, distinct values, rows that one side edits | false conflicts before | after |
+|---|---|---|
+| 20, 2, 3 | 0 | 67 |
+| 200, 2, 10 | 0 | 10 |
+| 200, 2, 100 | 1,442 | 1,442 |
+| 200, 5, 20 | 0 | 7 |
+| 200, 1 or 50, 20 | 0 | 0 |
+
+A row that is renumbered and edited at once, among distinct values, is still read as an edit under its old key. It has no evidence but its position, like the row without a unique key. So have equal rows that exchange keys, which changes no byte.
+
+| changed test | change |
+|---|---|
+| `TestRenumberedEqualRowKeepsItsEdit` | The expected failure became a passing test of both histories. |
+| `TestShorterRenumberingConflicts`, "equal row appended" | A merge became a conflict. |
+| `TestEveryEditOfManyHeadsIsMergedOrInConflict`, `TestRandomTablesMatchModel` | Same seeds. A case that has such a tie and gets this conflict is checked against the model under `stable_rows`. |
+| `TestEditMergesAfterCorrectionsOfAnImport`, `TestEditMergesAfterACorrectionOfAForcedImport` | Same files, under `stable_rows`. |
+| `TestAmbiguousEditsOfATableConflict`, "cut in an empty first cell" | Its two rows differ, so that its control merges and the truncation is the only reason of its conflict. |
+
+`TestShiftOfEqualRowsNeverMovesAnEdit` is new.

@@ -26,3 +26,22 @@ The clone's next export deletes the unmodified ones, and names the others and ex
 
 A later look found no simple end. A retention directory on the export's own file system has to be inside the exported directory, or beside it where bkv may not write. Case (b) needs a
 system call that NFS, SMB and Windows lack.
+
+**(a) is fixed on Linux.** The claim that each system call returns the same was wrong. A suspended `open` holds the file's directory entry, that entry holds its parent, and the kernel removes an
+inotify watch of a deleted directory only with its last reference. So a file that the repository does not retain gets a second link in `.bkv-export-retained`, and its original entry moves to a temporary directory.
+After 1,024 files or 64 MiB the export deletes that directory. If `inotify_rm_watch` then fails, nothing refers to the files, and they are compared by size and time and deleted. Otherwise they wait for the next export.
+An ordinary export leaves nothing in the output directory. The probe gave the right answer in 4,000 of 4,000 trials on each of ext4 and tmpfs.
+
+- A directory for each file cost 400 µs on ext4, hence the batches. A reader of one file therefore delays the deletion of its whole batch.
+- Hashing each file a third time raised the replacement of 20,000 small files from 1.9-4.1 s to 3.5-8.0 s, hence the comparison by size and time.
+- `chmod 0` of the displaced file does not stop root, nor a call that is past its permission check.
+
+`TestWriteOfASuspendedOpenIsKeptInTheOutputDirectory` replaces the expected failure, with the same race. macOS now uses `renameatx_np` for the exchange, which is only cross-compiled.
+
+**What remains, proposed as a limit and not yet checked.** Each case has two histories that need different results.
+
+| case | first history | second history | why no answer serves both |
+|---|---|---|---|
+| (b), without an exchange | The export links the file, and renames its own over it. | Another program renames a file to the path between the two calls. | Both calls return the same, the link has the same content and link count, and the other program's file has no name or descriptor from which to read it. Renaming the old file away first leaves no file for a reader or after a kill, in every replacement. Refusing ends `export` on NFS, SMB and Windows. |
+| (a), across two exports | A reader had the file open during the first export. | An `open` stays suspended until after the second. | The probe consumes the entry that the call refers to, so the second export sees the same in both. Never deleting a replaced file lets the disk fill. |
+| (a), not on Linux | No call is suspended. | One is. | No interface of macOS or BSD that we found lists a path lookup in progress. Retaining every file frees no space, and leaves old versions in every output directory. |
