@@ -22,6 +22,8 @@ const (
 	PromiseLocal       Promise = "local"
 	PromiseExitCode    Promise = "exit-code"
 	PromiseRecovery    Promise = "recovery"
+	PromiseDate        Promise = "date"
+	PromiseCopy        Promise = "copy"
 	PromiseComplete    Promise = "complete"
 )
 
@@ -41,6 +43,8 @@ var Promises = []struct {
 	{PromiseLocal, "a local branch never loses a commit, whatever kills the process or the machine"},
 	{PromiseExitCode, "exit codes and statuses are the documented ones, and corruption is not reported falsely"},
 	{PromiseRecovery, "once the faults stop every command succeeds, and a further push removes all stale locks"},
+	{PromiseDate, "BRANCH@{DATE} has every commit that was saved 2 s before DATE, and none that was first sent 2 s after it"},
+	{PromiseCopy, "a copy that exits 0 has every push that was saved before it began, and only commits that were sent"},
 	{PromiseComplete, "the record has a saved push, and ends with a clone, a verify and a lock listing of each server"},
 }
 
@@ -116,6 +120,7 @@ func Check(operations []*Operation, options Options) Verdict {
 	}
 	c.firstReads = c.findFirstReads()
 	c.checkSavedHeads()
+	c.checkDatesAndCopies()
 	c.checkLinearizability()
 	c.checkProvenance()
 	c.checkRecoveredListings()
@@ -136,6 +141,8 @@ func (c *checker) indexOperation(operation *Operation) {
 	switch operation.Kind {
 	case KindEmptyDisk, KindOldDisk, KindBitRot:
 		c.diskLosses = append(c.diskLosses, operation)
+	case KindOutage:
+		c.PowerLoss = c.PowerLoss || operation.Fault == FaultPowerLoss
 	case KindFetch, KindList, KindClone:
 		// Exit code 7 reports that the one requested branch is absent.
 		if operation.hasReadHeads() || operation.hasExited(exitNotFound) && len(operation.Branches) == 1 {
@@ -198,7 +205,7 @@ func (o *Operation) hasExited(exitCode int) bool { return !o.End.IsZero() && o.E
 func (o *Operation) isRefusedPush() bool { return o.Kind == KindPush && o.hasExited(exitRefused) }
 
 func (o *Operation) isRead() bool {
-	return slices.Contains([]Kind{KindFetch, KindList, KindClone, KindPull}, o.Kind)
+	return slices.Contains([]Kind{KindFetch, KindList, KindClone, KindPull, KindDate, KindCopy}, o.Kind)
 }
 
 // hasReadHeads reports whether o is a read that did its work, on all of its servers or on one.

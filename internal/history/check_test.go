@@ -171,6 +171,9 @@ func newValidRecord() *record {
 	r.add("list c again", Operation{Kind: KindList, Servers: server0, Received: onMain("c")})
 	r.add("pull c", Operation{Kind: KindPull, Servers: pair, Client: "B", Branch: "main", Before: "x", After: "x", ExitCode: exitConflict, ConflictKeys: []string{"key-c"}})
 	r.addTag()
+	date := r.get("list a").Start
+	r.add("date a", Operation{Kind: KindDate, Servers: pair, Branches: []string{"main"}, Date: date, Received: onMain("a")})
+	r.add("copy c", Operation{Kind: KindCopy, Servers: pair, Received: onMain("c")})
 	r.addCommit("A", "d", "c", "key-d")
 	r.add("push d", Operation{Kind: KindPush, Servers: server1, Sent: []Head{{"twin", "d"}, {"main", "d"}}, ExitCode: exitPartial, Status: "partial"})
 	r.addAudit(onMain("c"), []Head{{"twin", "d"}, {"main", "d"}})
@@ -346,6 +349,15 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"status contradicts exit code", PromiseExitCode, func(r *record) { r.get("push a").Status = "partial" }},
 		{"stale lock", PromiseRecovery, func(r *record) { r.get("final locks 0").Problems = []string{"1 lock remains"} }},
 		{"failure without faults", PromiseRecovery, func(r *record) { r.get("final clone 1").ExitCode = exitUnreachable }},
+		{"date gives an earlier head", PromiseDate, func(r *record) { r.get("date a").Received = onMain("root") }},
+		{"date gives a later head", PromiseDate, func(r *record) { r.get("date a").Received = onMain("merge") }},
+		{"date denies a saved branch", PromiseDate, func(r *record) { r.get("date a").Received, r.get("date a").ExitCode = nil, exitNotFound }},
+		{"copy lacks a saved push", PromiseCopy, func(r *record) { r.get("copy c").Received = onMain("a") }},
+		{"copy has a refused head", PromiseCopy, func(r *record) { r.get("copy c").Received = []Head{{"main", "c"}, {"side", "b"}} }},
+		{"saved head lost with power", PromiseSaved, func(r *record) {
+			r.add("outage", Operation{Kind: KindOutage, Servers: server0, Fault: FaultPowerLoss})
+			r.get("list c again").Received = onMain("a")
+		}},
 		{"no audit", PromiseComplete, func(r *record) { r.operations = r.operations[:len(r.operations)-4] }},
 		{"empty record", PromiseComplete, func(r *record) { r.operations = nil }},
 	}

@@ -22,6 +22,9 @@ func (c *checker) collectWrites() map[string][]keyWrite {
 			continue
 		}
 		commitEdits, found := edits[commit.Message]
+		if !found {
+			commitEdits, found = edits[commit.Hash]
+		}
 		c.require(PromiseReadable, found, nil, "no client made commit %s, with message %q", commit.Hash, commit.Message)
 		for key, digest := range commitEdits {
 			writes[key] = append(writes[key], keyWrite{commit.Hash, digest})

@@ -13,6 +13,8 @@ type commitGraph struct {
 	indexes map[string]int
 	// ancestors holds, for each commit, a bit set of the indexes of its ancestors and itself.
 	ancestors []*big.Int
+	// merges has the bit of each merge commit set.
+	merges big.Int
 	// incomplete lists the commits with a parent that is in no log.
 	incomplete []string
 }
@@ -46,6 +48,9 @@ func (g *commitGraph) addCommit(hash string, pending map[string]Commit) {
 			g.incomplete = append(g.incomplete, hash)
 		}
 		ancestors.Or(ancestors, g.getAncestors(parent))
+	}
+	if len(commit.Parents) > 1 {
+		g.merges.SetBit(&g.merges, len(g.commits), 1)
 	}
 	g.indexes[hash] = len(g.commits)
 	g.ancestors = append(g.ancestors, ancestors.SetBit(ancestors, len(g.commits), 1))

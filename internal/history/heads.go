@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"time"
 )
 
 // checkSavedHeads requires that each read, pull and sync contains every head saved before its start.
@@ -11,14 +12,40 @@ func (c *checker) checkSavedHeads() {
 	for _, read := range c.reads {
 		for branch := range c.saves {
 			if read.coversBranch(branch) {
-				c.requireSavesIn(read, branch, read.getReceived(branch))
+				c.requireSavesIn(PromiseSaved, read, read, branch, read.getReceived(branch))
 			}
 		}
 	}
 	for _, operation := range c.operations {
 		hasPulled := operation.Kind == KindPull && operation.hasReadHeads()
 		if hasPulled || operation.Kind == KindSync && operation.hasExited(exitOK) {
-			c.requireSavesIn(operation, operation.Branch, []string{operation.After})
+			c.requireSavesIn(PromiseSaved, operation, operation, operation.Branch, []string{operation.After})
+		}
+	}
+}
+
+// dateTolerance is the documented accuracy of BRANCH@{DATE}.
+const dateTolerance = 2 * time.Second
+
+// checkDatesAndCopies checks each copy like a read, and each date like a read that ran at that date.
+func (c *checker) checkDatesAndCopies() {
+	for _, read := range c.operations {
+		promise, interval := PromiseCopy, read
+		if !read.Date.IsZero() && (read.hasExited(exitOK) || read.hasExited(exitNotFound) || read.Received != nil) {
+			promise, interval = PromiseDate, &Operation{Start: read.Date.Add(-dateTolerance), End: read.Date.Add(dateTolerance)}
+		} else if read.Kind != KindCopy || !read.hasExited(exitOK) {
+			continue
+		}
+		for branch := range c.saves {
+			if read.coversBranch(branch) {
+				c.requireSavesIn(promise, read, interval, branch, read.getReceived(branch))
+			}
+		}
+		for _, head := range read.Received {
+			if _, isRecovered := parseRecoveredName(head); !isRecovered {
+				wasSent := c.wasSent(head, interval) || !c.graph.contains(head.Commit) && c.mayLoseUnsavedHeads()
+				c.require(promise, wasSent, read, "%s is at %s, which had not been sent", head.Branch, head.Commit)
+			}
 		}
 	}
 }
@@ -46,7 +73,8 @@ func (c *checker) mayLackSave(read, save *Operation) bool {
 	})
 }
 
-func (c *checker) requireSavesIn(read *Operation, branch string, heads []string) {
+// requireSavesIn requires that each of heads, which read returned, contains every save of branch that precedes interval.
+func (c *checker) requireSavesIn(promise Promise, read, interval *Operation, branch string, heads []string) {
 	if c.mayBeStale(read) {
 		return
 	}
@@ -55,15 +83,15 @@ func (c *checker) requireSavesIn(read *Operation, branch string, heads []string)
 			continue // checkProvenance decides on unknown heads.
 		}
 		index := slices.IndexFunc(c.saves[branch], func(save headEvent) bool {
-			return c.precedes(save.Operation, read) && !c.graph.isAncestor(save.commit, head) &&
+			return c.precedes(save.Operation, interval) && !c.graph.isAncestor(save.commit, head) &&
 				!c.mayLackSave(read, save.Operation) && !c.isKeptBesideSplit(save, Head{branch, head}, read)
 		})
 		if index < 0 {
-			c.CheckCounts[PromiseSaved]++
+			c.CheckCounts[promise]++
 			continue
 		}
 		save := c.saves[branch][index]
-		c.require(PromiseSaved, false, read, "%s is at %q, without %s, which %s %s had saved", branch, head, save.commit, save.Kind, save.ID)
+		c.require(promise, false, read, "%s is at %q, without %s, which %s %s had saved", branch, head, save.commit, save.Kind, save.ID)
 	}
 }
 
@@ -73,19 +101,13 @@ func (c *checker) checkProvenance() {
 	for _, hash := range c.graph.incomplete {
 		c.require(PromiseReadable, false, nil, "a parent of commit %s is in no log", hash)
 	}
-	merges := new(big.Int)
-	for index, commit := range c.graph.commits {
-		if len(commit.Parents) > 1 {
-			merges.SetBit(merges, index, 1)
-		}
-	}
 	// A head is checked at the first read that returned it, which is the strictest.
 	for head, read := range c.firstReads {
 		if !c.graph.contains(head.Commit) {
 			c.require(PromiseReadable, c.mayLoseUnsavedHeads(), read, "%s was at %s, which no client could read", head.Branch, head.Commit)
 			continue
 		}
-		wasSent := func(source Head) bool { return c.wasSent(source, read, merges) }
+		wasSent := func(source Head) bool { return c.wasSent(source, read) }
 		c.require(PromiseRefusal, wasSent(head) || slices.ContainsFunc(c.listRecoverySources(head, read), wasSent), read,
 			"%s is at %s, which is or contains a commit that was refused or not sent to that branch", head.Branch, head.Commit)
 	}
@@ -105,16 +127,16 @@ func (c *checker) findFirstReads() map[Head]*Operation {
 }
 
 // wasSent reports whether head, which read received, was sent to its ref without being refused, or is a sync's
-// merge of such commits. merges has the bit of each merge commit set.
-func (c *checker) wasSent(head Head, read *Operation, merges *big.Int) bool {
-	unexplained := new(big.Int).AndNot(c.graph.getAncestors(head.Commit), merges)
+// merge of such commits.
+func (c *checker) wasSent(head Head, read *Operation) bool {
+	unexplained := new(big.Int).AndNot(c.graph.getAncestors(head.Commit), &c.graph.merges)
 	hasSender := false
 	for _, submission := range c.submissions[head.Branch] {
 		if c.precedes(read, submission.Operation) || submission.isRefusedPush() {
 			continue
 		}
 		unexplained.AndNot(unexplained, c.graph.getAncestors(submission.commit))
-		isMergedBySync := submission.Kind == KindSync && merges.Bit(c.graph.indexes[head.Commit]) == 1
+		isMergedBySync := submission.Kind == KindSync && c.graph.merges.Bit(c.graph.indexes[head.Commit]) == 1
 		hasSender = hasSender || submission.commit == head.Commit || isMergedBySync
 	}
 	return hasSender && unexplained.BitLen() == 0

@@ -35,17 +35,23 @@ const (
 	KindVerify   Kind = "verify"
 	// KindAdmit is "repair --start".
 	KindAdmit Kind = "admit"
+	// KindCollect is "gc", or "remote gc" if it has servers.
+	KindCollect Kind = "gc"
+	// KindCopy is "remote copy", with the heads that the destination has afterwards.
+	KindCopy Kind = "copy"
+	// KindDate resolves the one branch in Branches at Date.
+	KindDate Kind = "date"
 	// KindLocal is any other local command.
 	KindLocal Kind = "local"
 	// KindLocks lists the locks of a server that should have none.
 	KindLocks Kind = "locks"
 	// KindUpgrade spans all attempts of "bkv remote upgrade".
 	KindUpgrade Kind = "upgrade"
-	// KindOutage is a server that was killed or paused.
+	// KindOutage is a server that was killed or paused or lost power, or a partition.
 	KindOutage Kind = "outage"
 	// KindConnection is a fault of one connection to a server.
 	KindConnection Kind = "connection"
-	// KindAgent is a client's "bkv agent" that was killed or paused. It excuses nothing.
+	// KindAgent is a client's "bkv agent" or watcher that was killed or paused. It excuses nothing.
 	KindAgent Kind = "agent"
 	// KindEmptyDisk and KindOldDisk run from a server's data loss to the end of its repair or maintenance.
 	KindEmptyDisk Kind = "empty-disk"
@@ -107,8 +113,9 @@ type Operation struct {
 	MovesRefsSeparately bool        `json:"moves_refs_separately,omitempty"`
 	RefStatuses         []RefStatus `json:"ref_statuses,omitempty"`
 	// Branches limits a fetch or clone. Received holds the heads that it, or ls-remote, reported.
-	Branches []string `json:"branches,omitempty"`
-	Received []Head   `json:"received,omitempty"`
+	Branches []string  `json:"branches,omitempty"`
+	Received []Head    `json:"received,omitempty"`
+	Date     time.Time `json:"date,omitzero"`
 	// ListsTags marks an ls-remote of the tags, which reports no branch.
 	ListsTags bool `json:"lists_tags,omitempty"`
 	// Branch is the current local branch, and Before and After are its heads around the command.
@@ -118,7 +125,7 @@ type Operation struct {
 	// Revision is the commit that is merged or exported, and Digest is DigestContent of the export.
 	Revision string `json:"revision,omitempty"`
 	Digest   string `json:"digest,omitempty"`
-	// Message identifies a commit, and Edits maps its keys to DigestValue, or to "" for a deletion.
+	// Message identifies a commit, by its message or else its hash, and Edits maps its keys to DigestValue, or to "" for a deletion.
 	Message      string            `json:"message,omitempty"`
 	Edits        map[string]string `json:"edits,omitempty"`
 	ConflictKeys []string          `json:"conflict_keys,omitempty"`
@@ -142,6 +149,9 @@ var OldReleases = []string{FirstRelease, SecondRelease, "0.3", "0.4"}
 const (
 	FaultKilled = "killed"
 	FaultPaused = "paused"
+	// FaultPowerLoss discards a server's unsynced writes. In FaultPartition, each site reaches a different server.
+	FaultPowerLoss = "power-loss"
+	FaultPartition = "partition"
 	// The files of an atomic backup are from one instant. Those of a non-atomic one were copied during pushes.
 	FaultAtomicBackup    = "atomic"
 	FaultNonAtomicBackup = "non-atomic"

@@ -11,12 +11,12 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 	if operation.Fault == FaultKilled {
 		codes = append(codes, exitKilled)
 	}
-	isWrite := slices.Contains([]Kind{KindPush, KindSync, KindRepair, KindAdmit, KindMaintain}, operation.Kind)
+	isWrite := slices.Contains([]Kind{KindPush, KindSync, KindRepair, KindAdmit, KindMaintain, KindCollect, KindCopy}, operation.Kind)
 	if c.serverCount > 1 && (isWrite || operation.isRead() && !operation.acceptsPartialRead()) {
 		codes = append(codes, exitPartial)
 	}
 	switch operation.Kind {
-	case KindPush:
+	case KindPush, KindCopy:
 		codes = append(codes, exitRefused)
 	case KindSync:
 		codes = append(codes, exitRefused, exitConflict)
@@ -26,6 +26,8 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 		codes = append(codes, exitConflict)
 	case KindFetch, KindClone:
 		codes = append(codes, exitNotFound)
+	case KindDate:
+		codes = append(codes, exitNotFound, exitInvalid)
 	}
 	// The fence of an upgrade refuses every earlier release.
 	if operation.OldRelease != "" && slices.ContainsFunc(c.operations, func(upgrade *Operation) bool {
@@ -38,7 +40,11 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 	if operation.Lazy || operation.isFirstRelease() && len(operation.Servers) > 0 {
 		lossServers = []int{0, 1}
 	}
-	if c.overlapsDiskLoss(operation, lossServers, KindEmptyDisk, KindOldDisk, KindBitRot) {
+	interval := operation
+	if operation.Kind == KindCollect { // A clone remembers a loss until its next sync.
+		interval = &Operation{End: operation.End}
+	}
+	if c.overlapsDiskLoss(interval, lossServers, KindEmptyDisk, KindOldDisk, KindBitRot) {
 		codes = append(codes, exitCorrupt)
 	}
 	// To a client that was given only that server and has never used it, an empty disk can look like a wrong URL.

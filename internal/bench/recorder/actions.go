@@ -13,6 +13,9 @@ import (
 
 // runRandomAction runs a few commands. It returns an error only if the client cannot continue.
 func (c *client) runRandomAction(ctx context.Context) error {
+	if len(c.Features) > 0 && c.getOldRelease(c.BKVPath) == "" && c.random.IntN(3) == 0 {
+		return c.runFeatureAction(ctx)
+	}
 	switch choice := c.random.IntN(100); {
 	case choice < 25:
 		return c.commitAndPush(ctx, c.getOwnBranch())
@@ -42,7 +45,7 @@ func (c *client) runRandomAction(ctx context.Context) error {
 
 // chooseServers returns one random server with the given probability, and otherwise all of them.
 func (c *client) chooseServers(singleProbability float64) []int {
-	if c.random.Float64() < singleProbability {
+	if c.random.Float64() < singleProbability && !c.evictsValues() {
 		return []int{c.random.IntN(len(c.urls))}
 	}
 	return c.allServers
@@ -123,11 +126,16 @@ func (c *client) commitAndSync(ctx context.Context) error {
 	return c.sync(ctx)
 }
 
-func (c *client) fetchAndExport(ctx context.Context) error {
-	branch := sharedBranch
+// chooseBranch returns the shared branch, or that of a random client.
+func (c *client) chooseBranch() string {
 	if c.random.IntN(2) == 0 {
-		branch = c.clients[c.random.IntN(len(c.clients))].getOwnBranch()
+		return c.clients[c.random.IntN(len(c.clients))].getOwnBranch()
 	}
+	return sharedBranch
+}
+
+func (c *client) fetchAndExport(ctx context.Context) error {
+	branch := c.chooseBranch()
 	fetch, err := c.fetch(ctx, c.chooseServers(0.5), branch)
 	if err != nil || len(fetch.Received) == 0 {
 		return err
@@ -139,7 +147,7 @@ func (c *client) fetchAndExport(ctx context.Context) error {
 func (c *client) newVisitor() *client {
 	visitor := c.newClient(c.environment.Root, c.generateName())
 	visitor.receivesSignals, visitor.durations = true, c.durations
-	visitor.BKVPath = c.BKVPath
+	visitor.BKVPath, visitor.urls = c.BKVPath, c.urls
 	return visitor
 }
 

@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/history"
 )
 
-// agent is the "bkv agent" of one client's repository. Its methods must not be called concurrently.
+// agent is the "bkv agent" or the watcher of one client's repository. Its methods must not be called concurrently.
 type agent struct {
 	// client has the repository's directory, but a name and a random source of its own.
 	*client
+	args     []string
 	lifetime context.Context
 	process  *bench.Process
 }
@@ -21,18 +23,21 @@ type agent struct {
 // startAgents runs an agent for each client whose build has one, until the end of the run.
 func (r *recorder) startAgents(ctx context.Context) {
 	for _, owner := range r.clients {
-		if r.getOldRelease(owner.BKVPath) == history.FirstRelease {
-			continue
+		if r.getOldRelease(owner.BKVPath) != history.FirstRelease && !slices.Contains(r.services, owner) {
+			r.agents = append(r.agents, owner.startAgent(ctx, "agent"))
 		}
-		a := &agent{client: r.newClient(r.RepositoryDirectory, owner.name+"-agent"), lifetime: ctx}
-		a.Directory, a.BKVPath = owner.Directory, owner.BKVPath
-		a.startProcess()
-		r.environment.AddCleanup(func() { a.process.Stop() })
-		r.agents = append(r.agents, a)
 	}
 }
 
-func (a *agent) startProcess() { a.process = bench.StartProcess(a.NewCommand(a.lifetime, "agent")) }
+func (c *client) startAgent(ctx context.Context, args ...string) *agent {
+	a := &agent{client: c.newClient(c.RepositoryDirectory, c.name+"-agent"), args: args, lifetime: ctx}
+	a.Directory, a.BKVPath = c.Directory, c.BKVPath
+	a.startProcess()
+	c.environment.AddCleanup(func() { a.process.Stop() })
+	return a
+}
+
+func (a *agent) startProcess() { a.process = bench.StartProcess(a.NewCommand(a.lifetime, a.args...)) }
 
 func (a *agent) checkRunning() error {
 	if a.process.HasExited() {

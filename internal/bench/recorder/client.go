@@ -29,6 +29,8 @@ var anyExitCode = new(int)
 type client struct {
 	*bench.Client
 	*recorder
+	// urls are the servers' addresses at the client's site.
+	urls            []string
 	name, branch    string
 	random          *rand.Rand
 	isLazy          bool
@@ -42,6 +44,7 @@ type client struct {
 func (r *recorder) newClient(directory, name string) *client {
 	c := &client{Client: r.environment.NewClient(name), recorder: r, name: name, branch: sharedBranch, durations: map[history.Kind]time.Duration{}}
 	c.Directory, c.random = filepath.Join(directory, name), bench.NewRandom(r.Seed, name)
+	c.urls = r.urls
 	if r.Upgrade && !r.isUpgraded.Load() {
 		c.BKVPath = r.OldBKVPath
 	}
@@ -103,7 +106,7 @@ func (c *client) open(ctx context.Context) error {
 		return err
 	}
 	for server := range c.urls {
-		if len(c.urls) > 1 {
+		if len(c.urls) > 1 && !c.evictsValues() {
 			err = errors.Join(err, c.runLocal(ctx, "remote", "add", c.getRemote([]int{server}), c.urls[server]))
 		}
 	}
@@ -225,6 +228,11 @@ func (c *client) runRequired(ctx context.Context, kind history.Kind, args ...str
 			Start: result.Start, End: result.End, ExitCode: result.ExitCode, Diagnostics: err.Error(),
 		})
 		isTransient := c.isLazy && (result.ExitCode == bench.ExitUnreachable || result.ExitCode == bench.ExitCorrupt)
+		if c.isLazy && c.Upgrade && bytes.Contains(result.Stderr, []byte("upgrade bkv")) {
+			if isTransient = true; c.isUpgraded.Load() {
+				c.BKVPath = c.environment.BKVPath
+			}
+		}
 		if !isTransient || time.Now().After(deadline) {
 			return result, err
 		}

@@ -22,6 +22,10 @@ func (r *recorder) injectServerFaults(ctx context.Context, deadline time.Time) e
 			injectFault = operator.injectDiskLoss
 		} else if r.BitRot && faultCount%3 == 0 {
 			injectFault = operator.injectBitRot
+		} else if r.PowerCommand != "" && operator.random.IntN(3) > 0 {
+			injectFault = operator.injectPowerLoss
+		} else if r.hasFeature(featurePartitions) && operator.random.IntN(2) == 0 {
+			injectFault = operator.injectPartition
 		}
 		if err := injectFault(ctx, operator.random.IntN(len(r.servers))); err != nil {
 			return err
@@ -53,6 +57,42 @@ func (c *client) injectOutage(ctx context.Context, index int) error {
 	fault.Fault = history.FaultKilled
 	server.Stop()
 	return errors.Join(c.sleepRandomly(ctx, c.LockTimeout/2), server.Restart(ctx))
+}
+
+// injectPartition disconnects the first site from server index, and the second site from the other server, for longer than a command retries.
+func (c *client) injectPartition(ctx context.Context, index int) error {
+	fault := &history.Operation{Kind: history.KindOutage, Fault: history.FaultPartition, Servers: []int{index, 1 - index}}
+	c.begin(fault)
+	defer c.endFault(fault)
+	first, second := c.servers[index].(*sftpServer).routes[0], c.servers[1-index].(*sftpServer).routes[1]
+	first.Stop()
+	second.Stop()
+	return errors.Join(bench.Sleep(ctx, c.RetryTimeout), c.sleepRandomly(ctx, c.RetryTimeout), first.Restart(ctx), second.Restart(ctx))
+}
+
+// injectPowerLoss discards the unsynced writes of server index, or sometimes of every server.
+func (c *client) injectPowerLoss(ctx context.Context, index int) (err error) {
+	fault := &history.Operation{Kind: history.KindOutage, Fault: history.FaultPowerLoss, Servers: []int{index}}
+	if c.random.IntN(3) == 0 {
+		fault.Servers = c.allServers
+	}
+	c.begin(fault)
+	defer c.endFault(fault)
+	runStep := func(step string, server int) {
+		err = errors.Join(err, bench.StartProcess(c.environment.NewCommand(ctx, c.PowerCommand, step, c.getServerRoot(server))).Wait().Err())
+	}
+	for _, server := range fault.Servers {
+		runStep("hold", server)
+	}
+	err = errors.Join(err, c.sleepRandomly(ctx, c.LockTimeout/8))
+	for _, server := range fault.Servers {
+		c.servers[server].Stop()
+		runStep("discard", server)
+	}
+	for _, server := range fault.Servers {
+		err = errors.Join(err, c.servers[server].Restart(ctx))
+	}
+	return err
 }
 
 // selectLossServer returns the server that loses data next, which is index unless the losses are

@@ -23,6 +23,18 @@ const (
 	phaseAudit = "audit"
 )
 
+// Values of Options.Features.
+const (
+	featurePartitions = "partitions"
+	featureCollection = "gc"
+	featureServices   = "services"
+	featureCopy       = "copy"
+	featureDates      = "dates"
+	featurePatterns   = "patterns"
+)
+
+var allFeatures = []string{featurePartitions, featureCollection, featureServices, featureCopy, featureDates, featurePatterns}
+
 // Options configure a recording. AddFlags describes each field and sets its default.
 type Options struct {
 	ClientCount, ServerCount  int
@@ -39,6 +51,8 @@ type Options struct {
 	Link                      bench.Link
 	Seed                      uint64
 	OutputPath                string
+	Features, ServerRoots     []string
+	PowerCommand              string
 
 	URLs                []string
 	Name                string
@@ -66,6 +80,10 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.Agents, "agents", false, `run "bkv agent" for each client, and kill and pause it during the load`)
 	flags.Float64Var(&o.ConnectionFaultRate, "connection-fault-rate", 0.003,
 		"with --sftp, fraction of TCP segments at which a connection is reset, half-closed, held or black-holed")
+	flags.StringSliceVar(&o.Features, "with", nil, "further commands and faults: any of "+strings.Join(allFeatures, ", "))
+	flags.StringSliceVar(&o.ServerRoots, "server-roots", nil, "a new directory for each server (default: in the run's directory)")
+	flags.StringVar(&o.PowerCommand, "power-command", "", `program that cuts a server's power: it is run with "hold ROOT" before the server `+
+		`stops, to delay its fsyncs, and then with "discard ROOT", to discard its unsynced writes`)
 	flags.StringVar(&o.OldBKVPath, "old-bkv", "", "bkv program of an earlier release; without --upgrade, half of the clients use it throughout")
 	flags.StringVar(&o.OldRelease, "old-release", history.FirstRelease, "release of --old-bkv: one of "+strings.Join(history.OldReleases, ", "))
 	o.Link = bench.GetStandardLink()
@@ -87,6 +105,8 @@ func (o *Options) getDefaultPhases() []string {
 	return []string{phaseLoad, phaseAudit, phaseDrain, phaseAudit}
 }
 
+func (o *Options) hasFeature(name string) bool { return slices.Contains(o.Features, name) }
+
 func (o *Options) validate() error {
 	for _, phase := range o.Phases {
 		if !slices.Contains([]string{phaseLoad, phaseHeal, phaseDrain, phaseAudit}, phase) {
@@ -94,6 +114,14 @@ func (o *Options) validate() error {
 		}
 	}
 	switch {
+	case slices.ContainsFunc(o.Features, func(name string) bool { return !slices.Contains(allFeatures, name) }):
+		return fmt.Errorf("--with is %q; expected any of %q", o.Features, allFeatures)
+	case o.hasFeature(featurePartitions) && (!o.SFTP || o.ServerCount < 2):
+		return errors.New("--with partitions requires --sftp and --servers 2")
+	case o.hasFeature(featureServices) && (o.OldBKVPath != "" || o.ClientCount < 2*serviceCount):
+		return fmt.Errorf("--with services requires --clients of at least %d, and cannot be applied with --old-bkv", 2*serviceCount)
+	case o.ServerRoots != nil && len(o.ServerRoots) != o.ServerCount:
+		return fmt.Errorf("--server-roots has %d directories; expected %d", len(o.ServerRoots), o.ServerCount)
 	case o.ClientCount < 1 || o.ServerCount < 1 || o.ServerCount > 2 || len(o.URLs) > 2:
 		return errors.New("--clients must be at least 1, and there must be 1 or 2 servers")
 	case o.LockTimeout <= 0 || o.RetryTimeout <= 0:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,13 +24,21 @@ type recorder struct {
 	writer      *history.Writer
 	corpus      bench.Corpus
 	urls        []string
-	allServers  []int
-	servers     []server // empty with external servers
-	clients     []*client
-	agents      []*agent
+	// secondSiteURLs are the addresses that half of the clients use in a run with partitions.
+	secondSiteURLs []string
+	allServers     []int
+	servers        []server // empty with external servers
+	clients        []*client
+	agents         []*agent
+	// services are the clients that run a watcher during the load, instead of random commands.
+	services  []*client
+	copier    *client
+	startTime time.Time
 	// runID distinguishes the names of this run from those of earlier runs with the same Name.
 	runID     string
 	nameCount atomic.Int64
+	// evictedCount and freedRemoteBytes show that collections were effective.
+	evictedCount, freedRemoteBytes atomic.Int64
 	// hasFaults is false while every command is expected to succeed. It changes only between phases.
 	hasFaults bool
 	// isUpgraded is set once an upgrade has succeeded.
@@ -63,7 +72,7 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	if options.RepositoryDirectory, err = filepath.Abs(cmp.Or(options.RepositoryDirectory, environment.Root)); err != nil {
 		return err
 	}
-	r := &recorder{Options: options, environment: environment, urls: options.URLs, knownCommits: map[string]bool{}}
+	r := &recorder{Options: options, environment: environment, urls: options.URLs, knownCommits: map[string]bool{}, startTime: time.Now()}
 	if r.CorpusDirectory != "" {
 		if r.corpus, err = bench.ReadCorpus(r.CorpusDirectory, "*"); err != nil {
 			return err
@@ -81,6 +90,9 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	for server := range r.urls {
 		deltaCount, pathCount := countDeltasAndPaths(r.getServerRoot(server))
 		environment.Printf("server %d holds %d deltas, and %d commits that reuse stored values\n", server, deltaCount, pathCount)
+	}
+	if r.hasFeature(featureCollection) {
+		environment.Printf("gc evicted %d objects, and remote gc freed %d bytes\n", r.evictedCount.Load(), r.freedRemoteBytes.Load())
 	}
 	operations, readErr := history.ReadFiles(r.OutputPath)
 	if readErr != nil {
@@ -132,8 +144,14 @@ func (r *recorder) runLoad(ctx context.Context) error {
 	for _, agent := range r.agents {
 		group.Go(func() error { return agent.injectFaults(groupContext, deadline) })
 	}
+	if r.hasFeature(featureCopy) {
+		group.Go(func() error { return r.copyUnderLoad(groupContext, deadline) })
+	}
 	for _, client := range r.clients {
 		group.Go(func() error {
+			if slices.Contains(r.services, client) {
+				return client.runService(groupContext, deadline)
+			}
 			client.receivesSignals = true
 			defer func() { client.receivesSignals = false }()
 			for time.Now().Before(deadline) && groupContext.Err() == nil {
@@ -186,9 +204,26 @@ func (r *recorder) runDrain(ctx context.Context) error {
 		if err := r.clients[index].syncBranches(ctx, new(bench.ExitOK)); err != nil {
 			return err
 		}
+		if r.hasFeature(featureCollection) {
+			r.clients[index].collectGarbage(ctx, index == 0)
+		}
 		r.clients[index].verify(ctx, nil)
 		return nil
 	})
+	if err == nil && r.hasFeature(featureDates) {
+		err = bench.RunParallel(ctx, len(r.clients), len(r.clients), func(ctx context.Context, index int) error {
+			return r.clients[index].resolveDates(ctx, int(r.Duration.Seconds()))
+		})
+	}
+	for _, service := range r.services {
+		err = errors.Join(err, service.auditService(ctx))
+	}
+	if r.copier != nil {
+		err = errors.Join(err, r.copier.auditCopy(ctx))
+	}
+	if r.Upgrade {
+		err = errors.Join(err, r.clients[0].runLocal(ctx, "remote", "upgrade", "--delete-old-files"))
+	}
 	if err != nil || !r.DiskLoss {
 		return err
 	}
@@ -205,9 +240,15 @@ func (r *recorder) openClients(ctx context.Context) error {
 	for index := range r.clients {
 		r.clients[index] = r.newClient(r.RepositoryDirectory, fmt.Sprint(r.Name, index))
 		r.clients[index].isLazy = index%4 == 3
+		if r.secondSiteURLs != nil && (index+index/4)%2 == 1 {
+			r.clients[index].urls = r.secondSiteURLs
+		}
 		if r.OldBKVPath != "" && !r.Upgrade && (index+index/4)%2 == 0 { // half of the full clones, and half of the lazy ones
 			r.clients[index].BKVPath = r.OldBKVPath
 		}
+	}
+	if r.hasFeature(featureServices) {
+		r.services = r.clients[r.ClientCount-serviceCount:]
 	}
 	if !r.clients[0].isSetUp() {
 		if err := r.createSharedBranch(ctx); err != nil {

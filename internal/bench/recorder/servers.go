@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,6 +28,9 @@ type server interface {
 
 // getServerRoot returns the directory that a server serves.
 func (r *recorder) getServerRoot(index int) string {
+	if r.ServerRoots != nil {
+		return r.ServerRoots[index]
+	}
 	return r.environment.GetPath(fmt.Sprint("server-", index))
 }
 
@@ -88,19 +92,26 @@ func (s httpServer) enableFaults(isEnabled bool) {
 }
 
 type sftpServer struct {
-	*bench.SSHServer
+	// routes has an sshd for each site of clients. All serve the same directory.
+	routes       []*bench.SSHServer
 	faultyConfig sshtest.ProxyConfig
 	hasFaults    bool
 }
 
 func (r *recorder) startSFTPServers() error {
 	for index := range r.ServerCount {
-		started, err := r.environment.StartSSHServer([]string{"MaxStartups 1000"}, sshtest.ProxyConfig{})
-		if err != nil {
-			return err
+		server, siteURLs := &sftpServer{faultyConfig: r.newProxyConfig(index)}, []*[]string{&r.urls}
+		if r.hasFeature(featurePartitions) {
+			siteURLs = append(siteURLs, &r.secondSiteURLs)
 		}
-		r.servers = append(r.servers, &sftpServer{SSHServer: started, faultyConfig: r.newProxyConfig(index)})
-		r.urls = append(r.urls, started.GetURL(r.getServerRoot(index)))
+		for _, urls := range siteURLs {
+			route, err := r.environment.StartSSHServer([]string{"MaxStartups 1000"}, sshtest.ProxyConfig{})
+			if err != nil {
+				return err
+			}
+			server.routes, *urls = append(server.routes, route), append(*urls, route.GetURL(r.getServerRoot(index)))
+		}
+		r.servers = append(r.servers, server)
 	}
 	return nil
 }
@@ -128,11 +139,29 @@ func (r *recorder) newProxyConfig(index int) sshtest.ProxyConfig {
 
 func (s *sftpServer) enableFaults(isEnabled bool) { s.hasFaults = isEnabled }
 
-func (s *sftpServer) Restart(ctx context.Context) error {
-	s.Link = sshtest.ProxyConfig{}
-	if s.hasFaults {
-		s.faultyConfig.Seed++
-		s.Link = s.faultyConfig
+func (s *sftpServer) visitRoutes(visit func(*bench.SSHServer) error) (err error) {
+	for _, route := range s.routes {
+		err = errors.Join(err, visit(route))
 	}
-	return s.SSHServer.Restart(ctx)
+	return err
+}
+
+func (s *sftpServer) Pause() error  { return s.visitRoutes((*bench.SSHServer).Pause) }
+func (s *sftpServer) Resume() error { return s.visitRoutes((*bench.SSHServer).Resume) }
+
+func (s *sftpServer) Stop() {
+	for _, route := range s.routes {
+		route.Stop()
+	}
+}
+
+func (s *sftpServer) Restart(ctx context.Context) error {
+	return s.visitRoutes(func(route *bench.SSHServer) error {
+		route.Link = sshtest.ProxyConfig{}
+		if s.hasFaults {
+			s.faultyConfig.Seed++
+			route.Link = s.faultyConfig
+		}
+		return route.Restart(ctx)
+	})
 }

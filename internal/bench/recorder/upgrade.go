@@ -39,7 +39,7 @@ func (r *recorder) upgradeUnderLoad(ctx context.Context, deadline time.Time) err
 		if result.ExitCode == bench.ExitOK {
 			r.isUpgraded.Store(true)
 			r.environment.Printf("upgrade: attempt %d succeeded in %s\n", attemptCount, result.GetDuration().Round(time.Millisecond))
-		} else if !isKilled && !slices.Contains([]int{bench.ExitUnreachable, bench.ExitCorrupt}, result.ExitCode) {
+		} else if !isKilled && !slices.Contains([]int{bench.ExitPartial, bench.ExitUnreachable, bench.ExitCorrupt}, result.ExitCode) {
 			return fmt.Errorf("upgrade: %w", result.Err())
 		}
 	}
