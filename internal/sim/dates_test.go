@@ -75,7 +75,8 @@ func (w *world) checkHeadAtDate(p *process, found savedHead, date time.Time) {
 			return !slices.ContainsFunc(moves, func(move acceptedMove) bool {
 				// A push sends a new move if a power loss has removed its unacknowledged entry.
 				isResent := slices.ContainsFunc(moves, func(later acceptedMove) bool {
-					return later.server == s && later.sender == move.sender && later.Head == move.Head && later.EarliestTime > move.EarliestTime
+					return later.server == s && later.sender == move.sender && later.Head == move.Head && later.EarliestTime > move.EarliestTime &&
+						slices.ContainsFunc(s.powerLossTimes, func(lossTime time.Time) bool { return !lossTime.Before(move.time) && !lossTime.After(later.time) })
 				})
 				return move.server == s && move.getHead() == saved && move.time.Before(date.Add(-dateTolerance)) && w.history.isSavingMove(move) && !isResent
 			})

@@ -44,6 +44,7 @@ type server struct {
 	lastProcessBeforeClockStep int
 	// lastProcessBeforePowerLoss is the number of the last process that started before the last power loss.
 	lastProcessBeforePowerLoss int
+	powerLossTimes             []time.Time
 	// lostDisks are the contents of disk before each loss.
 	lostDisks []lostDisk
 	// hasHadCorruptRecord is set if bit rot has changed a length record.
@@ -196,7 +197,7 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 	s.world.tracef("FAULT server%d loses power for %s", s.index, downtime)
 	s.world.countEvent("fault: server power loss")
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
-	s.lastProcessBeforePowerLoss = s.world.processCount
+	s.lastProcessBeforePowerLoss, s.powerLossTimes = s.world.processCount, append(s.powerLossTimes, time.Now())
 	s.loseUnsyncedFiles(random)
 	s.revertLockChanges(random)
 	if s.disk.loseUnsynced(random) {
