@@ -309,6 +309,12 @@ func (t *task) replicateChanges(ctx context.Context, members []*replica.Member) 
 			if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, catchup.ErrSourceFailed) && m.RestoreLayout(ctx) == nil {
 				blocked[m.GetIndex()], err = t.catchUp(ctx, m, refs)
 			}
+			// Only a receipt that precedes the time of a fast clock refutes it, and the sweep of the records may come later.
+			for _, ref := range refs {
+				if record := m.GetCachedRecord(ref); err == nil && record.GetMove().LatestTime != 0 {
+					err = m.NarrowTime(ctx, record)
+				}
+			}
 			return err
 		}); err != nil {
 			return err

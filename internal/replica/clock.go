@@ -95,11 +95,12 @@ func (s *Session) isTimeAgreed() bool {
 
 // isTimeConfirmed is isTimeAgreed without the slow replies, which agree with a wide range of wrong clocks.
 func (s *Session) isTimeConfirmed() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.Members, func(m *Member) bool {
-		return m.clock != nil && m.clock.low >= -maxClockSkew && m.clock.high <= maxClockSkew
-	})
+	return slices.ContainsFunc(s.Members, (*Member).confirmsTime)
+}
+
+func (m *Member) confirmsTime() bool {
+	defer m.lock()()
+	return m.clock != nil && m.clock.low >= -maxClockSkew && m.clock.high <= maxClockSkew
 }
 
 // EstimateTime returns the current Unix time on a server's clock, if one has been observed. Clients with wrong clocks thus get the
@@ -180,23 +181,44 @@ func (s *Session) GetArrivalTime(isOwnMove bool) int64 {
 	return commitlog.UnknownTime
 }
 
-// NarrowTime appends a receipt if the current time narrows that of the last move of record, which is the case after a killed push, and
-// for a client whose clock is ahead.
-func (m *Member) NarrowTime(ctx context.Context, record Record) error {
+// mayNarrowTime reports whether the last move of record is that of a killed push, or of a client whose clock is ahead.
+func (m *Member) mayNarrowTime(record Record) bool {
 	move, now := record.GetMove(), m.session.now().Unix()
-	if record.Name == "" || record.Ref.IsTag || move.LatestTime != 0 && move.LatestTime <= now+MaxClockSkew {
-		return nil
+	return record.Name != "" && !record.Ref.IsTag && (move.LatestTime == 0 || move.LatestTime > now+MaxClockSkew) &&
+		now+MaxClockSkew >= max(move.EarliestTime, move.LatestTime-max(move.ClockLead, 0)) // otherwise the author has read a later server time
+}
+
+// boundLatestTime returns the latest time of the last move of record, narrowed by those clocks that another one confirms: the server's
+// by the record's file time, and this client's by its read. The result is 0 if it is unknown.
+func (m *Member) boundLatestTime(record Record) int64 {
+	move, stat := record.GetMove(), record.view.firstStat
+	if !m.mayNarrowTime(record) {
+		return move.LatestTime
 	}
-	if now+MaxClockSkew < max(move.EarliestTime, move.LatestTime-max(move.ClockLead, 0)) {
-		return nil // the author has read a later time on a server's clock
+	// The server's clock may have been corrected since, so its time does not refute the author's lead. File times are rounded down.
+	if fileTime := stat.ModTime.Unix() + 1; move.LatestTime == 0 && stat.Size >= record.End && fileTime+MaxClockSkew > move.EarliestTime && m.confirmsTime() {
+		move.LatestTime = max(fileTime, move.EarliestTime) + max(move.ClockLead, 0)
 	}
-	if !m.session.isTimeConfirmed() {
-		if err := m.MeasureClock(ctx); err != nil || !m.session.isTimeConfirmed() {
-			return err
-		}
+	if m.session.isTimeConfirmed() {
+		move.BoundTime(m.session.now().Unix())
 	}
-	move.BoundTime(now)
-	_, err := m.appendReceipt(ctx, record, move.LatestTime)
+	return move.LatestTime
+}
+
+// FindLatestTime is boundLatestTime after any measurement of the server's clock that it needs. That needs write access.
+func (m *Member) FindLatestTime(ctx context.Context, record Record) (_ int64, err error) {
+	if m.mayNarrowTime(record) && !m.confirmsTime() {
+		err = m.MeasureClock(ctx)
+	}
+	return m.boundLatestTime(record), err
+}
+
+// NarrowTime appends the result of FindLatestTime in a receipt, if that narrows the time of the last move of record.
+func (m *Member) NarrowTime(ctx context.Context, record Record) error {
+	latest, err := m.FindLatestTime(ctx, record)
+	if err == nil && latest != record.GetMove().LatestTime {
+		_, err = m.appendReceipt(ctx, record, latest)
+	}
 	return err
 }
 

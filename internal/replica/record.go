@@ -139,15 +139,24 @@ func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock b
 	unlock := m.lock()
 	mayReuse := read.known.isDurable() && (!needsClock || m.clock != nil) && !m.records[ref].isShared
 	unlock()
+	var earlierStat transport.FileInfo
 	if mayReuse {
 		// The base is older than this operation's Refresh.
 		record, err := m.ReadRecord(ctx, ref)
-		if err != nil || record.view.hasOpenWindow() {
+		if earlierStat = record.view.firstStat; err != nil || record.view.hasOpenWindow() {
 			record.Base = record.view.own
 			return record, err
 		}
 	}
 	record, err := m.appendAnchored(ctx, ref, commitlog.EncodeBarrier)
+	if earlierStat.Size >= record.End {
+		record.view.firstStat = earlierStat
+	}
+	// The barrier has replaced the file time that dates a killed push, so a receipt keeps that.
+	if latest := m.boundLatestTime(record); err == nil && record.GetMove().LatestTime == 0 && latest != 0 &&
+		m.session.now().Sub(time.Unix(latest, 0)) >= minSettledDispute {
+		record, err = m.appendReceipt(ctx, record, latest)
+	}
 	// The next push will probably find another writer's entry too, and saves a round trip by a barrier.
 	defer m.lock()()
 	if cached, isCached := m.records[ref]; isCached && err == nil {
@@ -238,11 +247,14 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 	for index, reply := range replies[len(replies)-len(probes):] {
 		probes[index].Reply = reply
 	}
-	replies = replies[len(writes):]
+	beforeAppend, replies := replies[0].Info, replies[len(writes):]
 	m.ObserveClock(replies[1].Info.ModTime, sentAt)
 	record, err := m.finishRecordRead(ctx, ref, read, replies)
 	if err != nil {
 		return record, err
+	}
+	if !beforeAppend.ModTime.IsZero() {
+		record.view.firstStat = beforeAppend
 	}
 	if record.view.hasAppended(read) && record.view.hasOpenWindow() {
 		record.Base = record.view.own

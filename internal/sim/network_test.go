@@ -67,6 +67,7 @@ type request struct {
 	file                               *file
 	writtenCount, endOffset, bootCount int
 	initialSize                        int64
+	initialModTime                     time.Time
 	// failedSyncCount is that of file when the current handle was opened.
 	failedSyncCount int
 }

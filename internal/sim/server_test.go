@@ -154,7 +154,7 @@ func (s *server) appendPiece(r *request, byteCount int) (err error) {
 				return err
 			}
 		}
-		r.initialSize, r.failedSyncCount = int64(len(r.file.data)), r.file.failedSyncCount
+		r.initialSize, r.initialModTime, r.failedSyncCount = int64(len(r.file.data)), r.file.modTime, r.file.failedSyncCount
 	}
 	if r.bootCount != s.bootCount {
 		return errConnectionReset

@@ -2,6 +2,7 @@ package reflog_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,7 +11,11 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transfer/reflog"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -192,6 +197,16 @@ func TestPushesOfOtherLabsCorrectAWrongClockOnItsOwnBranch(t *testing.T) {
 	}
 }
 
+func TestReaderRefutesAFastClockWithoutMaintenance(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		runDatedRemote(t, fmt.Sprint(serverCount), serverCount, func(t *testing.T, d *datedRemote) {
+			d.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+			d.pushVersion(d.openSkewedClone(day))
+			d.openSkewedClone(0).expectAnswers(t, d.samples...)
+		})
+	}
+}
+
 // The author's clock is slow, and the server's steps back before the author repeats its killed push.
 func TestRepeatWithoutARightClockBoundsNoTime(t *testing.T) {
 	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
@@ -207,6 +222,47 @@ func TestRepeatWithoutARightClockBoundsNoTime(t *testing.T) {
 		}
 		repeater.expectAmbiguity(t, d.samples[0].formatAbsolute(), "absent", formatShort(headSample{head: head}))
 	})
+}
+
+// The servers' clocks are slow. The second push has the same head, so the time of the first one does not refute its clock.
+func TestEarlierMoveToTheSameHeadRefutesNoClock(t *testing.T) {
+	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
+		d.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+		for _, server := range d.Servers {
+			server.ClockOffset.Store(int64(-45 * time.Minute))
+		}
+		lab := d.openSkewedClone(0)
+		before, head := headSample{time: time.Now().Add(-5 * time.Minute)}, CommitKey(t, lab.Repository, "key", "1")
+		for _, server := range d.Servers {
+			server.IsDown.Store(true)
+			if _, err := lab.Push(t.Context(), bkv.PushOptions{}); !errors.Is(err, bkv.ErrPartial) {
+				t.Fatalf("push = %v, expected ErrPartial", err)
+			}
+			server.IsDown.Store(false)
+			time.Sleep(10 * time.Minute)
+		}
+		lab.expectAmbiguity(t, before.formatAbsolute(), "absent", formatShort(headSample{head: head}))
+	})
+}
+
+// The pushes are those of the previous test, on one server: a repair or a push sends a head again after a loss of its upload.
+func TestEarlierMoveToTheSameHeadInOneRecordRefutesNoClock(t *testing.T) {
+	t.Parallel()
+	const name, lead = "heads/main", 2700
+	w := newHistoryWriter(t)
+	date := time.Unix(w.now-300, 0)
+	for range 2 {
+		w.editMove = func(move *commitlog.Move) {
+			move.Head, move.EarliestTime, move.ClockLead = object.Hash{1}, w.now-lead, lead
+		}
+		w.addPush(name, false, 0, 1)
+		w.now += 600
+	}
+	w.writeFiles()
+	head, err := reflog.NewReader(w.remote.NewClone().Open()).FindHeadAtDate(t.Context(), name, backend.Date{Resolve: func(time.Time) time.Time { return date }})
+	if !errors.Is(err, bkv.ErrInvalid) {
+		t.Errorf("the head before the first push is %.12s (%v), expected ErrInvalid", head, err)
+	}
 }
 
 func TestPushWithoutARightClockRefutesNoClockOfAnotherBranch(t *testing.T) {

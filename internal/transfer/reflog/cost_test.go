@@ -40,13 +40,15 @@ type historyWriter struct {
 	files [2]map[string][]byte
 	moves map[string][]commitlog.Move
 	now   int64
+	// editMove changes each new move.
+	editMove func(*commitlog.Move)
 }
 
 func newHistoryWriter(t *testing.T) *historyWriter {
 	remote := replicatest.New(t, 2)
 	session := remote.NewClone().Open()
 	MustReturn(reflog.NewReader(session).ListMoves(t.Context(), backend.Patterns{"*"}, 0))
-	return &historyWriter{remote, session.ListUsable(), [2]map[string][]byte{{}, {}}, map[string][]commitlog.Move{}, 1 << 30}
+	return &historyWriter{remote, session.ListUsable(), [2]map[string][]byte{{}, {}}, map[string][]commitlog.Move{}, 1 << 30, func(*commitlog.Move) {}}
 }
 
 // addPush moves name on the servers at indexes, or repeats its last move. With both servers the push is saved.
@@ -62,6 +64,7 @@ func (w *historyWriter) addPush(name string, isRepeat bool, indexes ...int) {
 			Previous: slice.Abbreviate(move.Head), Slice: slice.Address{Pack: id, Length: 9000, Digest: id}, EarliestTime: w.now,
 			Order: 1000 * w.now, Author: "lab17@instrument",
 		}
+		w.editMove(&move)
 		w.moves[name] = append(w.moves[name], move)
 	}
 	witness := commitlog.Witness{Ref: ref}

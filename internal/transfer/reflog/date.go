@@ -56,7 +56,14 @@ func (r Reader) FindHeadAtDate(ctx context.Context, name string, date backend.Da
 		for _, m := range r.session.ListUsable() {
 			var found *estimate
 			if err := r.session.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) (err error) {
-				found, err = searchRecord(ctx, m, refs[m][name], bounds.latest, hint.Sequence)
+				record := refs[m][name]
+				if found, err = searchRecord(ctx, m, record, bounds.latest, hint.Sequence); err != nil || found.current.Move != record.GetMove() ||
+					found.current.precedes(bounds.earliest) {
+					return err
+				}
+				if found.current.LatestTime, err = m.FindLatestTime(ctx, record); isWriteRefused(err) {
+					return nil
+				}
 				return err
 			}); err != nil {
 				return err
@@ -87,6 +94,10 @@ func (r Reader) FindHeadAtDate(ctx context.Context, name string, date backend.Da
 	return head, nil
 }
 
+func isWriteRefused(err error) bool {
+	return errors.Is(err, transport.ErrRejected) || errors.Is(err, transport.ErrNoSpace) || errors.Is(err, fs.ErrNotExist)
+}
+
 // resolveDate bounds date. For a relative one it reads the servers' clocks, or without write access the time of their last push.
 func (r Reader) resolveDate(ctx context.Context, date backend.Date) (interval, error) {
 	if date.IsNow() {
@@ -100,7 +111,7 @@ func (r Reader) resolveDate(ctx context.Context, date backend.Date) (interval, e
 			if err := m.MeasureClock(ctx); err == nil {
 				m.SettleClocks(ctx, commitlog.Move{})
 				return nil
-			} else if !errors.Is(err, transport.ErrRejected) && !errors.Is(err, transport.ErrNoSpace) && !errors.Is(err, fs.ErrNotExist) {
+			} else if !isWriteRefused(err) {
 				return err
 			}
 			info, err := m.Client.Stat(ctx, m.GetWitnessPath())
@@ -217,7 +228,7 @@ func (r Reader) combineEstimates(ctx context.Context, estimates []*estimate, dat
 	newer, older := estimates[0], estimates[len(estimates)-1]
 	current := newer.current
 	if older.current.Head == current.Head {
-		current.BoundTime(older.current.LatestTime)
+		current.boundByEqualHead(older.current.Move)
 		current.Sequence = max(current.Sequence, older.current.Sequence)
 	} else if !older.current.Head.IsZero() {
 		history := fetch.NewHistory(r.session, []download.Target{download.NewTarget(newer.record.Ref, current.Move)})

@@ -82,6 +82,35 @@ func TestDelayOfAKilledPushGivesNoWrongHead(t *testing.T) {
 	})
 }
 
+// The first query precedes any write to the record of main, and the second follows the receipt of maintenance.
+func TestDateAfterAKilledPushIsAnswered(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		runDatedRemote(t, fmt.Sprint(serverCount), serverCount, func(t *testing.T, d *datedRemote) {
+			d.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+			during, head := d.pushWithDelay(t, true, nil)
+			after, reader := d.addSample(head), d.openSkewedClone(0)
+			for range 2 {
+				reader.expectAmbiguity(t, during.formatAbsolute(), formatShort(during), formatShort(after))
+				reader.expectAnswers(t, after)
+				MustReturn(reader.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+				d.Servers[0].WriteError.Store(&transport.ErrRejected)
+				reader.expectAnswers(t, after)
+				d.Servers[0].WriteError.Store(nil)
+			}
+		})
+	}
+}
+
+// The server's clock is right only while the author reads it, so the time of the record precedes the entry.
+func TestFileTimeOfAWrongClockDoesNotDateAKilledPush(t *testing.T) {
+	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
+		during, head := d.pushWithDelay(t, true, func() { d.Servers[0].ClockOffset.Store(int64(-12 * time.Second)) })
+		after, reader := d.addSample(head), d.openSkewedClone(0)
+		MustReturn(reader.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+		reader.expectAmbiguity(t, during.formatAbsolute(), formatShort(during), formatShort(after))
+	})
+}
+
 func TestHealedServerKeepsTheDelayOfAPush(t *testing.T) {
 	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
 		restoreBackups := d.TakeBackups()

@@ -41,6 +41,16 @@ type move struct {
 	isWitnessed bool
 }
 
+// boundByEqualHead narrows the latest time of m by other, which has its head. Unless other is the same push, it may precede the
+// clock reading of m, and so does not refute that clock.
+func (m *move) boundByEqualHead(other commitlog.Move) {
+	if other.EarliestTime == m.EarliestTime && other.ClockLead == m.ClockLead {
+		m.BoundTime(other.LatestTime)
+	} else if other.LatestTime != 0 {
+		m.LatestTime = min(cmp.Or(m.LatestTime, other.LatestTime), other.LatestTime)
+	}
+}
+
 // readMoves returns the moves of one record from last backwards, up to the first for which isOldest is true. That is called with
 // the number of newer moves.
 func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last replica.Entry, isOldest func(int, *move) bool) ([]*move, error) {
@@ -61,7 +71,7 @@ func collectMoves(m *replica.Member, ref commitlog.RefID, entries iter.Seq2[repl
 			if stored.Head == entry.GetMove().Head {
 				current.entryEnds = append(current.entryEnds, entryEnd{ref, entry.Epoch, entry.End})
 			}
-			if current.BoundTime(stored.LatestTime); isOldest(len(moves)-1, current) {
+			if current.boundByEqualHead(stored); isOldest(len(moves)-1, current) {
 				return moves, nil
 			}
 		}
