@@ -21,12 +21,17 @@ type arrival struct {
 	origin oldformat.Origin
 	// sampleIndex is that of the entry. delayIndex is that of the sample by which it had arrived, or 0 if only the upgrade shows that.
 	sampleIndex, delayIndex int
-	end                     int64
+	// end is that of the entry, and peerEnd the offset that it calls durable on the other server.
+	end, peerEnd int64
+	// lacksReceipt is set for a push of release 0.1 to 0.3. Its interval omits its delay until boundDelay.
+	lacksReceipt bool
 	// isCopy is set if the entry has copied a head without the server's time of its push.
 	isCopy bool
 	// hasServerTime is set if the interval of the move does not rest on a client's clock alone.
 	hasServerTime bool
 }
+
+func (a *arrival) isDelayed() bool { return a.delayIndex != a.sampleIndex && !a.lacksReceipt }
 
 // lossMarker is an entry that shows the start or the end of a loss of data.
 type lossMarker struct {
@@ -43,7 +48,9 @@ type logClock struct {
 	markers []lossMarker
 	// staleIndex is that of the last sample before the current stale flag, plus 1.
 	staleIndex int
-	// inTransit are the arrivals that expect a receipt and have no upper bound. byReceipt has them by the nonces of their prompt receipts.
+	// times has the interval of each sample, and then that of the upgrade.
+	times []interval
+	// inTransit are the arrivals that have no upper bound. byReceipt has them by the nonces of their prompt receipts.
 	inTransit []*arrival
 	byReceipt map[codec.ID]*arrival
 	lastToken codec.ID
@@ -108,7 +115,7 @@ func (c *logClock) addRecord(record *oldformat.Record, moveCount int) *arrival {
 	if record.Outcome != oldformat.Accepted || len(record.Updates) == 0 {
 		return nil
 	}
-	next := &arrival{origin: oldformat.GetOrigin(record), sampleIndex: index, delayIndex: index, end: record.End}
+	next := &arrival{origin: oldformat.GetOrigin(record), sampleIndex: index, delayIndex: index, end: record.End, peerEnd: record.Peer.Offset}
 	// A repair of release 0.1 moves refs in entries that have no slice and no position of the other server.
 	next.isCopy = len(record.Slices) == 0 && record.Peer.Offset == 0 &&
 		(c.isRepairing[record.Author] || !isAnnotated && c.server.format.Count == 2 && record.Durable.Offset > 0)
@@ -120,6 +127,8 @@ func (c *logClock) addRecord(record *oldformat.Record, moveCount int) *arrival {
 		for _, nonce := range oldformat.ListReceiptNonces(record.Nonce, oldformat.ReceiptPrompt) {
 			c.byReceipt[nonce] = next
 		}
+	} else if next.lacksReceipt = !next.isCopy && !strings.HasPrefix(record.Author, oldformat.CopyAuthor); next.lacksReceipt {
+		next.delayIndex, c.inTransit = 0, append(c.inTransit, next)
 	}
 	return next
 }
@@ -230,6 +239,7 @@ func (h *history) setTimes(ctx context.Context, now int64) error {
 		h.markMovesSince(restoreTime, len(h.moves))
 	}
 	times := boundTimes(append(c.samples, own))
+	c.times = times
 	for _, moves := range h.refs {
 		setMoveTimes(moves, times, own)
 	}
@@ -296,7 +306,7 @@ func setMoveTimes(moves []*move, times []interval, own clockSample) {
 	originalTimes, originalCount, nextOriginal := boundTimes(append(originals, own)), len(originals), interval{maxTime, maxTime}
 	for _, next := range slices.Backward(moves) {
 		next.interval = times[next.sampleIndex]
-		if next.delayIndex != next.sampleIndex {
+		if next.isDelayed() {
 			next.interval = next.extend(times[cmp.Or(next.delayIndex, len(times)-1)].latest)
 		}
 		if isReplayed(next) {
@@ -321,20 +331,16 @@ func (u *upgrade) dateHistories(ctx context.Context) error {
 			return h.clock.server.wrapError(err)
 		}
 	}
-	for name, moves := range first.refs {
-		peers := map[object.Hash]*move{}
-		for _, next := range last.refs[name] {
-			peers[next.Head] = next
+	visitPairs(first, last, func(own, peer *move) {
+		if peer != nil {
+			combineTimes(own, peer)
 		}
-		for _, own := range moves {
-			if peer := peers[own.Head]; peer != nil {
-				combineTimes(own, peer)
-			}
-		}
-	}
+	})
 	for _, h := range slices.Compact([]*history{first, last}) {
 		h.finishTimes()
 	}
+	visitPairs(first, last, boundDelay)
+	visitPairs(last, first, boundDelay)
 	// Healing repeats the markers of the other server later. Only the earlier time of the two ends that loss.
 	for index, own := range first.losses {
 		for peerIndex, peer := range last.losses {
@@ -346,6 +352,39 @@ func (u *upgrade) dateHistories(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// visitPairs calls visit for each move of h, with the move of other to the same head, or nil.
+func visitPairs(h, other *history, visit func(own, peer *move)) {
+	for name, moves := range h.refs {
+		peers := map[object.Hash]*move{}
+		for _, next := range other.refs[name] {
+			peers[next.Head] = next
+		}
+		for _, own := range moves {
+			visit(own, peers[own.Head])
+		}
+	}
+}
+
+// boundDelay extends the intervals of own and peer to the time by which a server had their head, if own may have been delayed without a
+// trace. The second entry of a push quotes the first, so on a pair that time is exact. Without any later evidence it is maxAppendDelay.
+func boundDelay(own, peer *move) {
+	if !own.lacksReceipt {
+		return
+	}
+	peer, latest := cmp.Or(peer, own), int64(maxTime)
+	for _, pair := range [][2]*move{{own, peer}, {peer, own}} {
+		next, other, times := pair[0], pair[1], pair[0].slice.server.history.clock.times
+		sentTime := times[next.sampleIndex].latest
+		if latest = min(latest, times[cmp.Or(next.delayIndex, len(times)-1)].latest); next.lacksReceipt {
+			latest = min(latest, min(sentTime, maxTime)+maxAppendDelay)
+		}
+		if next != other && next.peerEnd >= other.end {
+			latest = min(latest, sentTime)
+		}
+	}
+	own.latest, peer.latest = max(own.latest, latest), max(peer.latest, latest)
 }
 
 // combineTimes narrows the intervals of the moves to one head on the two servers.
@@ -363,7 +402,7 @@ func combineTimes(own, peer *move) {
 				copied.interval, copied.hasOriginal = original.interval, true
 			}
 			return
-		case copied.origin.IsReplayed && !original.origin.IsReplayed && original.delayIndex != original.sampleIndex:
+		case copied.origin.IsReplayed && !original.origin.IsReplayed && original.isDelayed():
 			common = original.interval // a copy by release 0.3 lacks the delay of its push
 		}
 	}

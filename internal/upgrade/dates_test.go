@@ -13,7 +13,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/codec"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
@@ -172,38 +171,71 @@ func TestLossBehindASupersededPositionIsAGap(t *testing.T) {
 	}
 }
 
-// upgradeWithoutReceipts upgrades a single server with a push of release 0.3 at each of times, and returns a reader and the heads.
-func upgradeWithoutReceipts(t *testing.T, times ...time.Time) (*bkv.Repository, []bkv.Hash) {
-	f := openFixture(t, "long-1")
-	w := newRecordWriter(f, 0)
-	w.lacksReceipts = true
-	for index, sentAt := range times {
-		w.appendPush(index, sentAt.Unix(), sentAt.Unix(), oldformat.Position{}, true)
-	}
-	w.storeRecord(f, 0)
-	f.completeUpgrade()
-	return f.OpenClone(true), f.Heads
-}
-
 func formatRevision(date time.Time) string { return "main@{" + date.UTC().Format(time.RFC3339) + "}" }
 
-func TestEntriesWithoutReceiptsKeepTheirDates(t *testing.T) {
+// Release 0.3 appends no receipt, so an entry that arrives 14 s late has the bytes of a prompt one. On a pair, the second server's
+// entry is dated after the first one's arrival.
+func TestEntryWithoutAReceiptIsDatedByItsLatestArrival(t *testing.T) {
 	t.Parallel()
-	start := time.Now().Add(-time.Hour)
-	reader, heads := upgradeWithoutReceipts(t, start, start.Add(time.Minute), start.Add(2*time.Minute))
-	for index, head := range heads[:3] {
-		ExpectRevision(t, reader, formatRevision(start.Add(time.Duration(index)*time.Minute+7*time.Second)), head)
+	const hour = 3600
+	for name, scenario := range map[string]struct {
+		// secondDelay is the seconds between the two entries of each push, or -1 if that reaches only the first server.
+		serverCount, secondDelay int64
+		refused, answered        []int64
+	}{
+		"prompt on a pair":  {2, 0, nil, []int64{1, 7, hour - 1}},
+		"delayed on a pair": {2, 14, []int64{1, 7, 13}, []int64{14, hour - 1}},
+		"partial":           {2, -1, []int64{1, 7, 599}, []int64{600, hour - 1}},
+		"single server":     {1, -1, []int64{1, 7, 599}, []int64{600, hour - 1}},
+	} {
+		f, start := openFixture(t, fmt.Sprint("long-", scenario.serverCount)), time.Now().Unix()-12*hour
+		var writers []*recordWriter
+		for index := range f.URLs {
+			writers = append(writers, newRecordWriter(f, index))
+			writers[index].lacksReceipts = true
+		}
+		for index := range 3 {
+			sentAt, last := start+hour*int64(index), writers[len(writers)-1]
+			if scenario.secondDelay < 0 {
+				writers[0].appendPush(index, sentAt, sentAt, oldformat.Position{}, true)
+				continue
+			}
+			writers[0].appendPush(index, sentAt, sentAt, last.replay.Position, true)
+			last.appendPush(index, sentAt+scenario.secondDelay, sentAt+scenario.secondDelay, writers[0].replay.Position, true)
+		}
+		for index, w := range writers {
+			w.storeRecord(f, index)
+		}
+		f.completeUpgrade()
+		reader := f.OpenClone(true)
+		for index, expected := range f.Heads[:3] {
+			for _, seconds := range slices.Concat(scenario.refused, scenario.answered) {
+				head, err := reader.Resolve(t.Context(), formatRevision(time.Unix(start+hour*int64(index)+seconds, 0)))
+				if isRefused := slices.Contains(scenario.refused, seconds); isRefused != errors.Is(err, bkv.ErrInvalid) || !isRefused && head != expected {
+					t.Errorf("%s: %d s after push %d, main is %.8s (%v), expected %.8s or a refusal (%t)", name, seconds, index, head, err, expected, isRefused)
+				}
+			}
+		}
 	}
 }
 
-// The second entry arrives 14 s after its time, and has the bytes of a prompt one.
-func TestKnownIssueDelayOfAnEarlierReleaseGivesAWrongHead(t *testing.T) {
-	t.Parallel()
-	sentAt := time.Now().Add(-time.Hour)
-	reader, heads := upgradeWithoutReceipts(t, sentAt.Add(-time.Hour), sentAt)
-	var failure error
-	if head, _ := reader.Resolve(t.Context(), formatRevision(sentAt.Add(7*time.Second))); head == heads[1] {
-		failure = errors.New("the date gives a head that no server had yet")
-	}
-	knownissue.ExpectFailure(t, "H1", "no server had yet", failure)
+// The released programs take the time of the second server's entry after the first server has acknowledged its own.
+func TestSecondEntryOfAnEarlierReleaseQuotesTheFirst(t *testing.T) {
+	forEachFixture(t, []string{"small-0.1", "small-0.2", "small-0.3"}, func(t *testing.T, name string) {
+		f, ends, count := openFixture(t, name), map[bkv.Hash]int64{}, 0
+		for index := range f.URLs {
+			for _, record := range f.listRecords(index) {
+				if record.Outcome != oldformat.Accepted || len(record.Updates) == 0 {
+					continue
+				} else if head := record.Updates[0].Head; index == 0 {
+					ends[head] = record.End
+				} else if count++; record.Peer.Offset < ends[head] || oldformat.ExpectsReceipt(record.Nonce) {
+					t.Errorf("the entry of %.8s quotes offset %d, expected at least %d and no receipt", head, record.Peer.Offset, ends[head])
+				}
+			}
+		}
+		if count == 0 {
+			t.Error("the second server has no push")
+		}
+	})
 }
