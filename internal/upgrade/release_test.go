@@ -60,26 +60,31 @@ func startSite(t *testing.T, release string, serverCount int) *site {
 	s := &site{release: release, fixture: fixture{Remote: &Remote{T: t}, directory: t.TempDir()}}
 	for index := range serverCount {
 		root := filepath.Join(s.directory, fmt.Sprint("server-", index))
-		MustSucceed(os.Mkdir(root, 0o777))
-		server := MustReturn(fileserver.Start(fileserver.Config{Root: root, ListenAddress: "127.0.0.1:0"}))
-		proxy := httputil.NewSingleHostReverseProxy(MustReturn(url.Parse(server.URL)))
-		proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
-		front := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, next *http.Request) {
-			body, err := io.ReadAll(next.Body)
-			query, filter := next.URL.Query(), s.filter.Load()
-			if err != nil || filter != nil && !(*filter)(oldRequest{index, cmp.Or(query.Get("op"), "read"), next.URL.Path[1:], query.Get("length"), body, next.Header.Get("Bkv-Client")}) {
-				panic(http.ErrAbortHandler)
-			}
-			next.Body = io.NopCloser(bytes.NewReader(body))
-			proxy.ServeHTTP(response, next)
-		}))
-		t.Cleanup(func() { front.Close(); server.Close() })
-		s.Roots, s.URLs = append(s.Roots, root), append(s.URLs, front.URL)
+		s.Roots, s.URLs = append(s.Roots, root), append(s.URLs, s.startServer(index, root))
 	}
 	s.configure()
 	s.run(0, ".", slices.Concat([]string{"remote", "init"}, s.URLs)...)
 	s.clone("lab")
 	return s
+}
+
+// startServer creates the directory root for the server at index, and returns its URL.
+func (s *site) startServer(index int, root string) string {
+	MustSucceed(os.Mkdir(root, 0o777))
+	server := MustReturn(fileserver.Start(fileserver.Config{Root: root, ListenAddress: "127.0.0.1:0"}))
+	proxy := httputil.NewSingleHostReverseProxy(MustReturn(url.Parse(server.URL)))
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	front := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, next *http.Request) {
+		body, err := io.ReadAll(next.Body)
+		query, filter := next.URL.Query(), s.filter.Load()
+		if err != nil || filter != nil && !(*filter)(oldRequest{index, cmp.Or(query.Get("op"), "read"), next.URL.Path[1:], query.Get("length"), body, next.Header.Get("Bkv-Client")}) {
+			panic(http.ErrAbortHandler)
+		}
+		next.Body = io.NopCloser(bytes.NewReader(body))
+		proxy.ServeHTTP(response, next)
+	}))
+	s.T.Cleanup(func() { front.Close(); server.Close() })
+	return front.URL
 }
 
 // runCommand runs the program in the directory clone.

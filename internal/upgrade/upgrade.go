@@ -125,6 +125,8 @@ func (u *upgrade) runOnServers(ctx context.Context, step func(*server, context.C
 func (u *upgrade) convertRemote(ctx context.Context) error {
 	if err := u.sortServers(); err != nil {
 		return err
+	} else if err := u.checkAdmissions(ctx); err != nil {
+		return err
 	}
 	u.reportPhase("reading the history, and copying the data; earlier releases keep working")
 	if err := u.runOnServers(ctx, (*server).readHistory); err != nil {
@@ -171,6 +173,23 @@ func (u *upgrade) sortServers() error {
 	return nil
 }
 
+// checkAdmissions fails if one server has recorded the replacement of the other, which an earlier release may since have healed.
+// The replacement would get no fence, and would keep accepting the pushes of earlier releases.
+func (u *upgrade) checkAdmissions(ctx context.Context) error {
+	return u.runOnServers(ctx, func(s *server, ctx context.Context) error {
+		peer := u.servers[len(u.servers)-1-slices.Index(u.servers, s)]
+		own, err := s.old.ReadAdmissions(ctx, s.format.Index)
+		if err != nil || peer == s {
+			return err
+		}
+		recorded, err := peer.old.ReadAdmissions(ctx, s.format.Index)
+		if err == nil && oldformat.IsRetired(s.URL, own, recorded) {
+			return failure.Errorf(failure.ErrInvalid, "a repair has replaced this server under another URL; run `bkv remote set-url`, or if the URL is right, %s", repairAdvice)
+		}
+		return peer.wrapError(err)
+	})
+}
+
 // convertBeforeFence repeats passes until one finds little to convert. It changes nothing that an earlier release reads.
 func (u *upgrade) convertBeforeFence(ctx context.Context, c *converter) error {
 	for passCount := 1; ; passCount++ {
@@ -192,7 +211,7 @@ func (u *upgrade) convertBeforeFence(ctx context.Context, c *converter) error {
 			return err
 		}
 		if c.writtenBytes-startBytes <= c.batchSize || passCount == maxPassCount {
-			return c.checkPacks(ctx)
+			return cmp.Or(c.checkPacks(ctx), u.checkAdmissions(ctx)) // the copy can take hours
 		}
 		if err := u.runOnServers(ctx, (*server).readHistory); err != nil {
 			return err

@@ -24,14 +24,16 @@ import (
 
 const lossFixtureCount = 60
 
-// TestWriteFixtures replaces the archive by what the released programs write.
+// TestWriteFixtures stores in the archive what the released programs write. A scenario that -run omits keeps its files.
 func TestWriteFixtures(t *testing.T) {
 	skipWithoutReleases(t)
 	output := t.TempDir()
 	t.Run("scenario", func(t *testing.T) {
 		addScenario := func(name, release string, serverCount int, script func(*site)) {
+			extractDirectory(name, filepath.Join(output, name))
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
+				MustSucceed(os.RemoveAll(filepath.Join(output, name)))
 				s := startSite(t, release, serverCount)
 				script(s)
 				s.recordExpectations()
@@ -58,6 +60,7 @@ func TestWriteFixtures(t *testing.T) {
 			addScenario(fmt.Sprint("replaced-slice-", 1+index), "0.4", 1+index, (*site).repairCorruptValue)
 			addScenario(fmt.Sprint("found-value-", 1+index), "0.4", 1+index, (*site).restoreLostValue)
 		}
+		addScenario("retired", "0.4", 2, (*site).healRetiredServer)
 		addScenario("corrupt-entry", "0.4", 1, (*site).repairCorruptEntry)
 		for seed := range uint64(lossFixtureCount) {
 			addScenario(fmt.Sprint("loss-", seed), "0.4", 1+int(seed%2), func(s *site) { s.acceptLosses(seed) })
@@ -205,6 +208,27 @@ func (s *site) restoreAndRepair(index int) {
 	s.run(0, "lab", "fetch")
 	s.copyServers("stale")
 	s.run(0, "lab", "repair")
+}
+
+// healRetiredServer replaces the second server at another URL. It keeps the first and the retired one as they are after release 0.3 has
+// healed that, which the deletion of the derived files permits.
+func (s *site) healRetiredServer() {
+	s.pushSmallHistory()
+	s.clone("other")
+	replacementRoot := filepath.Join(s.T.TempDir(), "replacement")
+	s.URLs[1] = s.startServer(1, replacementRoot)
+	s.run(0, "lab", "remote", "set-url", "origin", s.URLs[0], s.URLs[1])
+	s.run(0, "lab", "repair")
+	s.save("lab", "later", "1")
+	MustSucceed(os.RemoveAll(filepath.Join(s.Roots[0], "buckets")))
+	s.release = "0.3"
+	s.run(0, "other", "repair")
+	s.run(0, "other", "pull")
+	s.save("other", "retired", "1")
+	s.copyServers("retired")
+	s.release = "0.4"
+	s.run(0, "lab", "repair")
+	MustSucceed(errors.Join(os.RemoveAll(s.Roots[1]), os.CopyFS(s.Roots[1], os.DirFS(replacementRoot))))
 }
 
 // loseLastPush restores both servers, so that only lab knows of its last push and of the tag v2.
