@@ -32,6 +32,36 @@ Wrong guesses, both found by the simulation within minutes:
 - That any move's lower bound refutes a slower clock. If the client and the server of that move were both ahead, it refuted a right clock on another branch. Only an exact time does now.
 - That maintenance may bound a move whenever its clock agrees with a server's. It dated a push 8 s too early. It now needs a prompt reply, and never contradicts the server time that the author has read.
 
+## A second move to the same head
+
+Seed 9000000300122 was filed as a slow client after a loss. The trace showed a right client and a server that was 70 s slow, and the loss only made that client send one head three times.
+The reader merged those moves, and passed the receipt of the second to `BoundTime` of the third. That time preceded the third's clock reading, so it "refuted" the right clock, and left the server's.
+The same happened between two servers without any loss, after two partial pushes of one commit. Now only the same push refutes its own clock. Another move to that head just lowers the bound.
+
+## Killed pushes and fast clocks
+
+What the manual of release 0.4 promised:
+
+| case | promise |
+|---|---|
+| a killed push and a fetch | None. Only a push that exited 0 is seen by every later fetch, and an interrupted one "can still complete later" |
+| a killed push and a date | A refusal until the next push to the remote |
+| a fast clock and a date | A refusal between the two clocks' times, which later pushes "usually" avoid |
+
+Format 3 refused until the next sweep of the records, half an hour with 3,000 branches, and that sweep's receipt made the refusal permanent.
+
+| option | outcome |
+|---|---|
+| The note before the entry | Not built. Each of five readers of the feeds would have to keep a ref open until its window closes, and a note gives no upper bound |
+| A second, early note | Not built. It doubles the feeds, for a behaviour that was never promised |
+| The reader's own read | It refutes a fast clock until that clock's time has passed. It bounds no past date |
+| The record's file time (chosen) | It is the arrival, or later. The reader uses it, and the sweep stores it in place of its own time |
+| A stat before each barrier | Built, and dropped: over SFTP it moves the append to a path with two more fsyncs. That append already returns the file time from before its write |
+| A receipt for a fast clock in each step (chosen) | The step has read the noted records anyway |
+
+The file time counts only if that server's clock agrees with the reader's now, and it keeps the author's lead, since the server may have been the slow one and been corrected since.
+Two cases remain in which no other clock saw the arrival: a killed push was delayed while a slow server's clock hid that delay, and the clock was then corrected; or the disk hung between the file time and the data.
+
 ## The upgrade
 
 The first conversion trusted only receipts, which releases before 0.4 do not write, and so refused most of their dates. It now has the rules of release 0.4, including the times of pack files.
@@ -44,8 +74,8 @@ The test compares it with that release's program on remotes that the seeded scen
 | 120 more, held out | | | 4 refusals in 2 remotes, no wrong head, no reflog | the same |
 
 A difference is a right answer that changes, or a refusal that becomes wrong. The order of the reflog is not compared where 0.4 lists a move above its successor.
-Every wrong head came from trusting the time of a repair's copy that had no server time. The price of equality is that the two undetectable errors of 0.4 stay:
-a delayed entry of an earlier release (H1), and a wrong clock of release 0.1 that neither the order nor a file time contradicts.
+Every wrong head came from trusting the time of a repair's copy that had no server time. The price of equality is that an undetectable error of 0.4 stays:
+a wrong clock of release 0.1 that neither the order nor a file time contradicts. [A delayed entry](bugs/bug-H1-delayed-push-dated-early.md) now gives a refusal.
 
 ## Costs
 

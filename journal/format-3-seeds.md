@@ -79,7 +79,7 @@ docs/known-issues.md describes these. `go test ./internal/sim -run '^TestTrace$'
 
 | seed | case |
 |---|---|
-| 9000000300122 | a date gives a slow client's head too early |
+| 9000000300122 | a date gave a head too early; [fixed](format-3-dates.md#a-second-move-to-the-same-head) |
 | 7000000300249; 7000000300914; 8000000301471 | maintenance does not heal an unsaved upload; a diverged partial push; a missing object |
 | 7000000303830 | `repair --start` fails after losses on both servers |
 | 7000000301627 | a directory with only `format` is reported as no remote |

@@ -91,7 +91,8 @@ checkpoint buckets, selections or views. All earlier tests, which the old writer
 | stale flag, damaged entry, failed fsync, witness, the peer's position and stale epoch | kept |
 | the heads of the checkpoint equal those of the replay | the running hash at the checkpoint's position, which covers every entry |
 | entry copies | kept. Without them the upgrade would refuse a record that release 0.4 finds intact, and so never repairs |
-| retired directories, a position of a superseded epoch, a fence over a loss | dropped. Each server gets its own moves and both get all slices, so format 3 catches up a server that is merely behind. A superseded position still marks a gap in the dates |
+| retired directories | dropped at first, and restored. Release 0.3 heals a retired server once `buckets/` is deleted, and the upgrade of that pair left the replacement without a fence. The fixture `retired` has that case from the real programs |
+| a position of a superseded epoch, a fence over a loss | dropped. Each server gets its own moves and both get all slices, so format 3 catches up a server that is merely behind. A superseded position still marks a gap in the dates |
 
 A clone's old state is named by URL. Rewriting it at a `set-url` took 150 lines, so the clone now only remembers the URLs under which it is stored.
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
 )
@@ -238,4 +239,20 @@ func TestSecondEntryOfAnEarlierReleaseQuotesTheFirst(t *testing.T) {
 			t.Error("the second server has no push")
 		}
 	})
+}
+
+// The entry arrives 20 minutes after its time, and has the bytes of a prompt one.
+func TestKnownIssueDelayOfAnEarlierReleaseGivesAWrongHead(t *testing.T) {
+	t.Parallel()
+	f, sentAt := openFixture(t, "long-1"), time.Now().Add(-time.Hour)
+	w := newRecordWriter(f, 0)
+	w.lacksReceipts = true
+	w.appendPush(0, sentAt.Unix(), sentAt.Unix(), oldformat.Position{}, true)
+	w.storeRecord(f, 0)
+	f.completeUpgrade()
+	var failure error
+	if head, _ := f.OpenClone(true).Resolve(t.Context(), formatRevision(sentAt.Add(15*time.Minute))); head == f.Heads[0] {
+		failure = errors.New("the date gives a head that no server had yet")
+	}
+	knownissue.ExpectFailure(t, "H1", "no server had yet", failure)
 }

@@ -1,4 +1,4 @@
-# H1: a delayed push is dated too early (open for the entries of earlier releases)
+# H1: a delayed push is dated too early (open for long delays of earlier releases)
 
 **Found by** the tester of histories.
 
@@ -28,6 +28,14 @@ round trips, dates exit 2 until the next push.
 The mutation "trust the refs of an earlier epoch" was caught by only 2 of 500 report schedules before, and by none of 1,000 once the new append had shifted them.
 It now runs on `runRestoreReportSchedule`, which always builds its situation. The report schedules themselves are unchanged.
 
-**Still open.** An entry of an earlier release has the same bytes whether it was prompt or delayed, and announces no receipt
-(`TestKnownIssueDelayOfAnEarlierReleaseGivesAWrongHead`). The prompt one needs its head as the answer, since dates in stored histories must keep working,
-and the delayed one needs the previous head or exit 2. Healing by an earlier release also drops the interval.
+**Third fix, in the upgrade.** An entry of release 0.1 to 0.3 has the same bytes whether it was prompt or delayed, so this was first taken for a choice between wrong heads and
+no dates. But those releases date the second server's entry after the first one's read-back, and quote its position there. That bounds the arrival exactly, so a prompt push to a pair
+loses no date. Any other such entry is in transit until a later one quotes it, and for at most 10 minutes: the disorder up to which 0.4 assumed a delay.
+The 120 remotes of `TestUpgradeKeepsTheDatesAndTheReflogOfRelease04` keep every right answer.
+
+**Changed fault tests.** `TestEntriesWithoutReceiptsKeepTheirDates` required a head 7 s after an entry on a single server, which is the bug. `TestEntryWithoutAReceiptIsDatedByItsLatestArrival`
+replaces it, and requires that answer on a pair. The expected failure now has a delay of 20 minutes instead of 14 s.
+
+**Still open, and a proposed limit.** On one server, a lab pushes each day at noon. In the first history the entry lands at once. In the second the machine is suspended between dating and sending it, and it lands
+at 23:00. The records are equal, and so are the file times once a later push has followed. A refusal for both covers every date up to the next push, which is every date of that history.
+A repair of release 0.4 likewise copies a prompt entry of its own and a delayed one of 0.3 with the same bytes, which matters once the original is lost.
