@@ -56,7 +56,7 @@ Format 3 refused until the next sweep of the records, half an hour with 3,000 br
 | A second, early note | Not built. It doubles the feeds, for a behaviour that was never promised |
 | The reader's own read | It refutes a fast clock until that clock's time has passed. It bounds no past date |
 | The record's file time (chosen) | It is the arrival, or later. The reader uses it, and the sweep stores it in place of its own time |
-| A stat before each barrier | Built, and dropped: over SFTP it moves the append to a path with two more fsyncs. That append already returns the file time from before its write |
+| A stat before each barrier | Built, and dropped: over SFTP it moves the append to a path that also syncs directories. That append already returns the file time from before its write |
 | A receipt for a fast clock in each step (chosen) | The step has read the noted records anyway |
 
 The file time counts only if that server's clock agrees with the reader's now, and it keeps the author's lead, since the server may have been the slow one and been corrected since.
