@@ -39,7 +39,9 @@ func IsRetired(url string, own, recorded []Admission) bool {
 	if len(recorded) == 0 {
 		return false
 	}
-	compareAdmissions := func(a, b Admission) int { return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.epoch, b.epoch)) }
+	compareAdmissions := func(a, b Admission) int {
+		return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.epoch, b.epoch))
+	}
 	latest, digest := slices.MaxFunc(recorded, compareAdmissions), codec.ComputeDigest([]byte(url))
 	return !slices.ContainsFunc(recorded, func(next Admission) bool {
 		return compareAdmissions(next, latest) == 0 && (next.urlDigest == binary.BigEndian.Uint64(digest[:])|1 ||
