@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -96,6 +97,7 @@ func (a *attempt) readBackUnsaved(ctx context.Context, s *server) error {
 	unsaved, err := a.listUnsaved(ctx, a.refs, func(u *upload.Upload) bool { return u.IsComplete && (maySave || !u.IsReported) })
 	// After a long repair a lab has hundreds of small uploads, whose cost is in round trips.
 	const minBatchCount, maxBatchSize = 8, 2 << 20
+	var isAnyDeleted atomic.Bool
 	for start, end, size := 0, 0, int64(0); start < len(unsaved); start, size = end, 0 {
 		for ; end < len(unsaved) && (end-start < minBatchCount || size < maxBatchSize); end++ {
 			for _, address := range a.uploader.ListAddresses(unsaved[end]) {
@@ -105,12 +107,16 @@ func (a *attempt) readBackUnsaved(ctx context.Context, s *server) error {
 		if err := replica.RunParallel(ctx, unsaved[start:end], func(ctx context.Context, u *upload.Upload) error {
 			err := a.uploader.Complete(ctx, s.index, u, false)
 			if u.IsExpired && errors.Is(err, upload.ErrIncomplete) {
-				return a.restart(nil) // `remote gc` may have deleted it, which is no corruption
+				isAnyDeleted.Store(true) // `remote gc` may have deleted it, which is no corruption
+				return nil
 			}
 			return err
 		}); err != nil {
 			return err
 		}
+	}
+	if isAnyDeleted.Load() { // One restart serves all of them, since the restarts are limited.
+		return a.restart(nil)
 	}
 	for _, u := range unsaved {
 		a.uploader.UpdateState(func(*upload.State) { u.MayBeNamed = u.MayBeNamed || !a.IsUploadOnly })
