@@ -297,6 +297,12 @@ func TestCheckDetectsViolations(t *testing.T) {
 			r.add("export", Operation{Kind: KindExport, Revision: "silent", Commits: []Commit{{Hash: "silent", Parents: []string{"c", "x"}}}})
 		}},
 		{"refusal without cause", PromiseRefusal, func(r *record) { r.get("push root").ExitCode = exitRefused }},
+		{"one ref is refused without cause", PromiseRefusal, func(r *record) {
+			push := r.get("push d")
+			push.MovesRefsSeparately, push.RefStatuses = true, []RefStatus{{"heads/twin", "refused"}}
+			r.get("push b").Sent = []Head{{"other", "b"}}
+			r.get("push b").ExitCode, r.get("push b").Status = exitUnreachable, "unknown"
+		}},
 		{"refused head published", PromiseRefusal, func(r *record) { r.get("list a").Received = []Head{{"main", "a"}, {"side", "b"}} }},
 		{"head published before it was sent", PromiseRefusal, func(r *record) { r.get("list c again").Received = onMain("d") }},
 		{"head recovered without a loss", PromiseRefusal, func(r *record) { r.listRecoveredHead("c", false) }},
@@ -420,6 +426,11 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 					read.Received = slices.Replace(slices.Clone(read.Received), index, index+1, Head{"main", "c"})
 				}
 			}
+		}},
+		{"new branch is refused with a diverged one", Options{}, func(r *record) {
+			push := r.get("push b")
+			push.MovesRefsSeparately, push.ExitCode, push.Status = true, exitUnreachable, "unknown"
+			push.RefStatuses = []RefStatus{{"heads/side", "refused"}, {"heads/main", "unknown"}}
 		}},
 		{"stale read exits 5", Options{}, func(r *record) { r.makeStaleFetch().ExitCode = exitPartial }},
 		{"legacy read of a restored server", Options{}, func(r *record) { r.makeStaleFetch().OldRelease = FirstRelease }},

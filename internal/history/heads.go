@@ -152,7 +152,7 @@ func splitPushes(operations []*Operation) (split []*Operation) {
 		}
 		for _, head := range operation.Sent {
 			part := *operation
-			part.Sent = []Head{head}
+			part.Sent, part.checkedWith = []Head{head}, operation.Sent
 			for _, ref := range operation.RefStatuses {
 				if ref.Name == "heads/"+head.Branch && ref.Status != operation.Status {
 					part.Status, part.ExitCode = ref.Status, exitCodes[ref.Status]
@@ -170,7 +170,7 @@ func (c *checker) checkPushes() {
 			continue
 		}
 		if push.hasExited(exitRefused) {
-			c.require(PromiseRefusal, slices.ContainsFunc(push.Sent, func(head Head) bool { return c.mayDropCommit(push, head) }),
+			c.require(PromiseRefusal, slices.ContainsFunc(slices.Concat(push.Sent, push.checkedWith), func(head Head) bool { return c.mayDropCommit(push, head) }),
 				push, "refused, although %v contains everything that had been sent", push.Sent)
 		}
 		if len(push.Servers) < c.serverCount {

@@ -134,6 +134,9 @@ type Operation struct {
 	// Problems holds the findings of verify, or the names of remaining locks.
 	Problems    []string `json:"problems,omitempty"`
 	Diagnostics string   `json:"diagnostics,omitempty"`
+
+	// checkedWith holds the heads of the whole push, of which splitPushes has made this part. Each can cause a refusal of all.
+	checkedWith []Head
 }
 
 // Values of Operation.OldRelease. In FirstRelease, a read of one server of a pair exits 0, and nothing heals.

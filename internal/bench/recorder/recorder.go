@@ -204,7 +204,8 @@ func (r *recorder) runDrain(ctx context.Context) error {
 		if err := r.clients[index].syncBranches(ctx, new(bench.ExitOK)); err != nil {
 			return err
 		}
-		if r.hasFeature(featureCollection) {
+		// A remote of one server, which no sync uses, can still remember a loss.
+		if r.hasFeature(featureCollection) && (index == 0 || r.clients[index].evictsValues() || !r.DiskLoss && !r.BitRot) {
 			r.clients[index].collectGarbage(ctx, index == 0)
 		}
 		r.clients[index].verify(ctx, nil)
