@@ -25,13 +25,27 @@ type finding struct {
 	Epoch     codec.ID
 	Reason    commitlog.StaleReasons
 	Message   string
+	// A failed fsync can follow a repair that the clone has not seen. So Epoch and EndRepairCount follow the snapshot while isRecent is
+	// set, which is for the rest of the operation, or IsUndated, which is until the clone has read a snapshot.
+	isRecent  bool
+	IsUndated bool `json:",omitempty"`
 	// EndRepairCount, unless 0, is the commitlog.Snapshot.RepairCount that supersedes a failed fsync: a whole repair has then followed it.
 	EndRepairCount int64 `json:",omitempty"`
 }
 
 // hasEnded reports whether a new epoch or a repair has superseded f, a finding of m. It needs the session's mutex.
 func (m *Member) hasEnded(f finding) bool {
-	return f.Epoch != m.getMembership().Epoch || (f.EndRepairCount > 0 && m.session.snapshot.RepairCount >= f.EndRepairCount)
+	return !f.isRecent && !f.IsUndated && (f.Epoch != m.getMembership().Epoch || (f.EndRepairCount > 0 && m.session.snapshot.RepairCount >= f.EndRepairCount))
+}
+
+// dateSyncFailure returns a copy of f that only a repair after the current snapshot ends. It needs the session's mutex.
+func (m *Member) dateSyncFailure(f finding) *finding {
+	if count := m.session.snapshot.RepairCount; f.EndRepairCount > 0 {
+		f.EndRepairCount = count + count%2 + 2
+	}
+	f.Epoch = m.getMembership().Epoch
+	f.IsUndated = f.IsUndated && !slices.ContainsFunc(m.session.Members, func(m *Member) bool { return m.isRefreshed })
+	return &f
 }
 
 func (f *finding) Error() string {
@@ -52,8 +66,11 @@ func (m *Member) ReportLoss(reason commitlog.StaleReasons, format string, args .
 
 func (m *Member) addFinding(reason commitlog.StaleReasons, message string) error {
 	found := &finding{Directory: m.directory, Epoch: m.getMembership().Epoch, Reason: reason, Message: message}
-	if count := m.session.snapshot.RepairCount; reason == commitlog.StaleSyncFailure && (m.finding == nil || m.finding.EndRepairCount > 0) {
-		found.EndRepairCount = count + count%2 + 2 // It must not end a loss that it replaces.
+	if reason == commitlog.StaleSyncFailure {
+		if found.isRecent, found.IsUndated = true, true; m.finding == nil || m.finding.EndRepairCount > 0 {
+			found.EndRepairCount = 1 // It must not end a loss that it replaces.
+		}
+		found = m.dateSyncFailure(*found)
 	}
 	if m.finding == nil || reason == commitlog.StaleSyncFailure {
 		m.finding = found

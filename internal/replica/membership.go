@@ -221,7 +221,9 @@ func (m *Member) finishStateView(ctx context.Context, read logRead, replies []tr
 		// The loss belongs to the epoch that the server shows now.
 		m.hasRolledBack = true
 		if index := snapshot.FindMember(m.directory); index >= 0 && m.getMembership().StaleReasons == 0 && m.hasSeenEpoch(snapshot.Members[index].Epoch) {
-			m.finding = &finding{m.directory, snapshot.Members[index].Epoch, commitlog.StaleLoss, fmt.Sprintf("%q lacks an acknowledged append", StatePath), 0}
+			m.finding = &finding{
+				Directory: m.directory, Epoch: snapshot.Members[index].Epoch, Reason: commitlog.StaleLoss, Message: fmt.Sprintf("%q lacks an acknowledged append", StatePath),
+			}
 		}
 	}
 	unlock()
@@ -310,10 +312,13 @@ func (m *Member) enterEpoch(isEarlier bool) {
 			m.finding = &m.session.storedFindings[slices.IndexFunc(m.session.storedFindings, isCurrent)]
 		}
 	}
+	if m.finding != nil && (m.finding.isRecent || m.finding.IsUndated) {
+		m.finding = m.dateSyncFailure(*m.finding)
+	}
 	// A power loss can undo the start of an epoch, but leaves the member stale.
 	isEarlier = isEarlier || (m.hasSeenEpoch(membership.Epoch) && m.epochs[len(m.epochs)-1] != membership.Epoch)
 	if isEarlier && membership.StaleReasons == 0 {
-		m.finding = &finding{m.directory, membership.Epoch, commitlog.StaleLoss, "it has returned to an earlier epoch", 0}
+		m.finding = &finding{Directory: m.directory, Epoch: membership.Epoch, Reason: commitlog.StaleLoss, Message: "it has returned to an earlier epoch"}
 	}
 	if len(m.epochs) > 0 && m.epochs[len(m.epochs)-1] != membership.Epoch {
 		m.outdatedCheck = m.check

@@ -30,7 +30,10 @@ type Step func(ctx context.Context, m *Member) error
 func (s *Session) RunOperation(ctx context.Context, operation func(context.Context) error) error {
 	for _, m := range s.Members {
 		unlock := m.lock()
-		m.failure, m.isRefreshed = nil, false
+		if m.failure, m.isRefreshed = nil, false; m.finding != nil {
+			m.finding = new(*m.finding)
+			m.finding.isRecent = false
+		}
 		unlock()
 	}
 	return s.ContinueOperation(ctx, operation)

@@ -101,6 +101,9 @@ func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read
 		return Record{}, err
 	}
 	record, err := newRecord(ref, view)
+	if err != nil {
+		err = cmp.Or(m.CheckFeatures(ctx), err)
+	}
 	defer m.lock()()
 	// A concurrent read may have cached a later state.
 	cached, isCached := m.records[ref]
