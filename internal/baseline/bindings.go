@@ -34,8 +34,8 @@ const (
 type binding struct {
 	// ID changes whenever the directory is found with an unexpected marker. Record.Directories refers to it.
 	ID [8]byte
-	// Pending is durable before it is written to the directory, so a crash leaves one of the two markers. At other times
-	// it is the substitute for an absent marker, since programs such as `rsync -X` remove the attribute.
+	// While a marker is replaced, Pending is the new one, and is durable first, so a crash leaves an expected marker. At other times
+	// Pending is the substitute for an absent marker, since programs such as `rsync -X` remove the attribute.
 	Current, Pending filetree.Marker
 }
 
@@ -86,8 +86,8 @@ type directoryStatus struct {
 	isValid bool
 }
 
-// getSubstitute returns what a binding expects of a directory that keeps marker, which may be zero. It changes if the
-// file system reports another directory or another store, but not if another clone imports the directory.
+// getSubstitute returns the token that identifies a directory whose marker cannot be replaced. marker may be zero. The token changes
+// if the directory or the store is replaced, but not if another clone imports the directory.
 func (x *Index) getSubstitute(path string, marker filetree.Marker) filetree.Marker {
 	hash := sha256.Sum256(fmt.Append(nil, marker, filetree.GetDirectoryID(path), x.StoreID))
 	return filetree.Marker(hash[:])

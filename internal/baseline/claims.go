@@ -43,8 +43,8 @@ func (x *Index) AddClaims(ctx context.Context, mapping Mapping, versions object.
 	})
 }
 
-// ReleaseClaims undoes the calls of AddClaims that have added the tree versions. Those that the tree written has too were
-// written, perhaps after another command had recorded its own version. Such a file becomes Unknown unless it has that version.
+// ReleaseClaims releases an export's claims on the tree versions. The tree written holds the versions that the export wrote. It may
+// have overwritten a version that another command recorded meanwhile, so a file that lacks its recorded version becomes Unknown.
 func (x *Index) ReleaseClaims(ctx context.Context, mapping Mapping, versions, written object.Hash) error {
 	err := x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) error {
 		files, names := record.Files, mapping.newNameMap(ctx, x.Objects, versions)

@@ -42,8 +42,8 @@ func (u Unmarked) Contains(key []byte) bool {
 	return findInnermost(u.isUnmarked, u.mapping.getRootedPath(key))
 }
 
-// ForgetReplacedDirectories sets to Unknown the version of each file in a directory that is not the recorded one. That
-// one may return, as when a disk is mounted again, so the stored record changes only with a version in the new directory.
+// ForgetReplacedDirectories sets to Unknown the version of each file in a directory that has replaced the recorded one. The recorded
+// directory may return, as when a disk is mounted again, so only r changes until a version in the new directory is recorded.
 // The result is empty if the directory of mapping was declared exclusive.
 func (x *Index) ForgetReplacedDirectories(ctx context.Context, r *Record, mapping Mapping) (Unmarked, error) {
 	statuses, err := x.forgetDirectories(ctx, r, mapping, []string{"/"})
@@ -56,8 +56,8 @@ func (x *Index) ForgetReplacedDirectories(ctx context.Context, r *Record, mappin
 	return unmarked, err
 }
 
-// forgetDirectories forgets the versions, listings and entries of Directories, under one of prefixes, whose innermost existing
-// directory with an entry is not valid. A directory therefore keeps its versions if only its parent is another.
+// forgetDirectories checks the recorded directories under prefixes, and forgets the versions, listings and entries of those that were
+// replaced. The innermost recorded directory that exists decides, so a directory keeps its versions if only its parent was replaced.
 func (x *Index) forgetDirectories(ctx context.Context, r *Record, mapping Mapping, prefixes []string) ([]directoryStatus, error) {
 	scanPrefixes := func(root object.Hash, keyPrefix string, prefixes []string) iter.Seq2[tree.Entry, error] {
 		var scans []iter.Seq2[tree.Entry, error]

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -68,7 +69,7 @@ func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Impor
 	})
 }
 
-// followMerges lets each staged import whose value imported has merged count as contained in the result of that merge.
+// followMerges finds the staged imports whose values are inputs of the merges of imported, and records the results as containing them.
 func (x *Index) followMerges(ctx context.Context, imported Import) error {
 	if imported.Merged == tree.EmptyRoot {
 		return nil
@@ -93,11 +94,7 @@ func convertInGroups(ctx context.Context, entries iter.Seq2[tree.Entry, error],
 	convert func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error)) iter.Seq2[tree.Entry, error] {
 	groups := pipeline.Group(entries, keysPerLookup, pipeline.CountOne)
 	return pipeline.Flatten(pipeline.Map(ctx, groups, func(ctx context.Context, group []tree.Entry) ([]tree.Entry, error) {
-		keys := make([]string, len(group))
-		for index, entry := range group {
-			keys[index] = string(entry.Key)
-		}
-		return convert(ctx, group, keys)
+		return convert(ctx, group, sliceutil.Map(group, func(entry tree.Entry) string { return string(entry.Key) }))
 	}))
 }
 

@@ -99,7 +99,7 @@ func (e *encoder) planResiduals(values []int64, depth int) *plan {
 	return e.planDistribution(values, measureDistribution(values), depth)
 }
 
-// planDistribution is planResiduals for values whose distribution is already measured.
+// planDistribution chooses the code of residuals whose distribution is already measured.
 func (e *encoder) planDistribution(values []int64, measured distribution, depth int) *plan {
 	if constant := planConstant(values); constant != nil {
 		return constant

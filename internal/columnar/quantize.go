@@ -5,7 +5,7 @@ import (
 	"math/bits"
 )
 
-// planScaled is planSignal after dividing out the greatest common divisor of the differences.
+// planScaled divides out the greatest common divisor of the differences, and plans the quotients as a signal.
 func (e *encoder) planScaled(values []int64, references []reference) *plan {
 	if len(values) < 4 {
 		return e.planSignal(values, references)

@@ -231,7 +231,7 @@ func (r *bitReader) readBatch(values []int64, center int64, width uint) (sum uin
 	return sum
 }
 
-// readLongCodes is readBatch for codes of any length.
+// readLongCodes decodes a batch whose codes may have any length.
 func (r *bitReader) readLongCodes(values []int64, center int64, width uint) (sum uint64) {
 	for index := range values {
 		var code uint64

@@ -28,7 +28,7 @@ func (d *decoder) readColumn(index int) []int64 {
 	return values
 }
 
-// readNewSequence is readSequence into count newly allocated elements.
+// readNewSequence decodes a sequence of count values into the arena.
 func (d *decoder) readNewSequence(count, depth int) []int64 {
 	values := d.allocate(count)
 	d.readSequence(values, depth)

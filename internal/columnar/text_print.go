@@ -176,7 +176,7 @@ func formatPrefix(output *numberBuffer, isNegative bool, unsignedLength int, s s
 	return spaceCount + signLength
 }
 
-// formatDecimal is formatNumber for any number and style.
+// formatDecimal prints any number in any style. It is the general case of formatNumber.
 func (p *numberPrinter) formatDecimal(
 	output *numberBuffer, isNegative bool, mantissa uint64, scale int, s style,
 ) int {

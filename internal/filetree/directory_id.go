@@ -1,7 +1,7 @@
 package filetree
 
-// DirectoryID is the file system's identity of a directory. It stands in for a Marker that cannot be written, and
-// release 0.4 recorded nothing else. A field is zero if the file system does not provide a stable value.
+// DirectoryID is the file system's identity of a directory. It substitutes for a Marker that cannot be written, and
+// is all that a record of release 0.4 has. A field is zero if the file system does not provide a stable value.
 type DirectoryID struct {
 	// BirthTime is in nanoseconds since the Unix epoch.
 	BirthTime int64

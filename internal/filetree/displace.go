@@ -170,7 +170,7 @@ func (d *Destination) replaceFile(ctx context.Context, parent *os.Root, file pen
 	return ErrEdited
 }
 
-// replaceLinkedFile is the end of replaceFile where files cannot be exchanged. It displaces name with a hard link.
+// replaceLinkedFile renames temporary to name on a file system that cannot exchange files. A hard link keeps the old file for its check.
 func (d *Destination) replaceLinkedFile(parent *os.Root, file pendingFile, temporary temporaryFile, name string) error {
 	displaced := temporaryFile{name: d.newDisplacedName(name, file.replacedVersion, file.entry.Value)}
 	if parent.Link(name, displaced.name) != nil {
@@ -214,8 +214,8 @@ func (d *Destination) removeUnmodified(ctx context.Context, parent *os.Root, nam
 	return cmp.Or(d.createFile(parent, displaced, name), ErrEdited)
 }
 
-// renameIfAbsent is renameNoReplace. Without that operation it links newName, and without hard links it checks newName
-// immediately before the rename.
+// renameIfAbsent renames oldName, or returns fs.ErrExist if newName exists. Without renameNoReplace it links newName, and without
+// hard links it checks newName immediately before the rename.
 func renameIfAbsent(parent *os.Root, oldName, newName string) error {
 	if err := renameNoReplace(parent, oldName, newName); !errors.Is(err, errors.ErrUnsupported) {
 		return err

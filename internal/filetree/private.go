@@ -81,5 +81,5 @@ func readAccessControlList(path string, groupID uint32) map[accessEntry]uint16 {
 	return permissions
 }
 
-// HasAccessControlList reports whether the group bits of the mode of path are the mask of such a list.
+// HasAccessControlList reports whether the group bits of the mode of path are the mask of an access control list.
 func HasAccessControlList(path string) bool { return getAccessControlList(path) != nil }

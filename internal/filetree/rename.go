@@ -14,7 +14,7 @@ func renameExchange(parent *os.Root, oldName, newName string) error {
 	return renameWithFlags(parent, oldName, newName, exchangeFlag)
 }
 
-// renameNoReplace is Rename that returns fs.ErrExist if newName exists.
+// renameNoReplace renames an entry of parent, or returns fs.ErrExist if newName exists.
 func renameNoReplace(parent *os.Root, oldName, newName string) error {
 	return renameWithFlags(parent, oldName, newName, noReplaceFlag)
 }

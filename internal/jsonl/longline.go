@@ -36,8 +36,8 @@ func readLongLine(ctx context.Context, reader *bufio.Reader, target staging.Targ
 	return line, err
 }
 
-// spoolLongLine is readLongLine for a lazy clone, which must know the key before it stores the value.
-// The key may follow the value, so that is copied to a temporary file.
+// spoolLongLine consumes a long line for a lazy clone, which must know the key before it stores the value.
+// The key may follow the value, so the value is first copied to a temporary file.
 func spoolLongLine(ctx context.Context, reader *bufio.Reader, target staging.Target, prefix string,
 	lineNumber int) (block, error) {
 	spool, err := staging.CreateTemporaryFile(target.StoreDirectory)

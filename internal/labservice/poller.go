@@ -20,13 +20,13 @@ type Poller struct {
 	Repository *bkv.Repository
 	RemoteName string
 
-	// version preceded the last successful transfer of branch, at transferTime. It is empty if that is unknown.
+	// version is what the servers reported for branch before the last successful transfer, at transferTime. It is empty if unknown.
 	branch, version string
 	transferTime    time.Time
 }
 
-// RunIfChanged calls transfer, which reads the remote's branch and reports its success, unless isIdle is set and no server shows a change
-// since the last call of transfer. It reports whether it has called it.
+// RunIfChanged calls transfer, which reads the remote's branch and reports its success. It skips the call, and returns false, if
+// isIdle is set and no server shows a change of branch since the last successful transfer.
 func (p *Poller) RunIfChanged(ctx context.Context, branch string, isIdle bool, transfer func() bool) bool {
 	var version string
 	if isIdle {

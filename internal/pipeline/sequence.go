@@ -47,3 +47,11 @@ func ForEach[T any](ctx context.Context, inputs iter.Seq2[T, error], run func(co
 	}
 	return nil
 }
+
+// FindFirst returns the first of items, and whether there is one.
+func FindFirst[T any](items iter.Seq2[T, error]) (first T, found bool, _ error) {
+	for item, err := range items {
+		return item, err == nil, err
+	}
+	return first, false, nil
+}

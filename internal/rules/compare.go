@@ -23,8 +23,8 @@ type Difference struct {
 	New *string `json:"new"`
 }
 
-// FindForComparison is Find, but falls back on the extension of key: .json, .csv or .tsv. A table
-// is then keyed by its first column. The fallback is never used to merge.
+// FindForComparison returns the rule of key. Without one, the extension .json, .csv or .tsv selects a fallback, which
+// keys a table by its first column. The fallback is never used to merge.
 func (s Set) FindForComparison(key string) *Rule {
 	if rule := s.Find(key); rule != nil {
 		return rule

@@ -20,9 +20,6 @@ type ElementMatch struct {
 	IsEqual  bool
 }
 
-// IsTable reports whether r reads values as rows and columns.
-func (r *Rule) IsTable() bool { return r.Strategy == CSV || r.Strategy == TSV }
-
 // ListElements returns the elements of data in their order. An empty value has none. An error says why r cannot read data.
 func (r *Rule) ListElements(data []byte) (elements []Element, _ error) {
 	text, _, err := decodeText(data)
@@ -115,7 +112,7 @@ func matchLines(oldText, newText string) (matches []ElementMatch, _ error) {
 		return nil, err
 	}
 	// A diff could take an earlier, equal line for an appended one.
-	if oldCount := len(oldLines.texts); slices.Equal(oldLines.texts, newLines.texts[:min(oldCount, len(newLines.texts))]) {
+	if oldCount := len(oldLines.texts); hasPrefix(newLines.texts, oldLines.texts) {
 		newLines.hunks = []hunk{{oldCount, oldCount, oldCount, len(newLines.texts)}}
 	} else if newLines.hunks, err = diffSequences(oldLines.texts, newLines.texts); err != nil {
 		return nil, err

@@ -152,7 +152,8 @@ func findMovedRecords(base, side *recordSequence) map[string]bool {
 	return isMoved
 }
 
-// mergeLogOrder is mergeOrder, but unless a side reordered the base, a record that replaces another has its position.
+// mergeLogOrder returns the names of both sides in their merged order. Unless a side reordered the base, a record that replaces
+// another takes the position of the replaced record.
 func mergeLogOrder(records versions[*recordSequence]) []string {
 	base, left, right := records[baseIndex], records[leftIndex], records[rightIndex]
 	if !keepsOrder(base, left) || !keepsOrder(base, right) {

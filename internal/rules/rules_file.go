@@ -23,7 +23,7 @@ type ruleTable struct {
 	Header, StableRows                                               *bool
 }
 
-// Parse is ParseStored for rules that a user has just given, in which an invalid rule is failure.ErrInvalid too.
+// Parse reads a rules file that a user has just given. Unlike ParseStored, it returns failure.ErrInvalid for a single invalid rule.
 func Parse(data []byte) (Set, error) {
 	set, err := ParseStored(data)
 	for _, rule := range set {
@@ -124,7 +124,7 @@ func (t ruleTable) convertToRule() (rule Rule, err error) {
 	switch {
 	case t.Pattern == "":
 		return rule, errors.New(`pattern is missing; expected for example pattern = "calibration/*.csv"`)
-	case !rule.isTable() && !rule.IsText() && rule.Strategy != JSON && rule.Strategy != AlwaysConflict:
+	case !rule.IsTable() && !rule.IsText() && rule.Strategy != JSON && rule.Strategy != AlwaysConflict:
 		return Rule{}, fmt.Errorf("merge is %q; expected conflict, json, csv, tsv, log, set or settings", t.Merge)
 	case (t.Separator != "") != (rule.Strategy == Settings):
 		return rule, errors.New(`merge = "settings", and no other strategy, needs a separator such as "="`)
@@ -134,11 +134,11 @@ func (t ruleTable) convertToRule() (rule Rule, err error) {
 		return rule, errors.New("stable_rows applies only to csv and tsv with a key")
 	case !slices.Contains([]string{"", "text", "numeric"}, t.Compare):
 		return rule, fmt.Errorf("compare is %q; expected text or numeric", t.Compare)
-	case t.Compare != "" && !rule.isTable() && rule.Strategy != JSON:
+	case t.Compare != "" && !rule.IsTable() && rule.Strategy != JSON:
 		return rule, fmt.Errorf("compare applies only to csv, tsv and json, not to %s", t.Merge)
-	case !rule.isTable() && (t.Key != nil || t.Rows != "" || t.Delimiter != "" || t.Header != nil):
+	case !rule.IsTable() && (t.Key != nil || t.Rows != "" || t.Delimiter != "" || t.Header != nil):
 		return rule, fmt.Errorf("key, rows, delimiter and header apply only to csv and tsv, not to %s", t.Merge)
-	case !rule.isTable():
+	case !rule.IsTable():
 		return rule, nil
 	}
 	if rule.Delimiter, err = t.parseDelimiter(); err != nil {

@@ -42,17 +42,12 @@ func (p *tablePair) checkAddedHeaders(other *tablePair) error {
 		}
 		isOwn := func(name string) bool { return !p.side.rows.hasElement(name) }
 		if !slices.ContainsFunc(listUnshared(&other.side.rows, &p.base.rows), isOwn) &&
-			slices.Equal(listSharedRows(other.side, p.base), listSharedRows(p.base, other.side)) {
+			keepsOrder(&p.base.rows, &other.side.rows) {
 			return nil
 		}
 		return fmt.Errorf("one side added the header %.80q with other columns, and the other added or moved rows", row.text)
 	}
 	return nil
-}
-
-// listSharedRows returns the names of the rows that both tables have, in the order of from.
-func listSharedRows(from, other *table) []string {
-	return slices.DeleteFunc(slices.Clone(from.rows.names), func(name string) bool { return !other.rows.hasElement(name) })
 }
 
 // checkReturningRows refuses a new row without a unique key that may be a moved and edited one which the other side
@@ -70,15 +65,15 @@ func (p *tablePair) checkReturningRows(other *tablePair) error {
 	}
 	base, side := p.newRowReaders(normalizeCell)
 	_, otherSide := other.newRowReaders(normalizeCell)
-	ownerNames := map[cell]string{} // empty if several rows, or a kept one, have the value
+	ownerNames := map[cell]string{} // has no value that several rows share, or that a kept row has
 	for _, name := range deletedNames {
 		for index, value := range base.readValues(name) {
-			ownerNames[cell{index, value}] = name + "\n"
+			ownerNames[cell{index, value}] = name
 		}
 	}
 	for _, name := range p.base.rows.names {
 		for index, value := range base.readValues(name) {
-			if ownerNames[cell{index, value}] != name+"\n" {
+			if ownerNames[cell{index, value}] != name {
 				delete(ownerNames, cell{index, value})
 			}
 		}
@@ -89,7 +84,7 @@ func (p *tablePair) checkReturningRows(other *tablePair) error {
 			continue
 		}
 		for index, value := range values {
-			owner, isOwned := strings.CutSuffix(ownerNames[cell{index, value}], "\n")
+			owner, isOwned := ownerNames[cell{index, value}]
 			if isOwned && value != "" && len(values) > 1 && getRowKey(owner) == p.side.getKey(name) &&
 				p.side.rows.elements[name].getContent() != other.side.rows.elements[name].getContent() &&
 				(index == 0 && len(p.base.keyIndexes) == 0 || isMostlyEqual(values, base.readValues(owner))) {
@@ -138,7 +133,7 @@ func (m *tableMerger) checkCommentMarker(rows versions[*record], text string) er
 func (m *tableMerger) hasMovedCommentMarker() bool {
 	base := m.tables[baseIndex]
 	for _, side := range m.tables[leftIndex:] {
-		for _, name := range listSharedRows(base, side) {
+		for _, name := range listShared(&base.rows, &side.rows) {
 			cells, sideCells := base.splitCells(base.rows.elements[name]), side.splitCells(side.rows.elements[name])
 			isMoved := func(from, to []string) bool {
 				return len(from) > 1 && len(to) > 1 && (sourceLine{text: from[0]}).isComment() && slices.Index(to, from[0]) > 0
@@ -208,7 +203,7 @@ func (m *tableMerger) checkShortAlignedRow(location Location, records versions[*
 			continue
 		}
 		baseNames, otherNames := m.tables[baseIndex].columns.names, m.tables[other].columns.names
-		isAmbiguous := !slices.Equal(names, otherNames) && !slices.Equal(baseNames, otherNames[:min(len(baseNames), len(otherNames))])
+		isAmbiguous := !slices.Equal(names, otherNames) && !hasPrefix(otherNames, baseNames)
 		for index := max(len(cells[baseIndex]), 1); index < min(len(cells[side]), len(cells[other])); index++ {
 			text, otherText := cells[side][index], cells[other][index]
 			isAmbiguous = isAmbiguous || text != otherText && decodeName(text) == decodeName(otherText) &&

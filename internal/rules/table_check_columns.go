@@ -45,7 +45,7 @@ func (p *tablePair) checkRepeatedColumns(other *tablePair) error {
 		if !p.base.columns.hasElement(secondName) && !p.side.columns.hasElement(secondName) {
 			continue
 		}
-		if _, isEdited := other.getColumnEdits()[name]; isEdited || hasThirdHeader {
+		if other.isColumnEdited(name) || hasThirdHeader {
 			return fmt.Errorf("one side may have rearranged the columns named %.80q, which only their order identifies, "+
 				"and the other changed them or the header", title.text)
 		}
@@ -104,10 +104,8 @@ func (p *tablePair) checkShiftedColumns(other *tablePair) error {
 	}
 	baseValues, sideValues := p.base.readColumns(rowNames), p.side.readColumns(rowNames)
 	isContended := func(source, target string) bool {
-		_, isSourceEdited := other.getColumnEdits()[source]
-		_, isTargetEdited := other.getColumnEdits()[target]
 		distinctValues := slices.Compact(slices.Sorted(slices.Values(baseValues[source])))
-		return (isSourceEdited || isTargetEdited) && len(distinctValues) > 1 && len(rowNames) >= minMoveCount
+		return (other.isColumnEdited(source) || other.isColumnEdited(target)) && len(distinctValues) > 1 && len(rowNames) >= minMoveCount
 	}
 	var suspicion error
 	for index, name := range p.side.columns.names {
@@ -124,9 +122,8 @@ func (p *tablePair) checkShiftedColumns(other *tablePair) error {
 					"which renames or renumbers the columns", source, name)
 			}
 		}
-		isEditedByOther := func(name string) bool { _, isEdited := other.getColumnEdits()[name]; return isEdited }
 		if p.side.rule.IsHeaderless && len(p.side.columns.names) != len(baseNames) && len(other.side.columns.names) != len(p.side.columns.names) &&
-			suspicion == nil && slices.ContainsFunc(baseNames[min(index, len(baseNames)):], isEditedByOther) {
+			suspicion == nil && slices.ContainsFunc(baseNames[min(index, len(baseNames)):], other.isColumnEdited) {
 			suspicion = fmt.Errorf("one side changed the number of columns and most values of column %.80q, "+
 				"so it may have renumbered the columns that the other side edited", name)
 		}

@@ -89,9 +89,7 @@ func (p *tablePair) findNotations() notations {
 	return found
 }
 
-// findAllNumbers returns the notations of the numbers in all cells.
-func (t *table) findAllNumbers() map[notationKey]string { return t.findAllNotations().numbers }
-
+// findAllNotations examines all cells of t, and not only those that a side changed.
 func (t *table) findAllNotations() notations {
 	pair := &tablePair{base: &table{}, side: t, getRespelledRows: func() map[string]string { return nil }}
 	return pair.findNotations()
@@ -113,7 +111,7 @@ func (p *tablePair) checkDecimalSeparators(other *tablePair, written, otherWritt
 			written.numbers[notationKey{"", introduced}] == "" && !isImplied {
 			continue
 		}
-		inBase, inSide, inOther := p.base.findAllNumbers(), p.side.findAllNumbers(), other.side.findAllNumbers()
+		inBase, inSide, inOther := p.base.findAllNotations().numbers, p.side.findAllNotations().numbers, other.side.findAllNotations().numbers
 		// A converted column shows the side's notation, also if a column of text, such as versions, keeps the previous one.
 		converted := ""
 		for _, name := range p.side.columns.names {
@@ -169,8 +167,7 @@ func (p *tablePair) checkTimestampFormats(other *tablePair) error {
 	for index, name := range p.side.columns.names {
 		written, otherWritten := p.getNotations().timestamps[name], other.getNotations().timestamps[name]
 		for _, previous := range slices.Sorted(maps.Keys(otherWritten)) {
-			_, isEdited := p.getColumnEdits()[name]
-			if _, isShared := written[previous]; isShared || !isEdited {
+			if _, isShared := written[previous]; isShared || !p.isColumnEdited(name) {
 				continue
 			}
 			inBase := getInBase().timestamps[name]

@@ -68,6 +68,7 @@ func (l sourceLine) isComment() bool {
 	return l.text != "" && strings.ContainsAny(l.text[:1], commentMarkers)
 }
 
+// countNames returns the number of names that are not empty.
 func countNames(names []string) int {
 	count := 0
 	for _, name := range names {

@@ -96,7 +96,7 @@ func (m *tableMerger) mergeCell(location Location, texts versions[string], value
 	return m.convertCell(texts[source], source)
 }
 
-// selectCell is selectVersion for a cell. A change of its value wins over one of its padding or quoting.
+// selectCell returns the version of a cell that the merge keeps. A change of the value wins over a change of padding or quoting.
 func (m *tableMerger) selectCell(texts versions[string], values versions[content]) (source int, isClean bool) {
 	for _, side := range sideIndexes {
 		if values[baseIndex].isPresent && !values[side].isPresent {
@@ -139,9 +139,7 @@ func alignCell(merged string, texts versions[string], position int) string {
 		return ""
 	}
 	padding := mergeStyle(mapVersions(texts, func(text string) string {
-		if text == "" {
-			text = texts[baseIndex]
-		}
+		text = cmp.Or(text, texts[baseIndex])
 		return strings.TrimSuffix(text, strings.TrimLeft(text, paddingCharacters))
 	}))
 	if padding == "" && position > 0 {

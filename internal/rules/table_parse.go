@@ -187,7 +187,7 @@ func (r *Rule) parseTable(text string) (*table, error) {
 	return t, nil
 }
 
-// splitHeader is splitCells for the header. A comment marker before aligned names is no column.
+// splitHeader returns the exact text of the header's cells. A comment marker before aligned names is no column.
 func (t *table) splitHeader() []string {
 	cells := t.splitCells(t.header)
 	if t.delimiter != whitespaceDelimiter || len(cells) < 2 || strings.Trim(cells[0], commentMarkers) != "" {

@@ -112,18 +112,9 @@ func hasFinalNewline(text string) bool {
 
 // mergeLineStyles never returns an empty terminator.
 func mergeLineStyles(styles versions[lineStyle]) lineStyle {
-	terminators := mapVersions(styles, func(style lineStyle) string { return style.terminator })
-	for _, side := range []int{leftIndex, rightIndex} {
-		if terminators[side] == "" {
-			terminators[side] = terminators[baseIndex]
-		}
-	}
+	terminators := mapVersions(styles, func(style lineStyle) string { return cmp.Or(style.terminator, styles[baseIndex].terminator) })
 	finalNewlines := mapVersions(styles, func(style lineStyle) bool { return style.hasFinalNewline })
-	merged := lineStyle{mergeStyle(terminators), mergeStyle(finalNewlines)}
-	if merged.terminator == "" {
-		merged.terminator = "\n"
-	}
-	return merged
+	return lineStyle{cmp.Or(mergeStyle(terminators), "\n"), mergeStyle(finalNewlines)}
 }
 
 // lineWriter joins lines in a merged style.

@@ -119,9 +119,9 @@ func (s *Store) visitEntries(ctx context.Context, visit func(entry []byte) error
 		return err
 	}
 	defer current.close(nil)
-	sources, damagedRuns := s.listIntactSources(current)
-	if len(damagedRuns) > 0 {
-		return failure.Errorf(failure.ErrCorrupt, "list objects: %w", damagedRuns[0].openError)
+	sources, corruptRuns := s.listIntactSources(current)
+	if len(corruptRuns) > 0 {
+		return failure.Errorf(failure.ErrCorrupt, "list objects: %w", corruptRuns[0].openError)
 	}
 	return mergeNewestEntries(ctx, sources, visit)
 }

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/cuvela/bkv/internal/bucket"
 	"github.com/cuvela/bkv/internal/vfs"
@@ -179,23 +177,19 @@ func (s *storeFiles) getRetainedPackLengths(current *manifest) ([]int64, error) 
 	if current.isMirrored {
 		return current.packLengths, nil
 	}
-	names, err := s.fsys.ListDirectory(s.getPath(packDirectory))
+	numbers, err := s.listPackNumbers()
 	if err != nil {
 		return nil, err
 	}
 	var retained edit
-	for _, name := range names {
-		number, err := strconv.ParseUint(name, 10, 32)
-		if err != nil || number >= maxPackCount {
-			continue
-		}
-		file, info, err := vfs.OpenCurrent(s.fsys, filepath.Join(s.directory, packDirectory, name))
+	for _, number := range numbers {
+		file, info, err := vfs.OpenCurrent(s.fsys, s.getNumberedPath(packDirectory, number))
 		if err != nil {
 			return nil, err
 		}
 		_ = file.Close() // Read-only.
-		if info.Size > current.getPackLength(uint32(number)) {
-			retained.packs = append(retained.packs, packLength{uint32(number), info.Size})
+		if info.Size > current.getPackLength(number) {
+			retained.packs = append(retained.packs, packLength{number, info.Size})
 		}
 	}
 	// The next owner of a pack with a committed length relies on its directory entry being durable.
@@ -206,4 +200,13 @@ func (s *storeFiles) getRetainedPackLengths(current *manifest) ([]int64, error) 
 func (s *snapshot) insertRun(index int, entryCount int64) {
 	s.runs = slices.Insert(s.runs, index, runDescriptor{s.nextRunNumber, entryCount})
 	s.nextRunNumber++
+}
+
+// ConfirmManifest makes the current state durable, if the process that wrote it was killed before its sync.
+func (s *Store) ConfirmManifest() error {
+	current, err := s.refreshManifest()
+	if err != nil || current.confirmed {
+		return err
+	}
+	return s.Flush()
 }

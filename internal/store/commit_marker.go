@@ -8,7 +8,7 @@ import (
 )
 
 // commitMarkerName is the side file that holds the commitMarker of the last synced commit. It is written after both files of
-// the manifest are durable, so it needs no sync: it may be behind them, but is ahead only if both have lost that commit.
+// the manifest are durable, so it needs no sync: it may be older than they are, but is newer only if both have lost that commit.
 const commitMarkerName = "last-commit"
 
 // commitMarker is a position in the sequence of all manifests. The zero value precedes each.
@@ -40,8 +40,8 @@ func (s *storeFiles) checkCommitMarker(current *manifest, marker commitMarker) e
 		"or delete %s to continue without those changes", s.getPath(manifestName), s.directory, s.getFilePath(commitMarkerName))
 }
 
-// revalidateLockedManifest is revalidateManifest for the holder of manifestLock, which is about to write. That would destroy
-// the evidence of a lost commit, and its objects.
+// revalidateLockedManifest returns the current manifest to the holder of manifestLock. It fails if that manifest has lost a commit,
+// because the holder's write would destroy the commit's objects and the evidence of the loss.
 func (s *Store) revalidateLockedManifest() (*manifest, error) {
 	current, err := s.revalidateManifest()
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -16,11 +15,12 @@ import (
 // never used again.
 const retiredLength = 1 << 34
 
-// CompactPacks deletes each pack in which enough bytes have no index entry, after it has stored the other records again. It
-// needs free space for those of one pack, and skips a pack that a writer is using. A few such bytes are enough if
-// freeing them brings the store down to maxSize, or if that is 0 and the pack is small.
+// CompactPacks frees the bytes that have no index entry. It copies the indexed records of a pack, and then deletes the pack, so it
+// needs free space for one pack's records. It skips a pack that a writer is using.
+//
+// A pack is copied if that frees at least 1/minFreedRatio of it. Any gain suffices while the store exceeds maxSize and can reach it,
+// or if maxSize is 0 and the pack is small.
 func (s *Store) CompactPacks(ctx context.Context, maxSize int64) error {
-	// Otherwise a pack is copied only if a part of 1 in minFreedRatio is freed, since the copy takes space too.
 	const smallPackSize, minFreedRatio = 64 << 20, 16
 	unlock, err := s.lockInternal(ctx, mergeLock) // a rebuild of the index would add entries for any pack
 	if err != nil {
@@ -79,23 +79,18 @@ func (s *Store) CompactPacks(ctx context.Context, maxSize int64) error {
 	return corruptErr
 }
 
-// lockIdlePacks returns a function that releases each existing pack that no writer is using, also after an error. No index entry
-// is added for those until then. It frees the uncommitted bytes of killed writers.
+// lockIdlePacks locks each pack that no writer is using, so that it gets no new index entry, and frees the uncommitted bytes of killed
+// writers. The caller must call each of unlocks, also after an error.
 func (s *Store) lockIdlePacks() (unlocks map[uint32]func(), _ error) {
 	if err := s.Flush(); err != nil {
 		return nil, err
 	}
-	names, err := s.fsys.ListDirectory(s.getPath(packDirectory))
+	numbers, err := s.listPackNumbers()
 	if err != nil {
 		return nil, err
 	}
 	unlocks = map[uint32]func(){}
-	for _, name := range names {
-		parsed, err := strconv.ParseUint(name, 10, 32)
-		if err != nil || parsed >= maxPackCount {
-			continue
-		}
-		number := uint32(parsed)
+	for _, number := range numbers {
 		unlock, err := s.tryLockWithoutHeartbeat(packLockPrefix + formatNumber(number))
 		if errors.Is(err, vfs.ErrLocked) {
 			continue

@@ -105,7 +105,7 @@ func (s *Store) WriteFile(name string, data []byte, durable bool) error {
 	return s.writeLockedFile(name, data, durable)
 }
 
-// writeOwnFile is an unsynced WriteFile for a file that only the holder of some lock writes. It waits for no other writer.
+// writeOwnFile replaces a side file without a sync, and without fileLock. The caller holds a lock that excludes the file's other writers.
 func (s *Store) writeOwnFile(name string, data []byte) error {
 	if err := s.checkDirectory(); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/codec"
 )
@@ -61,7 +62,7 @@ func encodeConfirmation(seed uint32, offset int64) []byte {
 }
 
 // containsConfirmation reports whether data, which starts at offset in the manifest, holds a
-// confirmation. An invalid frame before one is damage, and not an interrupted append.
+// confirmation. An invalid frame before one is corruption, and not an interrupted append.
 func containsConfirmation(data []byte, seed uint32, offset int64) bool {
 	for start := 0; ; start++ {
 		distance := bytes.Index(data[start:], []byte(confirmationPrefix))
@@ -173,7 +174,7 @@ func (e *edit) appendDecoded(body []byte) error {
 
 // applyPackLengths returns a copy of lengths with the changes of e.
 func (e *edit) applyPackLengths(lengths []int64) []int64 {
-	lengths = append([]int64(nil), lengths...)
+	lengths = slices.Clone(lengths)
 	for _, pack := range e.packs {
 		for len(lengths) <= int(pack.number) {
 			lengths = append(lengths, 0)

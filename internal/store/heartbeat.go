@@ -17,7 +17,7 @@ const (
 	minHeartbeatTimeout = 5 * heartbeatInterval
 	heartbeatSuffix     = ".heartbeat"
 	// pausedHeartbeat replaces the heartbeat of one of the store's own locks once a waiter has timed out. A command makes
-	// several commits, and others queue behind it, so later waiters only check that the holder is still silent.
+	// several commits, and should not wait a whole timeout for each, so later waiters only check that the heartbeat has not resumed.
 	pausedHeartbeat = "paused"
 )
 
@@ -32,7 +32,7 @@ type WaitOptions struct {
 // SetWaitOptions configures the waits for the store's own locks. It must precede concurrent use.
 func (s *Store) SetWaitOptions(options WaitOptions) { s.waitOptions = options }
 
-// LockUnlessPaused is Lock, but fails with failure.ErrUnreachable if the holder is paused.
+// LockUnlessPaused waits for the named lock, and fails with failure.ErrUnreachable if its holder is paused.
 func (s *Store) LockUnlessPaused(ctx context.Context, name string, options WaitOptions) (unlock func(), _ error) {
 	unlock, err := s.waitUnlessPaused(ctx, name, options, func(ctx context.Context) (func(), error) { return s.Lock(ctx, name) })
 	if err != nil {

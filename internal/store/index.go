@@ -13,6 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/bucket"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
@@ -46,7 +47,7 @@ type indexRun struct {
 	openError error
 }
 
-func (r *indexRun) isDamaged() bool { return r.openError != nil }
+func (r *indexRun) isCorrupt() bool { return r.openError != nil }
 
 // wrapError does not wrap cause, so that a missing run never matches fs.ErrNotExist.
 func (r *indexRun) wrapError(cause error) error {
@@ -55,7 +56,7 @@ func (r *indexRun) wrapError(cause error) error {
 
 // findPrefix returns the entries whose hash starts with the first bitCount bits of prefix.
 func (r *indexRun) findPrefix(prefix []byte, bitCount int) (entries []byte, err error) {
-	if r.isDamaged() {
+	if r.isCorrupt() {
 		return nil, r.openError
 	}
 	err = vfs.AccessMapping(func() error {
@@ -128,11 +129,8 @@ func (m *manifest) findRun(descriptor runDescriptor) *indexRun {
 	return nil
 }
 
-func describeRuns(runs []*indexRun) (descriptors []runDescriptor) {
-	for _, run := range runs {
-		descriptors = append(descriptors, run.runDescriptor)
-	}
-	return descriptors
+func describeRuns(runs []*indexRun) []runDescriptor {
+	return sliceutil.Map(runs, func(run *indexRun) runDescriptor { return run.runDescriptor })
 }
 
 // listRecentEntries returns the sorted index entries of current's edits.

@@ -30,9 +30,9 @@ func (s *Store) Maintain(ctx context.Context) (rebuilt bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	_, damagedRuns := s.listIntactSources(initial)
+	_, corruptRuns := s.listIntactSources(initial)
 	initial.close(nil)
-	if rebuilt = len(damagedRuns) > 0; rebuilt {
+	if rebuilt = len(corruptRuns) > 0; rebuilt {
 		for number, length := range initial.packLengths {
 			if err := s.reindexPack(ctx, uint32(number), length); err != nil {
 				return false, err

@@ -189,7 +189,7 @@ func (s *storeFiles) loadManifest(previous *manifest) (*manifest, error) {
 			return nil, err
 		}
 		loaded.runs, err = s.openRuns(descriptors, previous)
-		if err == nil && loaded.corruption == nil && !slices.ContainsFunc(loaded.runs, (*indexRun).isDamaged) {
+		if err == nil && loaded.corruption == nil && !slices.ContainsFunc(loaded.runs, (*indexRun).isCorrupt) {
 			return loaded, nil
 		}
 		if err == nil {

@@ -122,7 +122,7 @@ func (f *manifestFile) showsCommitAfter(replayed *manifest) bool {
 	return containsConfirmation(f.data[start:], replayed.seed, start)
 }
 
-// describeLoss returns what committed data f lacks, given the file that is not behind it, or "" if an
+// describeLoss returns what committed data f lacks, given the newest of the two files, or "" if an
 // interrupted write explains every difference.
 func (f *manifestFile) describeLoss(newest *manifestFile) string {
 	if f.replayed != nil && newest.showsCommitAfter(f.replayed) {
@@ -257,11 +257,7 @@ func (s *storeFiles) replaceManifestFiles(data []byte) error {
 	const temporarySuffix = ".tmp"
 	paths := s.listManifestPaths()
 	for _, path := range paths {
-		err := vfs.CreateFile(s.fsys, path+temporarySuffix, true, func(file vfs.File) error {
-			_, err := file.WriteAt(data, 0)
-			return err
-		})
-		if err != nil {
+		if err := vfs.WriteFile(s.fsys, path+temporarySuffix, data, true); err != nil {
 			return err
 		}
 	}

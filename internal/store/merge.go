@@ -78,7 +78,7 @@ func (s *Store) mergeRuns(ctx context.Context, descriptors []runDescriptor) erro
 	return s.commit(transaction{replacement: &runReplacement{descriptors, entryCount}})
 }
 
-// writeMergeOutput is writeRun for the described runs.
+// writeMergeOutput merges the described runs into the file mergeOutputName. isOmitted may be nil.
 func (s *storeFiles) writeMergeOutput(ctx context.Context, descriptors []runDescriptor, isOmitted func(object.Hash) bool) (entryCount int64, _ error) {
 	runs, err := s.openRuns(descriptors, nil)
 	if err != nil {
@@ -88,7 +88,7 @@ func (s *storeFiles) writeMergeOutput(ctx context.Context, descriptors []runDesc
 	var sources []bucket.Source
 	var expectedCount int64
 	for _, run := range runs {
-		if run.isDamaged() {
+		if run.isCorrupt() {
 			return 0, run.openError
 		}
 		sources, expectedCount = append(sources, run.reader.NewSource()), expectedCount+run.entryCount

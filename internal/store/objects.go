@@ -95,7 +95,7 @@ func (s *Store) ReplaceRecord(hash object.Hash, record []byte) error {
 	return s.addPendingEntry(hash, stored, queuedCount)
 }
 
-// Has reports whether the object is stored. It does not check the record for damage.
+// Has reports whether the object is stored. It does not check the record for corruption.
 func (s *Store) Has(hash object.Hash) (bool, error) {
 	_, found, _, err := s.findLocation(hash)
 	return found, err
@@ -134,7 +134,7 @@ func (s *Store) GetRecordSize(hash object.Hash) (int, error) {
 	return int(stored.length), err
 }
 
-// AppendRecord is ReadRecord that appends to buffer. It may overwrite RecordChecksumSize bytes of
+// AppendRecord appends the checked record of an object to buffer. It may overwrite RecordChecksumSize bytes of
 // capacity after the record. After an error it returns buffer.
 func (s *Store) AppendRecord(buffer []byte, hash object.Hash) ([]byte, error) {
 	stored, isPending, err := s.requireLocation(hash)
@@ -144,7 +144,7 @@ func (s *Store) AppendRecord(buffer []byte, hash object.Hash) ([]byte, error) {
 	return s.appendMovableRecord(buffer, hash, stored, isPending)
 }
 
-// appendMovableRecord is appendRecordAt, and follows a record that a collection has moved or removed since stored was read.
+// appendMovableRecord appends the record at stored to buffer. If a collection has deleted that pack, it looks hash up again.
 func (s *Store) appendMovableRecord(buffer []byte, hash object.Hash, stored location, isPending bool) ([]byte, error) {
 	for {
 		extended, err := s.appendRecordAt(buffer, hash, stored, isPending)
@@ -168,7 +168,7 @@ func (s *Store) requireLocation(hash object.Hash) (stored location, isPending bo
 
 func (s *Store) appendRecordAt(buffer []byte, hash object.Hash, stored location, isPending bool) ([]byte, error) {
 	if stored.length > pack.MaxRecordSize {
-		return buffer, s.newDamageError(hash, stored, "has an invalid length")
+		return buffer, s.newCorruptionError(hash, stored, "has an invalid length")
 	}
 	start, end := len(buffer), len(buffer)+int(stored.length)
 	extended := slices.Grow(buffer, int(stored.length)+RecordChecksumSize)[:end+RecordChecksumSize]
@@ -198,11 +198,11 @@ func (s *Store) readFromPack(destination []byte, hash object.Hash, stored locati
 	}
 	switch {
 	case errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist):
-		return s.newDamageError(hash, stored, "is in a missing or truncated pack")
+		return s.newCorruptionError(hash, stored, "is in a missing or truncated pack")
 	case errors.Is(err, errChecksumMismatch):
-		return s.newDamageError(hash, stored, "fails its checksum")
+		return s.newCorruptionError(hash, stored, "fails its checksum")
 	case vfs.IsMediaError(err):
-		return s.newDamageError(hash, stored, fmt.Sprintf("is unreadable (%v)", err))
+		return s.newCorruptionError(hash, stored, fmt.Sprintf("is unreadable (%v)", err))
 	}
 	return err
 }
@@ -220,7 +220,7 @@ func readValidRecord(file vfs.File, destination []byte, hash object.Hash, stored
 	return nil
 }
 
-func (s *storeFiles) newDamageError(hash object.Hash, stored location, problem string) error {
+func (s *storeFiles) newCorruptionError(hash object.Hash, stored location, problem string) error {
 	return failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s %s; restore it from a remote or a backup",
 		hash, stored.offset, s.getNumberedPath(packDirectory, stored.pack), problem)
 }

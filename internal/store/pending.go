@@ -91,7 +91,7 @@ func (s *Store) addToBatch(hash object.Hash, record, checksum []byte) error {
 	return s.finishAppend(recordCount, queuedCount)
 }
 
-// moveBatchToPack is appendToPack for the batch of a locked shard.
+// moveBatchToPack appends the batch of a locked shard to the pack, and updates its index entries.
 func (s *Store) moveBatchToPack(shard *pendingShard) (queuedCount int, err error) {
 	if len(shard.batch) == 0 {
 		return 0, nil

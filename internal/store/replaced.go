@@ -31,7 +31,7 @@ func (s *Store) detectPackReplacement(number uint32, file vfs.File) {
 	}
 }
 
-// detectReplacement ignores a missing path, which is damage and is reported by the access that needs it.
+// detectReplacement ignores a missing path, which is corruption and is reported by the access that needs it.
 func (s *Store) detectReplacement(path string, opened vfs.Info) {
 	if current, err := s.fsys.Stat(path); err == nil && !current.IsSameFile(opened) {
 		s.isReplaced.Store(true)

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -205,3 +206,14 @@ func (s *storeFiles) getNumberedPath(directory string, number uint32) string {
 }
 
 func formatNumber(number uint32) string { return fmt.Sprintf("%06d", number) }
+
+// listPackNumbers returns the numbers of the existing packs. It ignores any other file in their directory.
+func (s *storeFiles) listPackNumbers() (numbers []uint32, _ error) {
+	names, err := s.fsys.ListDirectory(s.getPath(packDirectory))
+	for _, name := range names {
+		if number, err := strconv.ParseUint(name, 10, 32); err == nil && number < maxPackCount && name == formatNumber(uint32(number)) {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	return numbers, err
+}

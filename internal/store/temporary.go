@@ -46,7 +46,7 @@ func (t *Temporary) Remove() {
 	_ = os.RemoveAll(t.directory)
 }
 
-// AddRecord is WriteRecord with a flush at intervals, which bounds the memory.
+// AddRecord stores a verified record. It flushes after every temporaryFlushCount records, which bounds the memory.
 func (t *Temporary) AddRecord(hash object.Hash, record []byte) error {
 	if err := t.WriteRecord(hash, record); err != nil || t.recordCount.Add(1)%temporaryFlushCount != 0 {
 		return err

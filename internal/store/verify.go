@@ -17,7 +17,7 @@ import (
 
 // Problem is one corrupt object or file.
 type Problem struct {
-	Hash object.Hash // zero if the damage is in the manifest or an index file
+	Hash object.Hash // zero if the corruption is in the manifest or an index file
 	Path string
 	Err  error
 }
@@ -48,8 +48,8 @@ func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 	if current.corruption != nil {
 		report.Problems = append(report.Problems, *current.corruption)
 	}
-	sources, damagedRuns := s.listIntactSources(current)
-	for _, run := range damagedRuns {
+	sources, corruptRuns := s.listIntactSources(current)
+	for _, run := range corruptRuns {
 		report.Problems = append(report.Problems, Problem{Path: run.path, Err: run.openError})
 	}
 
@@ -103,10 +103,10 @@ func (r *Report) addProblem(problem Problem) {
 
 // listIntactSources verifies the runs of current, which must not be shared with the Store. It
 // returns the entries of the edits and of the intact runs, newest first, and the other runs.
-func (s *Store) listIntactSources(current *manifest) (sources []bucket.Source, damaged []*indexRun) {
+func (s *Store) listIntactSources(current *manifest) (sources []bucket.Source, corrupt []*indexRun) {
 	sources = append(sources, bucket.NewSource(s.listRecentEntries(current)))
 	for _, run := range current.runs {
-		if !run.isDamaged() {
+		if !run.isCorrupt() {
 			err := vfs.AccessMapping(func() error {
 				_, err := run.reader.ReadAll()
 				return err
@@ -115,13 +115,13 @@ func (s *Store) listIntactSources(current *manifest) (sources []bucket.Source, d
 				run.openError = run.wrapError(err)
 			}
 		}
-		if run.isDamaged() {
-			damaged = append(damaged, run)
+		if run.isCorrupt() {
+			corrupt = append(corrupt, run)
 		} else {
 			sources = append(sources, run.reader.NewSource())
 		}
 	}
-	return sources, damaged
+	return sources, corrupt
 }
 
 // WalkHashes calls visit for the hash of every flushed object, in ascending order.

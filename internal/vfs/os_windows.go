@@ -48,3 +48,6 @@ func (osFile) revalidateAttributes() {}
 
 // GetDescriptorLimit returns maxDescriptorCount, as Windows allows millions of handles.
 func GetDescriptorLimit() int { return maxDescriptorCount }
+
+// findForeignOwner finds none, because Windows has no root user.
+func findForeignOwner(string) (ownerID uint32, isForeign bool) { return 0, false }

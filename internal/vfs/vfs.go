@@ -41,8 +41,8 @@ type FS interface {
 	Lock(ctx context.Context, path string) (unlock func(), err error)
 	// TryLock is like Lock, but returns ErrLocked instead of waiting.
 	TryLock(path string) (unlock func(), err error)
-	// TryLockName is like TryLock for a lock that belongs to directory itself, so that no deletion of a file ends
-	// it. It excludes only the callers on this host, and with OS only on Linux.
+	// TryLockName takes a named lock on directory itself, which no deletion of a file can end, or returns ErrLocked.
+	// The lock excludes only the callers on this host, and with OS only on Linux.
 	TryLockName(directory, name string) (unlock func(), err error)
 }
 
@@ -174,16 +174,20 @@ func CreateFile(fsys FS, path string, sync bool, write func(File) error) error {
 	return err
 }
 
+// WriteFile creates or truncates the file at path, writes data and, if sync is set, syncs it. On failure it removes the file.
+func WriteFile(fsys FS, path string, data []byte, sync bool) error {
+	return CreateFile(fsys, path, sync, func(file File) error {
+		_, err := file.WriteAt(data, 0)
+		return err
+	})
+}
+
 // ReplaceFile atomically replaces the contents of path with data, through the file path+".tmp".
 // Callers must serialize calls for one path. Unless durable is set, a power loss may leave the
 // file old, missing or torn.
 func ReplaceFile(fsys FS, path string, data []byte, durable bool) error {
 	temporaryPath := path + ".tmp"
-	err := CreateFile(fsys, temporaryPath, durable, func(file File) error {
-		_, err := file.WriteAt(data, 0)
-		return err
-	})
-	if err != nil {
+	if err := WriteFile(fsys, temporaryPath, data, durable); err != nil {
 		return err
 	}
 	if err := fsys.Rename(temporaryPath, path); err != nil || !durable {

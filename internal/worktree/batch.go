@@ -74,6 +74,16 @@ func (w *Worktree) Update(ctx context.Context, fill func(*Batch) error) error {
 	return nil
 }
 
+// updateLocked runs edit in a batch that holds the write lock from its start, so that edit can read the head.
+func (w *Worktree) updateLocked(ctx context.Context, edit func(*Batch) error) error {
+	return w.Update(ctx, func(batch *Batch) error {
+		if err := batch.LockHead(ctx); err != nil {
+			return err
+		}
+		return edit(batch)
+	})
+}
+
 func (b *Batch) newSorter() *staging.Sorter {
 	sorter := staging.NewSorter(repo.GetStoreDirectory(b.worktree.Directory))
 	b.sorters = append(b.sorters, sorter)
@@ -163,7 +173,7 @@ func (b *Batch) applyEdits(ctx context.Context, edits iter.Seq2[tree.Entry, erro
 	return b.err
 }
 
-// applyValues is applyEdits for values that may not replace a staged import.
+// applyValues stages edits, and deletes the segments that they leave unused. It fails if an edit replaces an uncommitted import.
 func (b *Batch) applyValues(ctx context.Context, edits iter.Seq2[tree.Entry, error]) error {
 	if b.LockHead(ctx) == nil {
 		countReplaced := func() int64 { return b.changeCounts.Modified.Load() + b.changeCounts.Deleted.Load() }
@@ -198,10 +208,7 @@ func (b *Batch) deleteUnusedSegments(ctx context.Context, earlierTree Hash) (err
 
 // Delete stages the deletion of key. If key does not exist, it returns ErrKeyNotFound.
 func (w *Worktree) Delete(ctx context.Context, key string) error {
-	return w.Update(ctx, func(batch *Batch) error {
-		if err := batch.LockHead(ctx); err != nil {
-			return err
-		}
+	return w.updateLocked(ctx, func(batch *Batch) error {
 		if _, err := w.NewStagedSnapshot(batch.after).FindValue(ctx, key); err != nil {
 			return err
 		}
@@ -212,11 +219,10 @@ func (w *Worktree) Delete(ctx context.Context, key string) error {
 
 // Reset discards all staged changes.
 func (w *Worktree) Reset(ctx context.Context) error {
-	return w.Update(ctx, func(batch *Batch) error {
-		err := batch.LockHead(ctx)
+	return w.updateLocked(ctx, func(batch *Batch) error {
 		batch.after.StagedTree = batch.after.Tree
 		batch.discardImports(ctx)
-		return err
+		return nil
 	})
 }
 
@@ -225,10 +231,7 @@ var ErrNothingStaged = errors.New("nothing to commit")
 
 // Commit implements the method of package bkv that has the same name.
 func (w *Worktree) Commit(ctx context.Context, message string) (commit Hash, err error) {
-	err = w.Update(ctx, func(batch *Batch) error {
-		if err := batch.LockHead(ctx); err != nil {
-			return err
-		}
+	err = w.updateLocked(ctx, func(batch *Batch) error {
 		if !batch.after.HasStagedChanges() {
 			return failure.Errorf(failure.ErrInvalid, "%w on branch %s; stage changes with `bkv put`, `bkv rm` or `bkv import`", ErrNothingStaged, batch.after.Branch)
 		}

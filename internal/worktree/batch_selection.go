@@ -1,6 +1,7 @@
 package worktree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,13 +14,10 @@ import (
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-// updateSelection is Update for an edit of the keys that the user selected by keys and prefixes. It holds
-// the write lock during edit, and passes each change to report.
+// updateSelection runs edit under the write lock, and passes each change to report. keys and prefixes are the user's selection.
+// It fails if a prefix has selected more than it names.
 func (w *Worktree) updateSelection(ctx context.Context, keys, prefixes []string, report func(tree.Change), edit func(*Batch) error) error {
-	return w.Update(ctx, func(batch *Batch) error {
-		if err := batch.LockHead(ctx); err != nil {
-			return err
-		}
+	return w.updateLocked(ctx, func(batch *Batch) error {
 		if err := edit(batch); err != nil {
 			return err
 		}
@@ -91,21 +89,20 @@ func (g *prefixGuard) checkKey(key string) error {
 	return nil
 }
 
-// checkUnchangedNames follows checkKey. It refuses a prefix that has selected a longer name, and is a key or a directory in staged.
+// checkUnchangedNames is called after the last checkKey. It refuses a prefix that has selected a longer name, if that prefix is
+// also the whole name of an unchanged key or directory in staged.
 func (g *prefixGuard) checkUnchangedNames(ctx context.Context, staged *repo.Snapshot) error {
 	for _, prefix := range g.openPrefixes {
 		if prefix.longerNameKey == "" {
 			continue
 		}
 		for _, name := range []string{prefix.text, prefix.text + "/"} {
-			for entry, err := range staged.ScanEntries(ctx, name) {
-				if err == nil && (string(entry.Key) == name || name != prefix.text) {
-					err = g.checkKey(string(entry.Key))
-				}
-				if err != nil {
-					return err
-				}
-				break
+			entry, found, err := pipeline.FindFirst(staged.ScanEntries(ctx, name))
+			if found && (string(entry.Key) == name || name != prefix.text) {
+				err = g.checkKey(string(entry.Key))
+			}
+			if err != nil {
+				return err
 			}
 		}
 	}
@@ -132,13 +129,8 @@ func (w *Worktree) StageDeletions(ctx context.Context, prefixes []string, report
 // checkPrefixesExist returns ErrKeyNotFound if one of prefixes selects no key in the staged state of head.
 func (w *Worktree) checkPrefixesExist(ctx context.Context, head repo.Head, prefixes []string) error {
 	for _, prefix := range prefixes {
-		err := failure.Errorf(failure.ErrKeyNotFound, "no key starts with %q on branch %s", prefix, head.Branch)
-		for _, scanErr := range segment.Scan(ctx, w.Objects, head.StagedTree, prefix) {
-			err = scanErr
-			break
-		}
-		if err != nil {
-			return err
+		if _, found, err := pipeline.FindFirst(segment.Scan(ctx, w.Objects, head.StagedTree, prefix)); !found {
+			return cmp.Or(err, failure.Errorf(failure.ErrKeyNotFound, "no key starts with %q on branch %s", prefix, head.Branch))
 		}
 	}
 	return nil

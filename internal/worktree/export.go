@@ -16,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -157,15 +158,11 @@ func (w *Worktree) ExportDirectory(ctx context.Context, s *repo.Snapshot, direct
 	return e.result, err
 }
 
-// writeAndRecord is writeDirectory, which also records the exported versions if the repository is writable.
-func (e *exporter) writeAndRecord(ctx context.Context, destination *filetree.Destination) error {
+// writeAndRecord writes the files, and records their versions if the repository is writable.
+func (e *exporter) writeAndRecord(ctx context.Context, destination *filetree.Destination) (err error) {
 	worktree, directory := e.worktree, destination.GetPath()
-	for _, err := range e.snapshot.ScanSelection(ctx, e.selection) {
-		if err != nil {
-			return err
-		}
-		e.hasKeys = true
-		break
+	if _, e.hasKeys, err = pipeline.FindFirst(e.snapshot.ScanSelection(ctx, e.selection)); err != nil {
+		return err
 	}
 	opened, recordErr := worktree.openBaseline(ctx, directory, e.strippedPrefix, e.snapshot.Root, baselineOptions{dropsCorrupt: e.options.Force})
 	if isUnwritable(recordErr) { // the record could not be brought up to date, so no file has a known version
@@ -198,7 +195,7 @@ func (e *exporter) writeAndRecord(ctx context.Context, destination *filetree.Des
 	isAbsent := func(key string) bool {
 		return filetree.IsAbsent(directory, e.recorder.names.GetPath(key[len(e.strippedPrefix):]))
 	}
-	err := e.recorder.runRecording(func() error { return e.recorder.recordEnd(ctx, isAbsent) })
+	err = e.recorder.runRecording(func() error { return e.recorder.recordEnd(ctx, isAbsent) })
 	if e.recorder.unwritableErr != nil {
 		e.result.Warnings = append(e.result.Warnings, fmt.Sprintf(
 			"the exported versions are not recorded, so a later export or import treats these files as edited: %v", e.recorder.unwritableErr))
@@ -243,8 +240,8 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 	return cmp.Or(err, e.recorder.names.Err())
 }
 
-// checkRecordIsWritable precedes a change of files. It fails if that would outdate a stored record, because an import would take
-// each changed file for an edit.
+// checkRecordIsWritable is called before files change. It fails if the directory has a record that cannot be updated, because the
+// next import would take each changed file for an edit.
 func (e *exporter) checkRecordIsWritable(ctx context.Context, destination *filetree.Destination) error {
 	if e.recorder.unwritableErr == nil {
 		return nil
@@ -271,10 +268,7 @@ func (e *exporter) addSkippedKey(key, reason string) {
 }
 
 func (e *exporter) deleteObsoleteFiles(ctx context.Context, destination *filetree.Destination) (err error) {
-	pathPrefixes := make([]string, len(e.selection.Prefixes))
-	for index, prefix := range e.selection.Prefixes {
-		pathPrefixes[index] = strings.TrimPrefix(prefix, e.strippedPrefix)
-	}
+	pathPrefixes := sliceutil.Map(e.selection.Prefixes, func(prefix string) string { return strings.TrimPrefix(prefix, e.strippedPrefix) })
 	selectObsolete := func(ctx context.Context, paths []string) ([]string, error) {
 		obsolete, err := e.selectObsoletePaths(ctx, paths)
 		if len(obsolete) > 0 && !e.hasKeys {

@@ -68,8 +68,8 @@ func (x *exportRecorder) runRecording(record func() error) error {
 	return err
 }
 
-// recordStart takes the exported entries, and records that the other recorded files for which isDeletable returns true are about
-// to be deleted.
+// recordStart stores entries as the selection of the export. It also records the pending deletion of each recorded file that is
+// not among entries, and for which isDeletable returns true.
 func (x *exportRecorder) recordStart(ctx context.Context, entries iter.Seq2[tree.Entry, error], isDeletable func(key string) bool) (err error) {
 	if x.selected, err = tree.Apply(ctx, x.worktree.Store, tree.EmptyRoot, entries); err != nil {
 		return err
@@ -133,7 +133,7 @@ func (x *exportRecorder) recordEnd(ctx context.Context, isAbsent func(key string
 	if err := cmp.Or(x.correctionErr, err); err != nil {
 		return err
 	}
-	// A directory may be another by now. Either the export has created it in place of a deleted one, or a user has replaced it.
+	// A directory may have been replaced meanwhile: by a user, or by this export if it has recreated a deleted one.
 	earlierFiles := x.record.Files
 	for _, record := range []*baseline.Record{&x.stored, &x.record} {
 		if _, err := x.index.ForgetReplacedDirectories(ctx, record, x.mapping); err != nil {

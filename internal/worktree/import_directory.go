@@ -26,10 +26,10 @@ type directoryImporter struct {
 	directories filetree.DirectoryLog
 	// skippedKeys holds the keys of all skipped files and directories.
 	skippedKeys []string
-	// The sorters collect the trees of a baseline.Import, and the edits of Record.Files that precede it, and those of Record.Observed.
-	versionEdits, committedEdits, mergedEdits, mergeInputEdits, unknownEdits, observations *staging.Sorter
-	// statEdits collects the edits of Record.Stats.
-	statEdits *staging.Sorter
+	// These sorters collect the trees of a baseline.Import.
+	versionEdits, committedEdits, mergedEdits, mergeInputEdits *staging.Sorter
+	// These collect the edits of Record.Files that precede that import, of Record.Observed and of Record.Stats.
+	unknownEdits, observations, statEdits *staging.Sorter
 	// segmentedFiles holds the append-only files that were read.
 	segmentedFiles map[string]filetree.File
 

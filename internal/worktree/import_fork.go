@@ -38,9 +38,9 @@ type branchFork struct {
 	isTooLong  bool
 }
 
-// correctBases replaces the base, which is the recorded version, of each of allVersions whose import the current branch has
-// not seen. The new base is the file's last version that it has seen, if the file or the key still has that. Any other
-// base would merge without the edits of the other branch.
+// correctBases handles each of allVersions whose recorded version was imported on another branch. Its base becomes the file's last
+// version that the current branch contains, if the file or the key still has that version, and otherwise baseline.Unknown.
+// Any other base would merge without the edits of the other branch.
 func (f *forkFinder) correctBases(ctx context.Context, allVersions []*keyVersions, origins map[string]baseline.Origin) error {
 	isCorrected := map[*keyVersions]bool{}
 	for len(allVersions) > 0 { // an origin cannot be its own predecessor, because its address depends on them
@@ -71,8 +71,8 @@ func (f *forkFinder) correctBases(ctx context.Context, allVersions []*keyVersion
 	return nil
 }
 
-// undoImport handles those of group whose import, origin, the current branch has not seen. If it can, it sets the base of one
-// and its entry in origins to those before that import, and returns it. Otherwise the base becomes baseline.Unknown.
+// undoImport handles the files of group, which origin imported, whose keys the current branch has not received. Each returned file gets
+// the base and the entry in origins that it had before that import. The base of the other such files becomes baseline.Unknown.
 func (f *forkFinder) undoImport(ctx context.Context, origin baseline.Origin, group []*keyVersions,
 	origins map[string]baseline.Origin) (corrected []*keyVersions, _ error) {
 	if origin.Commit.IsZero() {

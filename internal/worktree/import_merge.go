@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -28,7 +29,7 @@ type fileMerger struct {
 	isForced, addsNew, isCommitting bool
 	getRules                        func() (rules.Set, error)
 	index                           *baseline.Index
-	// earlierFiles is Record.Files before the files were read.
+	// earlierFiles is the root that Record.Files had before the files were read.
 	earlierFiles Hash
 	forks        *forkFinder
 	// contentMutex limits the values in memory to those of one key.
@@ -49,8 +50,10 @@ type fileOutcome struct {
 	isMerged bool
 	// isCommitted is set if the file, staged and the committed value are equal.
 	isCommitted bool
-	// isFound is set if the file has no valid recorded version and is not new, and isUnseenDeletion if it is missing instead.
-	isFound, isUnseenDeletion bool
+	// isFound is set if the file has no recorded version, but is not known to be new.
+	isFound bool
+	// isUnseenDeletion is set if the file of an existing key is missing, and no version of it was ever recorded.
+	isUnseenDeletion bool
 	// isNew is set if the file is staged, and has had neither a key nor a recorded version.
 	isNew bool
 	// isDiscarded is set if the file is new again, because its first import was discarded.
@@ -123,10 +126,7 @@ func (m *fileMerger) mergeFiles(ctx context.Context, files []tree.Entry) (outcom
 
 // readVersions returns the versions of those of files that differ from their key, or that can be recorded and are not.
 func (m *fileMerger) readVersions(ctx context.Context, files []tree.Entry) (differing []*keyVersions, _ error) {
-	keys := make([]string, len(files))
-	for index, file := range files {
-		keys[index] = string(file.Key)
-	}
+	keys := sliceutil.Map(files, func(file tree.Entry) string { return string(file.Key) })
 	current, currentErr := tree.GetMany(ctx, m.worktree.Objects, m.head.StagedTree, keys)
 	recorded, recordedErr := tree.GetMany(ctx, m.worktree.Store, m.record.Files, keys)
 	earlier, earlierErr := recorded, recordedErr
@@ -150,11 +150,7 @@ func (m *fileMerger) readVersions(ctx context.Context, files []tree.Entry) (diff
 }
 
 func listKeys(allVersions []*keyVersions) []string {
-	keys := make([]string, len(allVersions))
-	for index, versions := range allVersions {
-		keys[index] = versions.key
-	}
-	return keys
+	return sliceutil.Map(allVersions, func(versions *keyVersions) string { return versions.key })
 }
 
 // findBases sets the base of each of allVersions whose file differs from its key. It never guesses, because a wrong

@@ -74,7 +74,8 @@ func (d *directoryImporter) selectUnchanged(ctx context.Context, digests map[str
 	return err
 }
 
-// compareStats is selectUnchanged without unchangedGroups.
+// compareStats looks digests up in the record, and deletes those of the files that must be read. It returns the remaining files
+// whose keys have other values.
 func (d *directoryImporter) compareStats(ctx context.Context, digests map[string]filetree.StatDigest) (differing []tree.Entry, _ error) {
 	keys := slices.Collect(maps.Keys(digests))
 	entries, entriesErr := tree.GetMany(ctx, d.worktree.Store, d.record.Stats, keys)

@@ -9,10 +9,7 @@ import (
 // ResetTo points the current branch at the commit that selectCommit returns for it, which may be zero. With keepsChanges, the
 // staged tree stays as it is. Otherwise nothing is staged afterwards.
 func (w *Worktree) ResetTo(ctx context.Context, keepsChanges bool, selectCommit func(repo.Head) (Hash, error)) error {
-	return w.Update(ctx, func(batch *Batch) (err error) {
-		if err := batch.LockHead(ctx); err != nil {
-			return err
-		}
+	return w.updateLocked(ctx, func(batch *Batch) (err error) {
 		next := batch.before
 		if next.Commit, err = selectCommit(batch.before); err != nil {
 			return err
