@@ -34,6 +34,7 @@ An ordinary export leaves nothing in the output directory. The probe gave the ri
 
 - A directory for each file cost 400 µs on ext4, hence the batches. A reader of one file therefore delays the deletion of its whole batch.
 - Hashing each file a third time raised the replacement of 20,000 small files from 1.9-4.1 s to 3.5-8.0 s, hence the comparison by size and time.
+  With that, it takes 5.6-6.5 s against 3.8-4.9 s (six runs each, alternating, on a loaded machine). An export that replaces at most 1,024 files beside the repository pays nothing.
 - `chmod 0` of the displaced file does not stop root, nor a call that is past its permission check.
 
 `TestWriteOfASuspendedOpenIsKeptInTheOutputDirectory` replaces the expected failure, with the same race. macOS now uses `renameatx_np` for the exchange, which is only cross-compiled.
@@ -44,4 +45,4 @@ An ordinary export leaves nothing in the output directory. The probe gave the ri
 |---|---|---|---|
 | (b), without an exchange | The export links the file, and renames its own over it. | Another program renames a file to the path between the two calls. | Both calls return the same, the link has the same content and link count, and the other program's file has no name or descriptor from which to read it. Renaming the old file away first leaves no file for a reader or after a kill, in every replacement. Refusing ends `export` on NFS, SMB and Windows. |
 | (a), across two exports | A reader had the file open during the first export. | An `open` stays suspended until after the second. | The probe consumes the entry that the call refers to, so the second export sees the same in both. Never deleting a replaced file lets the disk fill. |
-| (a), not on Linux | No call is suspended. | One is. | No interface of macOS or BSD that we found lists a path lookup in progress. Retaining every file frees no space, and leaves old versions in every output directory. |
+| (a), not on Linux, or where the file cannot be linked | No call is suspended. | One is. | Without a second link, the probe destroys the file. No interface of macOS or BSD that we found lists a path lookup in progress. Retaining every file frees no space, and leaves old versions in every output directory. |
