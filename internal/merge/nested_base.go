@@ -122,15 +122,17 @@ func (m *merger) settleBaseConflicts(ctx context.Context, folded *fold) error {
 
 // settleBaseConflict takes contents, which is nil for a key without a rule.
 func (m *merger) settleBaseConflict(ctx context.Context, d *divergence, entry *contendedKey, contents *contentMerger) error {
-	var merged value.Ref
 	values, err := m.readKeyOfMembers(ctx, d.members, entry.key)
-	if err == nil && contents != nil {
-		merged, err = contents.replayEdits(ctx, d, values)
-	} else if err == nil {
-		merged, err = m.findCurrentValue(ctx, d, entry.key, values)
+	if err != nil {
+		return err
+	} else if contents == nil {
+		entry.result, err = m.findCurrentValue(ctx, d, entry.key, values)
+		entry.isSettled = err == nil && !isSentinel(entry.result)
+	} else if entry.result, err = contents.replayEdits(ctx, d, values); err == nil && !isSentinel(entry.result) {
+		entry.isSettled, err = contents.isWrittenForAll(ctx, d, values, entry.result)
 	}
-	if err == nil && !isSentinel(merged) {
-		entry.isSettled, entry.result = true, merged
+	if !entry.isSettled {
+		entry.result = value.Ref{}
 	}
 	return err
 }

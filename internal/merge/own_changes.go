@@ -25,12 +25,17 @@ import (
 // maxBaseValueCount bounds the values of bases that are in memory at once.
 const maxBaseValueCount = 1 << 18
 
-// ownChanges describes the commits of one side of a step that the other side lacks.
-type ownChanges struct {
-	head object.Hash
+// commitRuns describes a set of commits.
+type commitRuns struct {
 	// runs has the trees before and after each unbranched sequence of ordinary commits, in the order of their last commits.
 	runs   []tree.RootPair
 	merges []object.Hash
+}
+
+// ownChanges describes the commits of one side of a step that the other side lacks.
+type ownChanges struct {
+	commitRuns
+	head object.Hash
 	// isSegmented has the keys of which buildNestedBase has merged the manifest or a segment from the bases.
 	isSegmented map[string]bool
 }
@@ -42,39 +47,67 @@ func (m *merger) findOwnChanges(ctx context.Context, current step, earlierHeads 
 		return own, nil
 	}
 	head, commits, err := selectOwnSide(ctx, m.getIndexedGraph(), current, earlierHeads)
-	own := &ownChanges{head: head, isSegmented: map[string]bool{}}
-	if err == nil {
-		err = m.readCommits(ctx, commits)
-	}
 	if err != nil {
 		return nil, err
 	}
-	childCounts := map[object.Hash]int{}
-	for _, commit := range commits {
-		for _, parent := range m.commits[commit].Parents {
-			childCounts[parent]++
-		}
-	}
-	runStarts := map[object.Hash]object.Hash{} // the parent of the first commit of each run, by its last commit so far
-	for _, commit := range commits {
-		parents := append(slices.Clip(m.commits[commit].Parents), object.Hash{})
-		if start, isRun := runStarts[parents[0]]; len(parents) > 2 {
-			own.merges = append(own.merges, commit)
-		} else if isRun && childCounts[parents[0]] == 1 {
-			runStarts[commit] = start
-			delete(runStarts, parents[0])
-		} else {
-			runStarts[commit] = parents[0]
-		}
-	}
-	if err := m.readCommits(ctx, slices.Collect(maps.Keys(childCounts))); err != nil {
+	grouped, err := m.groupRuns(ctx, commitList{commits: commits})
+	if err != nil {
 		return nil, err
 	}
-	for _, last := range slices.SortedFunc(maps.Keys(runStarts), m.compareCommits) {
-		own.runs = append(own.runs, tree.RootPair{Base: m.getTree(runStarts[last]), Side: m.getTree(last)})
+	m.nested.ownChanges[name] = &ownChanges{grouped[0], head, map[string]bool{}}
+	return m.nested.ownChanges[name], nil
+}
+
+// commitList has commits, parents first. A run continues only after a commit whose child count is 1. If childCounts is nil, the
+// children among commits count.
+type commitList struct {
+	commits     []object.Hash
+	childCounts map[object.Hash]int
+}
+
+func countChildren(parentLists [][]object.Hash) map[object.Hash]int {
+	childCounts := map[object.Hash]int{}
+	for _, parent := range slices.Concat(parentLists...) {
+		childCounts[parent]++
 	}
-	m.nested.ownChanges[name] = own
-	return own, nil
+	return childCounts
+}
+
+// groupRuns returns the runs of each of lists. It reads, in one batch, the ends of the runs, and the merges with their parents.
+func (m *merger) groupRuns(ctx context.Context, lists ...commitList) ([]commitRuns, error) {
+	grouped := make([]commitRuns, len(lists))
+	runStarts := make([]map[object.Hash]object.Hash, len(lists)) // the parent of the first commit of each run, by its last commit so far
+	var needed []object.Hash
+	for index, list := range lists {
+		parentLists, err := m.getIndexedGraph().ListParents(ctx, list.commits)
+		if err != nil {
+			return nil, err
+		} else if list.childCounts == nil {
+			list.childCounts = countChildren(parentLists)
+		}
+		starts := map[object.Hash]object.Hash{}
+		for number, commit := range list.commits {
+			parents := append(parentLists[number], object.Hash{})
+			if start, isRun := starts[parents[0]]; len(parents) > 2 {
+				grouped[index].merges, needed = append(grouped[index].merges, commit), append(append(needed, commit), parents...)
+			} else if isRun && list.childCounts[parents[0]] == 1 {
+				starts[commit] = start
+				delete(starts, parents[0])
+			} else {
+				starts[commit] = parents[0]
+			}
+		}
+		runStarts[index], needed = starts, slices.AppendSeq(slices.AppendSeq(needed, maps.Keys(starts)), maps.Values(starts))
+	}
+	if err := m.readCommits(ctx, needed); err != nil {
+		return nil, err
+	}
+	for index, starts := range runStarts {
+		for _, last := range slices.SortedFunc(maps.Keys(starts), m.compareCommits) {
+			grouped[index].runs = append(grouped[index].runs, tree.RootPair{Base: m.getTree(starts[last]), Side: m.getTree(last)})
+		}
+	}
+	return grouped, nil
 }
 
 // selectOwnSide returns the head and the commits of findOwnChanges. It does not list a far longer side, which may be a fleet's history.
@@ -100,25 +133,17 @@ func selectOwnSide(ctx context.Context, history *graph.Graph, current step, earl
 
 // prefetchOwnCommits downloads together the commits that findOwnChanges reads for each of steps.
 func (m *merger) prefetchOwnCommits(ctx context.Context, steps []step) error {
-	history, lists := m.getIndexedGraph(), make([][]object.Hash, len(steps))
+	history, lists := m.getIndexedGraph(), make([]commitList, len(steps))
 	err := m.runReads(ctx, len(steps), func(ctx context.Context, index int) (err error) {
 		if len(steps[index].bases) > 0 {
-			_, lists[index], err = selectOwnSide(ctx, history, steps[index], listHeads(steps[:index]))
+			_, lists[index].commits, err = selectOwnSide(ctx, history, steps[index], listHeads(steps[:index]))
 		}
 		return err
 	})
-	commits := slices.Concat(lists...)
 	if err == nil {
-		err = m.readCommits(ctx, commits)
+		_, err = m.groupRuns(ctx, lists...)
 	}
-	if err != nil {
-		return err
-	}
-	var parents []object.Hash
-	for _, commit := range commits {
-		parents = append(parents, m.commits[commit].Parents...)
-	}
-	return m.readCommits(ctx, parents)
+	return err
 }
 
 // compareCommits orders commits that were read by generation and hash.

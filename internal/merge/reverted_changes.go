@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -15,6 +16,18 @@ import (
 
 // lookupBatchSize is the number of keys that visitCoincidentalBases looks up together.
 const lookupBatchSize = 16384
+
+// listCoincidentalSteps returns the indexes of the steps in which visitCoincidentalBases finds a key.
+func (m *merger) listCoincidentalSteps(ctx context.Context, folded *fold, earlier int) ([]int, error) {
+	hasKey := make([]bool, len(folded.steps))
+	err := m.runReads(ctx, len(hasKey), func(ctx context.Context, index int) error {
+		if index <= max(earlier, 1) {
+			return nil
+		}
+		return m.visitCoincidentalBases(ctx, folded, earlier, index, func([]byte, value.Ref) error { hasKey[index] = true; return nil })
+	})
+	return slices.DeleteFunc(sliceutil.ListIndexes(hasKey), func(index int) bool { return !hasKey[index] }), err
+}
 
 // visitCoincidentalBases visits each key that step index changes from the value that step earlier has set, although
 // none of the bases of their two heads has that value.
@@ -26,8 +39,8 @@ func (m *merger) visitCoincidentalBases(
 		return err
 	}
 	pair := folded.trees[index-1]
-	keepTheirs := func(_ []byte, _, _, theirs value.Ref) (value.Ref, error) { return theirs, nil }
-	restored, err := tree.Merge(ctx, m.objects, sharedRoots[0], pair.Side, pair.Base, keepTheirs)
+	objects := newScratch(m.objects)
+	restored, err := tree.Merge(ctx, objects, sharedRoots[0], pair.Side, pair.Base, keepTheirs)
 	if err != nil {
 		return err
 	}
@@ -35,7 +48,7 @@ func (m *merger) visitCoincidentalBases(
 		sharedRoots = append(sharedRoots, folded.trees[earlier-1].Base)
 	}
 	// restored differs from the head in the keys that it changes from a value which the first of sharedRoots lacks.
-	for changes, err := range pipeline.Group(tree.Diff(ctx, m.objects, restored, pair.Side, nil), lookupBatchSize, pipeline.CountOne) {
+	for changes, err := range pipeline.Group(tree.Diff(ctx, objects, restored, pair.Side, nil), lookupBatchSize, pipeline.CountOne) {
 		for index, root := range append([]object.Hash{m.getTree(folded.steps[earlier].head)}, sharedRoots[1:]...) {
 			var values map[string]value.Ref
 			if err == nil && len(changes) > 0 {
@@ -72,34 +85,33 @@ func (m *merger) isCoincidentalBase(
 	return shared != base, err
 }
 
-// findSharedTrees returns the trees of the bases of head against earlierHead, or none if those are the bases of its step.
-func (m *merger) findSharedTrees(ctx context.Context, folded *fold, head, earlierHead object.Hash) ([]object.Hash, error) {
+// findSharedTrees returns the trees of the bases of head against earlierHead, or none if those are the bases of its step. It is safe for concurrent use.
+func (m *merger) findSharedTrees(ctx context.Context, folded *fold, head, earlierHead object.Hash) (roots []object.Hash, _ error) {
 	heads := [2]object.Hash{head, earlierHead}
-	if roots, isFound := folded.sharedTrees[heads]; isFound {
-		return roots, nil
+	if found, isFound := folded.sharedTrees.Load(heads); isFound {
+		return found.([]object.Hash), nil
 	}
 	bases, err := m.graph.FindMergeBases(ctx, head, earlierHead)
-	if err == nil {
-		err = m.readCommits(ctx, bases)
-	}
+	stepBases := folded.steps[slices.IndexFunc(folded.steps, func(s step) bool { return s.head == head })].bases
 	if err != nil {
 		return nil, err
+	} else if slices.Equal(stepBases, bases) {
+		bases = nil
+	} else if len(bases) == 0 {
+		roots = append(roots, tree.EmptyRoot)
+	} else if err := m.objects.Prefetch(ctx, bases); err != nil {
+		return nil, err
 	}
-	var roots []object.Hash
-	if stepBases := folded.steps[slices.Index(listHeads(folded.steps), head)].bases; !slices.Equal(stepBases, bases) {
-		if len(bases) == 0 {
-			roots = append(roots, tree.EmptyRoot)
+	for _, base := range bases {
+		commit, err := object.ReadCommit(ctx, m.objects, base)
+		if err != nil {
+			return nil, err
 		}
-		for _, base := range bases {
-			// A base of the step most probably has the value that the step replaces, which ends a search.
-			if roots = append(roots, m.getTree(base)); slices.Contains(stepBases, base) {
-				roots[0], roots[len(roots)-1] = roots[len(roots)-1], roots[0]
-			}
+		// A base of the step most probably has the value that the step replaces, which ends a search.
+		if roots = append(roots, commit.Tree); slices.Contains(stepBases, base) {
+			roots[0], roots[len(roots)-1] = roots[len(roots)-1], roots[0]
 		}
 	}
-	if folded.sharedTrees == nil {
-		folded.sharedTrees = map[[2]object.Hash][]object.Hash{}
-	}
-	folded.sharedTrees[heads] = slices.Clip(roots)
-	return folded.sharedTrees[heads], nil
+	folded.sharedTrees.Store(heads, slices.Clip(roots))
+	return slices.Clip(roots), nil
 }

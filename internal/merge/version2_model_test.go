@@ -182,18 +182,16 @@ func (f *fixture) findPairBase(head, other object.Hash, set rules.Set) contents 
 	return f.mergeByBruteForce(bases, set)
 }
 
-// findNestedBase returns the base tree of version 2 for merging head into left, which is the merge of earlier.
-func (f *fixture) findNestedBase(head object.Hash, earlier []object.Hash, left contents, set rules.Set) contents {
-	listOwn := func(head object.Hash, others ...object.Hash) []object.Hash {
-		own := slices.SortedFunc(maps.Keys(f.ancestors[head]), object.Hash.Compare)
-		own = slices.DeleteFunc(own, func(commit object.Hash) bool { return f.getAncestors(others)[commit] })
-		slices.SortStableFunc(own, func(a, b object.Hash) int { return int(f.readCommit(a).Generation) - int(f.readCommit(b).Generation) })
-		return own
-	}
-	bases, own, side, other := f.findBases(head, earlier), listOwn(head, earlier...), f.contents[head], left
-	if len(earlier) == 1 && len(listOwn(earlier[0], head)) < len(own) {
-		own, side, other = listOwn(earlier[0], head), left, f.contents[head]
-	}
+// listOwn returns the ancestors of heads that others lack, by generation and hash.
+func (f *fixture) listOwn(heads, others []object.Hash) []object.Hash {
+	isCommon := f.getAncestors(others)
+	own := slices.DeleteFunc(slices.SortedFunc(maps.Keys(f.getAncestors(heads)), object.Hash.Compare), func(commit object.Hash) bool { return isCommon[commit] })
+	slices.SortStableFunc(own, func(a, b object.Hash) int { return int(f.readCommit(a).Generation) - int(f.readCommit(b).Generation) })
+	return own
+}
+
+// listRuns returns the contents before and after each run of own.
+func (f *fixture) listRuns(own []object.Hash) (runs [][2]contents) {
 	isOrdinary := func(commit object.Hash) bool {
 		return slices.Contains(own, commit) && len(f.readCommit(commit).Parents) < 2
 	}
@@ -201,7 +199,6 @@ func (f *fixture) findNestedBase(head object.Hash, earlier []object.Hash, left c
 		children := slices.DeleteFunc(slices.Clone(own), func(child object.Hash) bool { return !slices.Contains(f.readCommit(child).Parents, commit) })
 		return isOrdinary(commit) && len(children) == 1 && isOrdinary(children[0])
 	}
-	var runs [][2]contents
 	for _, last := range own {
 		if isOrdinary(last) && !isContinued(last) {
 			start := append(f.readCommit(last).Parents, object.Hash{})[0]
@@ -211,6 +208,83 @@ func (f *fixture) findNestedBase(head object.Hash, earlier []object.Hash, left c
 			runs = append(runs, [2]contents{f.contents[start], f.contents[last]})
 		}
 	}
+	return runs
+}
+
+// listParts returns a function for each element of a value, which returns its content.
+func listParts(hasRule bool) (parts []func(string) string) {
+	if !hasRule {
+		return append(parts, func(text string) string { return text })
+	}
+	for _, offset := range fieldOffsets {
+		parts = append(parts, func(document string) string {
+			if document == "" || isConflict(document) {
+				return document
+			}
+			return document[offset:][:1]
+		})
+	}
+	return parts
+}
+
+// failsProvenanceCheck reports whether a step keeps one side's content of an element of key, which none of that side's own commits has written.
+func (f *fixture) failsProvenanceCheck(ordered []object.Hash, bases []contents, key string, hasRule bool) bool {
+	hasWrite := func(own []object.Hash, getPart func(string) string, content string) bool {
+		replaces := func(before, after contents) bool {
+			return getPart(before[key]) != content && getPart(after[key]) == content
+		}
+		return slices.ContainsFunc(f.listRuns(own), func(run [2]contents) bool { return replaces(run[0], run[1]) }) || slices.ContainsFunc(own, func(commit object.Hash) bool {
+			parents := f.readCommit(commit).Parents
+			replaced := slices.DeleteFunc(slices.Clone(parents), func(parent object.Hash) bool { return !replaces(f.contents[parent], f.contents[commit]) })
+			return len(parents) > 1 && (len(replaced) == len(parents) || len(replaced) > 0 && slices.Contains(f.resolvedKeys[commit], key))
+		})
+	}
+	for _, getPart := range listParts(hasRule) {
+		left := getPart(f.contents[ordered[0]][key])
+		for index := 1; index < len(ordered); index++ {
+			base, right := getPart(bases[index][key]), getPart(f.contents[ordered[index]][key])
+			winners, losers := ordered[:index], ordered[index:index+1]
+			if left == right {
+				continue
+			} else if left == base {
+				left, winners, losers = right, losers, winners
+			} else if right != base {
+				break
+			}
+			if baseCount := len(f.findBases(ordered[index], ordered[:index])); (baseCount > 1 || f.isVersion2 && baseCount > 0) && !hasWrite(f.listOwn(winners, losers), getPart, left) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// settleByBruteForce is step 5 for a key whose base is a conflict.
+func (f *fixture) settleByBruteForce(heads []object.Hash, key string, hasRule bool) string {
+	if !hasRule {
+		return f.findCurrentText(heads, key)
+	}
+	merged := f.replayByBruteForce(heads, key)
+	for _, getPart := range listParts(hasRule) {
+		for _, head := range heads {
+			if getPart(f.contents[head][key]) != getPart(merged) && !slices.ContainsFunc(f.listOwn(heads, []object.Hash{head}), func(commit object.Hash) bool {
+				parents := append(f.readCommit(commit).Parents, object.Hash{})
+				return len(parents) <= 2 && getPart(f.contents[commit][key]) == getPart(merged) && getPart(f.contents[parents[0]][key]) != getPart(merged)
+			}) {
+				return "!not written"
+			}
+		}
+	}
+	return merged
+}
+
+// findNestedBase returns the base tree of version 2 for merging head into left, which is the merge of earlier.
+func (f *fixture) findNestedBase(head object.Hash, earlier []object.Hash, left contents, set rules.Set) contents {
+	bases, own, side, other := f.findBases(head, earlier), f.listOwn([]object.Hash{head}, earlier), f.contents[head], left
+	if earlierOwn := f.listOwn(earlier, []object.Hash{head}); len(earlier) == 1 && len(earlierOwn) < len(own) {
+		own, side, other = earlierOwn, left, f.contents[head]
+	}
+	runs := f.listRuns(own)
 	merged := contents{}
 	for commit := range f.getAncestors(append(slices.Clone(earlier), head)) {
 		maps.Copy(merged, f.contents[commit])
@@ -288,8 +362,10 @@ func (f *fixture) hasNestedBases(heads []object.Hash) bool {
 // recur in few keys. The history has real merge records.
 func TestVersion2MatchesItsModel(t *testing.T) {
 	defer func(count int) { maxIndexedWriteCount = count }(maxIndexedWriteCount)
+	defer func(count int) { maxUngroupedCount = count }(maxUngroupedCount)
 	counts := map[string]int{}
-	for seed := range *historyCount / 2 {
+	for seed := *firstSeed; seed < *firstSeed+*historyCount/2; seed++ {
+		maxUngroupedCount = []int{0, 128}[seed%2]
 		random, f := rand.New(rand.NewPCG(seed, 3)), newFixture(t)
 		maxIndexedWriteCount = []int{100, 100, 0}[seed%3] // with 0, no commit's writes are indexed
 		set := rules.Set{{Pattern: "json*", Strategy: rules.JSON}}
@@ -336,7 +412,7 @@ func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, options Option
 	}
 	expectedConflicts := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !isConflict(expected[key]) })
 	if conflicts := listKeys(result.Conflicts); !slices.Equal(conflicts, expectedConflicts) {
-		f.Fatalf("seed %d: conflicts %+v, expected %v", seed, result.Conflicts, expected)
+		f.Fatalf("seed %d: conflicts %v, expected %v:\n%s", seed, conflicts, expected, f.describeKey(append(slices.Concat(conflicts, expectedConflicts), "")[0], heads...))
 	}
 
 	// Neither the direction nor the index of the commit graph may change the outcome.

@@ -1,0 +1,269 @@
+package merge
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// After two equal changes and a revert of one, a key's value depends on the order of the merges. Such a value can differ from a
+// computed base tree, and then looks like a change. The provenance check therefore keeps this invariant: a step replaces one side's
+// value only with a value that a commit which that side lacks has written or resolved.
+//
+// By induction, a commit has either the value of any given ancestor, or one that was written since that ancestor. So a step whose
+// base tree is that of its only base needs no check. In another step, a value without such a write is either that of one chosen base,
+// the reference, or was written by a common commit that the reference lacks. This file finds the keys that get such a value.
+
+// maxUngroupedCount is the number of commits up to which comparing each with its parent costs less than finding their runs. It is a
+// variable so that tests can exceed it.
+var maxUngroupedCount = 128
+
+// commitsPerComparison is the number of commits that can be listed for the cost of one such comparison.
+const commitsPerComparison = 16
+
+// stepCheck is the provenance check of one step.
+type stepCheck struct {
+	index int
+	// heads and roots describe the two sides: the earlier heads, and the step's head.
+	heads [2][]object.Hash
+	roots [2]object.Hash
+	// base and result are the base tree, and the tree after the step.
+	base, result object.Hash
+	reference    object.Hash
+	// commonCommits are the ancestors of the step's bases that reference lacks.
+	commonCommits []object.Hash
+	// candidates has the keys that may get a value without a write.
+	candidates map[string]*candidateKey
+	// ownRuns memoizes the runs of the commits that only one side has.
+	ownRuns [2]*commitRuns
+}
+
+// candidateKey is a key that a step changes, and in which a common commit differs from the base tree.
+type candidateKey struct {
+	base  value.Ref
+	sides [2]value.Ref
+	// writes has the values before and after each of those commits.
+	writes [][2]value.Ref
+}
+
+// listUnwrittenKeys returns, for each of folded.trees, the sorted keys that fail the provenance check. roots has the result of the fold
+// after each step.
+func (m *merger) listUnwrittenKeys(ctx context.Context, folded *fold, roots []object.Hash) ([][]string, error) {
+	var checks []*stepCheck
+	for index, current := range folded.steps {
+		if len(current.bases) > 1 || m.isVersion2 && len(current.bases) > 0 && folded.trees[index-1].Base != m.getTree(current.bases[0]) {
+			checks = append(checks, &stepCheck{
+				index: index, heads: [2][]object.Hash{listHeads(folded.steps[:index]), {current.head}}, candidates: map[string]*candidateKey{},
+				roots: [2]object.Hash{roots[index-1], m.getTree(current.head)}, base: folded.trees[index-1].Base, result: roots[index],
+			})
+		}
+	}
+	keys := make([][]string, len(folded.trees))
+	if len(checks) == 0 {
+		return keys, nil
+	}
+	set, _, err := m.getRules(ctx, folded)
+	if err == nil {
+		err = m.findCandidates(ctx, folded, checks, set)
+	}
+	for _, check := range checks {
+		for _, key := range slices.Sorted(maps.Keys(check.candidates)) {
+			var isUnwritten bool
+			if err == nil {
+				isUnwritten, err = m.takesUnwrittenValue(ctx, folded, check, key, m.newContentMerger(key, set))
+			}
+			if isUnwritten {
+				keys[check.index-1] = append(keys[check.index-1], key)
+			}
+		}
+	}
+	return keys, err
+}
+
+// findCandidates sets the candidates of checks.
+func (m *merger) findCandidates(ctx context.Context, folded *fold, checks []*stepCheck, set rules.Set) error {
+	m.getIndexedGraph()
+	err := m.runReads(ctx, len(checks), func(ctx context.Context, index int) error {
+		return m.selectReference(ctx, checks[index], folded.steps[checks[index].index].bases)
+	})
+	if err != nil {
+		return err
+	}
+	commonRuns, err := m.groupCommonCommits(ctx, checks)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	var searches []func(ctx context.Context) error
+	for index, check := range checks {
+		// addSearch takes a function that returns the base tree with the writes that follow the tree before.
+		addSearch := func(before object.Hash, applyWrites func(context.Context, *scratch) (object.Hash, error)) {
+			searches = append(searches, func(ctx context.Context) error {
+				objects := newScratch(m.objects)
+				written, err := applyWrites(ctx, objects)
+				if err != nil || written == check.base {
+					return err
+				}
+				return check.addCandidates(ctx, objects, &mutex, set, before, written)
+			})
+		}
+		addSearch(check.base, func(context.Context, *scratch) (object.Hash, error) { return m.getTree(check.reference), nil })
+		for _, run := range commonRuns[index].runs {
+			addSearch(run.Base, func(ctx context.Context, objects *scratch) (object.Hash, error) {
+				return tree.Merge(ctx, objects, run.Base, check.base, run.Side, keepTheirs)
+			})
+		}
+		for _, commit := range commonRuns[index].merges {
+			addSearch(check.base, func(ctx context.Context, objects *scratch) (object.Hash, error) {
+				return m.applyWritesOfMerge(ctx, objects, check.base, commit)
+			})
+		}
+	}
+	if err := m.runReads(ctx, len(searches), func(ctx context.Context, index int) error { return searches[index](ctx) }); err != nil {
+		return err
+	}
+	return m.runReads(ctx, len(checks), func(ctx context.Context, index int) error { return m.readCandidates(ctx, checks[index], set) })
+}
+
+// selectReference sets the reference and the common commits of check. Any base would be correct, so it tries the few that probably lack
+// the fewest commits.
+func (m *merger) selectReference(ctx context.Context, check *stepCheck, bases []object.Hash) (err error) {
+	newest := slices.SortedFunc(slices.Values(bases), func(a, b object.Hash) int { return m.compareCommits(b, a) })
+	widest := slices.MaxFunc(newest, func(a, b object.Hash) int { return len(m.commits[a].Parents) - len(m.commits[b].Parents) })
+	choices := []object.Hash{widest}
+	choices = append(choices, slices.DeleteFunc(newest[:min(len(newest), 2)], func(base object.Hash) bool { return base == widest })...)
+	check.reference = widest
+	for limit, isListed := 128, len(bases) == 1; !isListed && err == nil; limit *= 4 {
+		for index := 0; index < len(choices) && !isListed && err == nil; index++ {
+			check.reference = choices[index]
+			check.commonCommits, isListed, err = m.indexedGraph.ListOwnCommits(ctx, bases, choices[index:index+1], limit)
+		}
+	}
+	return err
+}
+
+// groupCommonCommits returns the runs of the common commits of each of checks. A merge has seen a value within a run only if the history
+// forks there. So each commit is a run of its own, unless all descendants of the common commits are listed.
+func (m *merger) groupCommonCommits(ctx context.Context, checks []*stepCheck) ([]commitRuns, error) {
+	counts, childCounts := map[object.Hash]int{}, map[object.Hash]map[object.Hash]int{} // by reference
+	for _, check := range checks {
+		counts[check.reference] += len(check.commonCommits)
+	}
+	for reference, count := range counts {
+		var parentLists [][]object.Hash
+		if count > maxUngroupedCount {
+			descendants, isListed, err := m.indexedGraph.ListOwnCommits(ctx, m.heads, []object.Hash{reference}, count*commitsPerComparison)
+			if err == nil && isListed {
+				parentLists, err = m.indexedGraph.ListParents(ctx, descendants)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		childCounts[reference] = countChildren(parentLists)
+	}
+	commonRuns, err := m.groupRuns(ctx, sliceutil.Map(checks, func(check *stepCheck) commitList {
+		return commitList{check.commonCommits, childCounts[check.reference]}
+	})...)
+	if err != nil {
+		return nil, err
+	}
+	merges := slices.Concat(sliceutil.Map(commonRuns, func(grouped commitRuns) []object.Hash { return grouped.merges })...)
+	return commonRuns, m.readWriteSets(ctx, slices.Compact(slices.SortedFunc(slices.Values(merges), object.Hash.Compare)))
+}
+
+// applyWritesOfMerge returns the tree root with the values that commit writes or resolves. m.writeSets must have commit.
+func (m *merger) applyWritesOfMerge(ctx context.Context, objects *scratch, root, commit object.Hash) (object.Hash, error) {
+	for _, changes := range m.listChangesOfMerges(ctx, []object.Hash{commit}) {
+		for batch, err := range pipeline.Group(changes, lookupBatchSize, pipeline.CountOne) {
+			var values map[string]value.Ref
+			if err == nil {
+				values, err = tree.GetMany(ctx, objects, m.getTree(commit), listChangedKeys(batch))
+			}
+			if err == nil {
+				root, err = applyEntries(ctx, objects, root, sliceutil.Map(batch, func(change tree.Change) tree.Entry {
+					return tree.Entry{Key: change.Key, Value: values[string(change.Key)]}
+				}))
+			}
+			if err != nil {
+				return object.Hash{}, err
+			}
+		}
+	}
+	return root, nil
+}
+
+// addCandidates adds the keys in which both the tree written and the result differ from the base tree: equally, unless the key has a rule.
+// A manifest decides its segments, so those are no candidates. mutex guards c.candidates.
+func (c *stepCheck) addCandidates(ctx context.Context, objects *scratch, mutex *sync.Mutex, set rules.Set, before, written object.Hash) error {
+	var changes []tree.Change
+	_, err := tree.Patch(ctx, objects, c.base, c.result, written, func(key []byte, base, result, ref value.Ref) (value.Ref, error) {
+		if _, isSegment := segment.CutKey(string(key)); !isSegment && !isSentinel(base) && (result == ref || set.Find(string(key)) != nil) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			changes = append(changes, tree.Change{Key: key, Old: base, New: ref})
+		}
+		return result, nil
+	})
+	if err != nil || len(changes) == 0 {
+		return err
+	}
+	previous, err := tree.GetMany(ctx, objects, before, listChangedKeys(changes))
+	mutex.Lock()
+	defer mutex.Unlock()
+	for _, change := range changes {
+		key := string(change.Key)
+		if c.candidates[key] == nil {
+			c.candidates[key] = &candidateKey{base: change.Old}
+		}
+		c.candidates[key].writes = append(c.candidates[key].writes, [2]value.Ref{previous[key], change.New})
+	}
+	return err
+}
+
+// readCandidates sets the sides of the candidates of check, deletes those that need no further check, and downloads the values that
+// the rules of the others read.
+func (m *merger) readCandidates(ctx context.Context, check *stepCheck, set rules.Set) (err error) {
+	if len(check.candidates) == 0 {
+		return nil
+	}
+	// In version 2, the own runs usually lead from the other side's value to the own side's, and so have written every difference.
+	objects, ownSide, replayed := newScratch(m.objects), 0, tree.EmptyRoot
+	own := m.nested.ownChanges[joinHashes(slices.Concat(check.heads[1], check.heads[0]))]
+	if m.isVersion2 {
+		ownSide = max(slices.Index(check.heads[1], own.head)+1, 0)
+		if replayed, _, err = m.applyRuns(ctx, objects, check.roots[1-ownSide], own.runs); err != nil {
+			return err
+		}
+	}
+	reader := commitCache{objects: objects}
+	values, err := reader.readValues(ctx, append(check.roots[:], replayed), slices.Collect(maps.Keys(check.candidates)))
+	if err != nil {
+		return err
+	}
+	var refs []value.Ref
+	for key, candidate := range check.candidates {
+		candidate.sides = [2]value.Ref{values[0][key], values[1][key]}
+		if candidate.sides[0] == candidate.sides[1] || m.isVersion2 && candidate.sides[ownSide] == values[2][key] {
+			delete(check.candidates, key)
+		} else if set.Find(key) != nil {
+			refs = append(refs, candidate.base, candidate.sides[0], candidate.sides[1])
+			for _, write := range candidate.writes {
+				refs = append(refs, write[:]...)
+			}
+		}
+	}
+	if refs = slices.DeleteFunc(refs, func(ref value.Ref) bool { return ref.IsZero() || isSentinel(ref) || ref.Size > rules.MaxValueSize }); len(refs) == 0 {
+		return nil
+	}
+	return m.objects.Prefetch(ctx, sliceutil.Map(refs, func(ref value.Ref) object.Hash { return ref.Hash }))
+}
