@@ -154,3 +154,9 @@ The tables above are from before the switch. These rows were still open then. Th
 | Dates after a killed push or a fast clock were refused | [fixed](format-3-dates.md#killed-pushes-and-fast-clocks), except for two cases that stay listed | `TestDateAfterAKilledPushIsAnswered`, `TestNextPushKeepsTheTimeOfAKilledPush`, `TestStepRefutesAFastClockOfANotedRef` |
 | A pattern fetch shows a killed push only after maintenance | unchanged, and [no promise of release 0.4](format-3-dates.md#killed-pushes-and-fast-clocks) | |
 | The upgrade accepted a retired server | fixed | `TestUpgradeRefusesARetiredServerThatAnEarlierReleaseHasHealed` |
+
+## Merges, later
+
+| case | outcome | test |
+|---|---|---|
+| A value from another order of merges replaced a later write or resolution | [fixed](merge-provenance.md) | `TestHeadsWhoseValuesDifferOnlyByTheOrderOfMergesConflict`, `TestLastWriteIsNotLostInHistoriesThatLostOne` |

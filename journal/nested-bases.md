@@ -121,11 +121,8 @@ expect instead: a write that descends from every other write and resolution of i
 The last change has a price: if two labs write the same value and a third replaces it after seeing only one of them, a nested merge now conflicts with two heads, as every merge does with three. In that
 workload, where half of all writes are equal, conflicts rose from 4.8 to 12.8 for each history.
 
-Two kinds remain, with 7 cases in 2 million. In version 1, a side that has the value of all its bases counts as unchanged, as in any three-way merge; finding its write would read
-every own commit of every merge. And a resolution that keeps a value is no write, so a side whose value only comes from another order of merges can replace it. Treating it as a write made
-a resolution conflict again as soon as a third head still had the discarded value, by reasoning.
-
-The test permits only the first kind, so it fails on the second with more histories than CI runs, as for seed 198.
+Two kinds remained, with 7 cases in 2 million: a side that had the value of all its bases counted as unchanged, and a value that only came from another order of merges replaced
+a resolution. [The provenance check](merge-provenance.md) ended both.
 
 ### Segments
 

@@ -235,7 +235,7 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 		if isReplaced || isUnwritten {
 			result[key] = "!replaced"
 		}
-		if f.isVersion2 && (isUnwritten || isReplaced && (set.Find(key) == nil || !isContended) || f.hasBaseConflict(ordered, bases, key)) {
+		if f.isVersion2 && !isUnwritten && (isReplaced && (set.Find(key) == nil || !isContended) || f.hasBaseConflict(ordered, bases, key)) {
 			result[key] = f.settleByBruteForce(ordered, key, set.Find(key) != nil)
 			if result[key] == "" {
 				delete(result, key)

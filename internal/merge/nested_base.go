@@ -89,7 +89,8 @@ func (d *divergence) findFullestMember(commits iter.Seq[object.Hash]) int {
 // settleBaseConflicts settles each open key of the batch whose bases conflict, if the writes of the heads decide it.
 func (m *merger) settleBaseConflicts(ctx context.Context, folded *fold) error {
 	open := slices.DeleteFunc(slices.Clone(folded.keys), func(entry *contendedKey) bool {
-		return !m.isVersion2 || entry.isSettled || entry.isResolved || entry.reason != "" || !entry.hasBaseConflict()
+		return !m.isVersion2 || entry.isSettled || entry.isResolved || entry.reason != "" || !entry.hasBaseConflict() ||
+			slices.Contains(entry.listRuleInputs(), unwrittenBase)
 	})
 	if len(open) == 0 {
 		return nil

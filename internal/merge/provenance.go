@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -22,6 +23,10 @@ import (
 // By induction, a commit has either the value of any given ancestor, or one that was written since that ancestor. So a step whose
 // base tree is that of its only base needs no check. In another step, a value without such a write is either that of one chosen base,
 // the reference, or was written by a common commit that the reference lacks. This file finds the keys that get such a value.
+
+// unwrittenBase is the sentinel that replaces a key's value in the base of a step that fails the check. Only a resolution settles such
+// a key, so the check cannot change the hash of a clean merge.
+var unwrittenBase = makeSentinel(math.MaxUint64)
 
 // maxUngroupedCount is the number of commits up to which comparing each with its parent costs less than finding their runs. It is a
 // variable so that tests can exceed it.
@@ -154,26 +159,29 @@ func (m *merger) selectReference(ctx context.Context, check *stepCheck, bases []
 // groupCommonCommits returns the runs of the common commits of each of checks. A merge has seen a value within a run only if the history
 // forks there. So each commit is a run of its own, unless all descendants of the common commits are listed.
 func (m *merger) groupCommonCommits(ctx context.Context, checks []*stepCheck) ([]commitRuns, error) {
-	counts, childCounts := map[object.Hash]int{}, map[object.Hash]map[object.Hash]int{} // by reference
+	counts, childCounts := map[object.Hash]int{}, map[object.Hash]int{}
 	for _, check := range checks {
 		counts[check.reference] += len(check.commonCommits)
 	}
 	for reference, count := range counts {
-		var parentLists [][]object.Hash
-		if count > maxUngroupedCount {
-			descendants, isListed, err := m.indexedGraph.ListOwnCommits(ctx, m.heads, []object.Hash{reference}, count*commitsPerComparison)
-			if err == nil && isListed {
-				parentLists, err = m.indexedGraph.ListParents(ctx, descendants)
-			}
-			if err != nil {
-				return nil, err
-			}
+		if count <= maxUngroupedCount {
+			continue
 		}
-		childCounts[reference] = countChildren(parentLists)
+		// The commits that reference lacks include all their own children.
+		commits, isListed, err := m.indexedGraph.ListOwnCommits(ctx, m.heads, []object.Hash{reference}, count*commitsPerComparison)
+		var parentLists [][]object.Hash
+		if err == nil && isListed {
+			parentLists, err = m.indexedGraph.ListParents(ctx, commits)
+		}
+		if err != nil {
+			return nil, err
+		}
+		listedCounts := countChildren(parentLists)
+		for _, commit := range commits[:len(parentLists)] {
+			childCounts[commit] = listedCounts[commit]
+		}
 	}
-	commonRuns, err := m.groupRuns(ctx, sliceutil.Map(checks, func(check *stepCheck) commitList {
-		return commitList{check.commonCommits, childCounts[check.reference]}
-	})...)
+	commonRuns, err := m.groupRuns(ctx, sliceutil.Map(checks, func(check *stepCheck) commitList { return commitList{check.commonCommits, childCounts} })...)
 	if err != nil {
 		return nil, err
 	}

@@ -35,3 +35,5 @@ edits on both sides, three heads, and a control that must merge.
 Its cost is within the noise of a machine with a load of 90. `BenchmarkDailyMerge` on the shared table, three alternating runs: analysts 393-547 ms without it and 424-538 with it; labs 213-270 and 236-312.
 
 **Widened.** "After that base" missed a write that has seen the base's value through another commit. See [nested-bases.md](../nested-bases.md#an-oracle-without-bases).
+
+**Replaced** by [the provenance check](../merge-provenance.md), which keeps these tests.

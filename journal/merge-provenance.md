@@ -1,0 +1,44 @@
+# A merge takes only values that someone has written
+
+**Problem.** Two labs write the same value, and one reverts its write. A branch that merges both writes and then the revert has the old value. One that merges the second write
+and the revert at once has the new value. Both are ordinary three-way results. Where such branches met, one value looked like a change, and could replace a later write or resolution:
+[7 of 2 million cases](nested-bases.md#an-oracle-without-bases). Three earlier checks had each closed one form of that ([RA1](bugs/bug-RA1-repeated-change-is-lost.md)).
+
+That rate was of the workload. With several commits a day and merges of older commits, the unchanged code lost a last write in 7 of 50 histories, all with three values or under a rule.
+
+## The invariant
+
+**A step replaces one side's value only with a value that a commit which that side lacks has written or resolved.** Anything else is a conflict.
+
+By induction, a commit then has the value of any given ancestor, or one that was written since. Three things follow:
+
+- A write that descends from all others gives the result, since nothing was written after it. The oracle needs no exception.
+- A step with one plain base needs no check, since a side that differs from that base has written its value. A merge after 50,000 commits reads none of them.
+- In another step, an unwritten value is that of any one base, the *reference*, or was written by a common commit that the reference lacks. Those commits are usually one lab's previous day.
+  Only if the step takes such a value are the winning side's own commits read.
+
+## Options
+
+The rejected ones were only reasoned about.
+
+| option | outcome |
+|---|---|
+| Make the revert that replaces an unseen equal write a conflict | It must know whether the unchanged side has written the key, which is every own commit of every merge. Old histories keep such merges anyway. |
+| Check at the merge that loses the write | That merge can have one base, so again every merge reads all own commits of one side. |
+| Treat a resolution as a write in version 2 | Closes seed 198 only. |
+| Suspect only the values of the bases, as the earlier check did | Free, and incomplete: if both labs revert, and each revert is merged with the other's write, the merge of those has a value that no base has. |
+| **Suspect the reference and the common commits that it lacks** | Chosen. It replaces both checks of reapplied changes. |
+
+A value inside an unbranched run reached no merge, but only a list of all descendants shows where a run forks. Up to 128 common commits are each compared with their parent.
+For more, the descendants are listed if they are at most 16 times as many.
+
+## Wrong guesses
+
+- I first counted a resolution only for whole values. A resolution that discards a clean edit of another field then conflicted again in the next merge.
+- A whole value under a rule can equal an old one by a merge of fields, so only its elements are checked.
+- Step 5 had the same fault by another route. The edits that a head lacked formed a chain of whole values, and the replay carried along a field that a merge between them had taken. The replay now meets the invariant too.
+- A failed check first went to step 5. The choice of the reference could then have changed a hash, so only a resolution settles it.
+
+## Costs
+
+With half of all writes equal, conflicts rose from 12.8 to 18.9 for each history.
