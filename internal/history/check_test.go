@@ -407,6 +407,10 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 			r.listRecoveredHead("a", true)
 			r.get("list recovered").OldRelease = SecondRelease
 		}},
+		{"lazy clone lists a merged recovered head", Options{}, func(r *record) {
+			r.listRecoveredHead("a", true)
+			r.get("list recovered").Lazy, r.get("list recovered").Servers = true, pair
+		}},
 		{"lost tag is recovered", Options{}, func(r *record) { r.listRecoveredTag("a") }},
 		{"split after an unnoticed restore", Options{}, (*record).splitAfterRestore},
 		{"recovered branch stands for half of a push", Options{}, func(r *record) {
