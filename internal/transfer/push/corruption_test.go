@@ -27,6 +27,25 @@ func withWriteErrors(servers *Remote, getError func(data []byte) error) *Remote 
 	})
 }
 
+// withRewriteCheck returns a copy of servers whose clones must have rewritten content on the first server before a witness, which
+// follows the verdict. A transfer also rewrites known corruption after its verdict, and ignores a failure there.
+func withRewriteCheck(t *testing.T, servers *Remote, content string) *Remote {
+	var witnessCount atomic.Int64
+	t.Cleanup(func() { expectEqual(t, "the append of a witness", witnessCount.Load() > 0, true) })
+	var isRewritten atomic.Bool
+	return servers.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+		if request.Operation == transport.OperationAppend && strings.Contains(request.Path, "/witness-") {
+			witnessCount.Add(1)
+			expectEqual(t, "the rewrite before the witness", isRewritten.Load(), true)
+		}
+		err := send(request)
+		if err == nil && bytes.Contains(request.Data, []byte(content)) {
+			isRewritten.Store(true)
+		}
+		return err
+	})
+}
+
 func TestPushAfterACorruptReadIsPartialWithoutSpaceForThatObject(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	author := servers.CloneFrom()
@@ -82,12 +101,35 @@ func TestPushWritesAgainWhatAReadFoundCorrupt(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	expected := ReadAllValues(t, servers.PushHistory("lab"), "main")
 	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), expected["labbase/7"])
-	reader := servers.CloneLazily()
+	var rejectsRewrite atomic.Bool
+	reader := withWriteErrors(servers, func(data []byte) error {
+		if rejectsRewrite.Load() && bytes.Contains(data, []byte(expected["labbase/7"])) {
+			return transport.ErrRejected
+		}
+		return nil
+	}).CloneLazily()
 	MustReturn(reader.Get(t.Context(), "main", "labbase/7"))
+	rejectsRewrite.Store(true)
+	ExpectPush(t, reader, bkv.PushPartial, bkv.ErrPartial)
+	rejectsRewrite.Store(false)
 	ExpectPush(t, reader, bkv.PushUpToDate, nil)
 	if !maps.Equal(ReadAllValues(t, servers.CloneFrom(servers.URLs[0]), "main"), expected) {
 		t.Error("the first server alone has other values")
 	}
+}
+
+// A refused push ends before the rewrite that a verdict needs.
+func TestRefusedPushWritesAgainWhatAReadFoundCorrupt(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	author := servers.PushHistory("lab")
+	content := ReadAllValues(t, author, "main")["labbase/7"]
+	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), content)
+	reader := servers.CloneLazily()
+	MustReturn(reader.Get(t.Context(), "main", "labbase/7"))
+	CommitKey(t, reader, "refused", "value")
+	SaveNewCommit(t, author, "later")
+	ExpectPush(t, reader, bkv.PushRefused, bkv.ErrRefused)
+	ExpectValue(t, servers.CloneFrom(servers.URLs[0]), "main", "labbase/7", content)
 }
 
 func TestWriteBackLeavesThePackOfThePushesOpen(t *testing.T) {
@@ -96,7 +138,7 @@ func TestWriteBackLeavesThePackOfThePushesOpen(t *testing.T) {
 	SaveNewCommit(t, author, "corrupt")
 	SaveNewCommit(t, author, "later")
 	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), ReadAllValues(t, author, "main")["corrupt/0"])
-	reader := servers.CloneLazily()
+	reader := withRewriteCheck(t, servers, ReadAllValues(t, author, "main")["corrupt/0"]).CloneLazily()
 	MustReturn(reader.Get(t.Context(), "main", "corrupt/0"))
 
 	packCount := len(servers.GlobFiles(0, "packs/*.data"))
@@ -114,7 +156,7 @@ func TestWriteBackIsRepeatedAfterAFence(t *testing.T) {
 	SaveNewCommit(t, operator, "later")
 	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), content)
 	var hasFenced atomic.Bool
-	reader := withWriteErrors(servers, func(data []byte) error {
+	reader := withWriteErrors(withRewriteCheck(t, servers, content), func(data []byte) error {
 		if bytes.Contains(data, []byte(content)) && !hasFenced.Swap(true) {
 			MustReturn(operator.Repair(t.Context(), bkv.RepairOptions{Quick: true}))
 		}
