@@ -211,7 +211,9 @@ func TestSyncUploadsAgainARefusedPushWhoseSliceIsLost(t *testing.T) {
 			}
 			w.runCommand(lab, "maintain", runCompleteUpkeep)
 			w.requireStatus(w.startCommand(author, "sync", syncBranch), bkv.PushSaved)
-			w.requireServed(w.servers[0], head)
+			for _, s := range w.servers {
+				w.requireServed(s, head)
+			}
 		})
 	}
 }

@@ -119,6 +119,7 @@ func TestRepairedServerStaysInServiceWithoutItsDerivedFiles(t *testing.T) {
 		w.killProcess(p)
 		w.runUntilIdle()
 		s.replaceDisk(backup, 0)
+		w.requireStatus(w.startPush(first, 1), bkv.PushSaved)
 		w.runCommand(first, "maintain", runCompleteUpkeep)
 		w.deliverRequest(late, delivery{})
 		w.runUntilIdle()

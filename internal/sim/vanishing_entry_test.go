@@ -116,16 +116,14 @@ func TestPowerLossOfTheOnlyReachableServerIsNoLossOfData(t *testing.T) {
 	}
 }
 
-// The second entry follows the first. The power loss zeroes whatever is unsynced of the first one, and keeps the second.
+// The writer of the second entry must sync the first, so that a power loss cannot remove only that one.
 func TestPowerLossBetweenTwoUnsyncedEntriesIsNoLoss(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		reader := w.addClone(false)
 		first := w.abandonUnsyncedEntry(lab, 1)
 		w.abandonUnsyncedEntry(lab, 1)
 		w.runCommand(reader, "pull", pullBranches(sharedBranch))
-		record := first.file
-		clear(record.data[min(record.durableLength, first.endOffset):first.endOffset])
-		record.durableLength = len(record.data)
+		w.require(first.file.durableLength >= first.endOffset, "an entry follows an unsynced one, which a power loss could zero")
 		first.server.losePower(nil, 0)
 		w.pushOwnBranch(reader)
 		w.runCommand(reader, "fetch, verify", fetchEverything, verifyRemote)

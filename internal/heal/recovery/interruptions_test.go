@@ -279,7 +279,8 @@ func TestRetriedCopyDoesNotTakeTheSpaceOfTheReserve(t *testing.T) {
 		return transport.ErrNoSpace
 	}).CloneFrom()
 	servers.ReplaceDisk(1, "")
-	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Start: true}, nil)
+	expectRepair(t, createEmptyClone(killAfterCopy(servers)), bkv.RepairOptions{Quick: true}, errKilled)
+	MustSucceed(os.Remove(servers.GlobFiles(1, "packs/*-*")[0])) // The copy was incomplete.
 	MustSucceed(os.Remove(servers.GlobFiles(1, "store-*/reserve")[0]))
 	if expectRepair(t, lab, bkv.RepairOptions{Quick: true}, transport.ErrNoSpace); copyCount.Load() > 0 {
 		t.Errorf("the repair has sent %d copies without a reserve, expected none", copyCount.Load())

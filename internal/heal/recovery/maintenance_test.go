@@ -238,7 +238,6 @@ func TestCorruptionOfOldEntriesOnBothServersStopsNoPush(t *testing.T) {
 				expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
 			} else {
 				runScrub(servers)
-				SaveNewCommit(t, lab, "after the scrub")
 			}
 			servers.ExpectIntact(lab)
 		})

@@ -288,6 +288,7 @@ func TestAuthorRestoresACorruptPartialPushOfTwoBranches(t *testing.T) {
 	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), "corrupt value")
 
 	MustSucceed(RunMaintenanceStep(ctx, healer))
+	expectRepair(t, servers.OpenClone(false, "right"), bkv.RepairOptions{}, nil) // The step has removed the unsaved head.
 	if heads := servers.ReadHeads(1); heads["heads/main"] == left {
 		t.Error("the second server has a head whose value is lost")
 	}

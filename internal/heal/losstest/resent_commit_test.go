@@ -1,0 +1,22 @@
+package losstest
+
+import (
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/commitlog"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// The upload that sends the second commit again links to the head, which is no parent of that commit.
+func TestCloneAfterTheAcceptedLossOfAResentCommit(t *testing.T) {
+	r := startRemote(t, 1)
+	writer := r.CloneFrom()
+	commits := pushVersions(t, writer, "first", "second", "third", "fourth")
+	original := readEntries(r, 0, "heads/main")[1]
+	appendUpload(r, commits["fourth"], 4, listAddedRecords(t, writer, commits["second"]))
+	corruptObject(r, commits["second"], 0)
+	corruptHeader(r, 0, MustReturn(commitlog.DecodeUpdate(original.Payload)).GetLastMove().Slice)
+	expectRepair(t, createEmptyClone(r), bkv.RepairOptions{AcceptLoss: true}, nil)
+	cloneEachServer(r)
+}
