@@ -45,10 +45,10 @@ func (r *Repository) ConvertRemote(ctx context.Context, request ConvertOptions) 
 	// The agent's connections cannot report free space.
 	options := upgrade.Options{
 		URLs: target.URLs, Environment: r.options.Remote.getEnvironment(r.getAuthor(), dial.Open), IsSurvivor: request.SurvivorURL != "", StopsBeforeFence: request.Prepare,
-		OnPhase: request.OnPhase,
+		OnPhase: request.OnPhase, TemporaryDirectory: r.getTemporaryDirectory(),
 	}
 	if request.DeleteOldFiles {
-		return upgrade.DeleteOldFiles(ctx, options, r.getTemporaryDirectory())
+		return upgrade.DeleteOldFiles(ctx, options)
 	}
 	if options.IsSurvivor {
 		if options.URLs, err = normalizeURLs([]string{request.SurvivorURL}, r.options.Remote); err != nil {

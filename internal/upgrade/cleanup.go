@@ -19,9 +19,9 @@ import (
 )
 
 // DeleteOldFiles deletes the old packs and derived files of an upgraded remote. They may be the last intact copy, so every member must
-// be in service and have a record for each old ref, and pass a verification, which uses temporaryDirectory.
+// be in service and have a record for each old ref, and pass a verification.
 // The length record and the marker stay, as they are the fence.
-func DeleteOldFiles(ctx context.Context, options Options, temporaryDirectory string) error {
+func DeleteOldFiles(ctx context.Context, options Options) error {
 	u, err := openUpgrade(options)
 	if err != nil {
 		return err
@@ -35,7 +35,7 @@ func DeleteOldFiles(ctx context.Context, options Options, temporaryDirectory str
 	})
 	if err == nil && u.session.IsEveryServerUsable() {
 		u.reportPhase("verifying every server before the old files are deleted")
-		if _, err = heal.New(u.session).Verify(ctx, backend.VerifyRequest{TemporaryDirectory: temporaryDirectory}); errors.Is(err, heal.ErrOnlyAcceptedLosses) {
+		if _, err = heal.New(u.session).Verify(ctx, backend.VerifyRequest{TemporaryDirectory: u.TemporaryDirectory}); errors.Is(err, heal.ErrOnlyAcceptedLosses) {
 			err = nil
 		}
 	}
@@ -58,6 +58,7 @@ func DeleteOldFiles(ctx context.Context, options Options, temporaryDirectory str
 // checkConverted fails if the old length record has a ref of which the store directory has no move, or has lost its fence.
 func (s *server) checkConverted(ctx context.Context) error {
 	s.old = oldformat.Server{Client: s.Client}
+	defer s.releaseHistory()
 	if err := s.readHistory(ctx); err != nil {
 		return err
 	} else if len(s.history.moves) > 0 && !s.history.isFenced {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 // Only the order of a length record of format 1 or 2 is certain. This file derives the possible times of each entry from that order,
@@ -50,10 +51,10 @@ func (s clockSample) isDisputed() bool {
 }
 
 // boundTimes returns the interval in which each of samples, which are in record order, was really taken.
-func boundTimes(samples []clockSample) []interval {
-	intervals := selectTrusted(samples)
+func boundTimes(arena *spill.Arena, samples []clockSample) []interval {
+	intervals := selectTrusted(arena, samples)
 	// Clients' clocks alone never settle a dispute, as any number of them may be wrong.
-	agreedBounds := boundByNeighbors(intervals, func(index int) bool { return samples[index].hasServerTime })
+	agreedBounds := boundByNeighbors(arena, intervals, func(index int) bool { return samples[index].hasServerTime })
 	for index, sample := range samples {
 		if bounds, server := agreedBounds[index], (interval{sample.serverTime, sample.serverTime + 1}); sample.isDisputed() {
 			switch isClientAdmitted, isServerAdmitted := bounds.admitsTime(sample.clientTime), bounds.admitsTime(sample.serverTime); {
@@ -68,7 +69,7 @@ func boundTimes(samples []clockSample) []interval {
 			}
 		}
 	}
-	for index, bounds := range boundByNeighbors(intervals, nil) {
+	for index, bounds := range boundByNeighbors(arena, intervals, nil) {
 		if intervals[index] == unbounded {
 			intervals[index] = interval{bounds.earliest, bounds.earliest}.extend(bounds.latest)
 		}
@@ -77,36 +78,36 @@ func boundTimes(samples []clockSample) []interval {
 }
 
 // selectTrusted returns the clientTime of each of samples if that is taken as true, and otherwise unbounded.
-func selectTrusted(samples []clockSample) []interval {
-	intervals := slices.Repeat([]interval{unbounded}, len(samples))
+func selectTrusted(arena *spill.Arena, samples []clockSample) []interval {
+	intervals := spill.Make[interval](arena, len(samples))
 	var confirmed, unconfirmed []int
 	for index, sample := range samples {
-		if sample.isDisputed() {
+		if intervals[index] = unbounded; sample.isDisputed() {
 			continue
 		} else if sample.hasServerTime && !sample.isInferred {
-			confirmed = append(confirmed, index)
+			confirmed = spill.Append(arena, confirmed, index)
 		} else {
-			unconfirmed = append(unconfirmed, index)
+			unconfirmed = spill.Append(arena, unconfirmed, index)
 		}
 	}
 	// An entry that follows one with a later server time was delayed, so only its neighbors date it.
 	var latestTime int64
-	for _, index := range removeContradicted(samples, confirmed, maxAppendDelay) {
+	for _, index := range removeContradicted(arena, samples, confirmed, maxAppendDelay) {
 		if latestTime = max(latestTime, samples[index].serverTime); latestTime-samples[index].serverTime <= maxSkew {
 			intervals[index] = interval{samples[index].clientTime, samples[index].clientTime}
 		}
 	}
-	bounds := boundByNeighbors(intervals, nil)
+	bounds := boundByNeighbors(arena, intervals, nil)
 	unconfirmed = slices.DeleteFunc(unconfirmed, func(index int) bool { return !bounds[index].admitsTime(samples[index].clientTime) })
-	for _, index := range removeContradicted(samples, unconfirmed, maxSkew) {
+	for _, index := range removeContradicted(arena, samples, unconfirmed, maxSkew) {
 		intervals[index] = interval{samples[index].clientTime, samples[index].clientTime}
 	}
 	return intervals
 }
 
 // boundByNeighbors returns, for each of intervals, the range that the earlier and the later ones leave. isCounted may be nil for all.
-func boundByNeighbors(intervals []interval, isCounted func(index int) bool) []interval {
-	bounds, current := make([]interval, len(intervals)), unbounded
+func boundByNeighbors(arena *spill.Arena, intervals []interval, isCounted func(index int) bool) []interval {
+	bounds, current := spill.Make[interval](arena, len(intervals)), unbounded
 	for index, next := range intervals {
 		if bounds[index].earliest = current.earliest; isCounted == nil || isCounted(index) {
 			current.earliest = max(current.earliest, next.earliest)
@@ -122,9 +123,8 @@ func boundByNeighbors(intervals []interval, isCounted func(index int) bool) []in
 
 // removeContradicted removes members of indexes until the clientTime of none exceeds that of a later one by more than tolerance. It
 // begins with those that the most clocks contradict, and removes both sides of a tie.
-func removeContradicted(samples []clockSample, indexes []int, tolerance int64) []int {
-	for len(indexes) > 0 {
-		counts := make([]int, len(indexes))
+func removeContradicted(arena *spill.Arena, samples []clockSample, indexes []int, tolerance int64) []int {
+	for counts := spill.Make[int](arena, len(indexes)); len(indexes) > 0; clear(counts) {
 		var before, after clockMaxima
 		for position, index := range indexes {
 			counts[position] += before.addTime(samples[index].clock, samples[index].clientTime, tolerance)

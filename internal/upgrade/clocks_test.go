@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/cuvela/bkv/internal/commitlog"
 )
 
 const (
@@ -24,19 +22,18 @@ func countCertainDates(t *testing.T, random *rand.Rand, entryCount int, readCloc
 		times, samples = append(times, unixTime), append(samples, readClocks(index, unixTime))
 	}
 	var moves []*move
-	for index, bounds := range boundTimes(samples) {
+	for index, bounds := range boundTimes(nil, samples) {
 		moves = append(moves, &move{arrival: &arrival{hasServerTime: samples[index].hasServerTime && !samples[index].isInferred}, interval: bounds})
 	}
-	converted := make([]commitlog.Move, entryCount)
-	setTimes(converted, moves)
+	sortIntervals(moves)
 	for index, unixTime := range times {
 		for moveCount, date := range map[int]int64{index: unixTime - 10, index + 1: unixTime + 10} {
 			var minCount, maxCount int
-			for _, next := range converted {
-				if next.LatestTime <= date {
+			for _, next := range moves {
+				if next.latest <= date {
 					minCount++
 				}
-				if next.EarliestTime <= date {
+				if next.earliest <= date {
 					maxCount++
 				}
 			}

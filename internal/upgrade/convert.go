@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 // converter copies old slices into format 3, dependencies first. It finds a dependency by its commit, so the slices of the second
@@ -23,7 +24,7 @@ type converter struct {
 	*writer
 	reader
 	// holders has the slices that the length records name for each commit. It is built at the first corrupt slice of a pass.
-	holders map[codec.ID][]oldSlice
+	holders *spill.Table[[]oldSlice]
 	// failures has the cause for each slice that is corrupt or depends on one.
 	failures map[oldSlice]error
 	// isLost has the abbreviations of the accepted losses.
@@ -40,9 +41,9 @@ func (c *converter) convertHistories(ctx context.Context) error {
 	for _, hash := range c.accepted.ListLostObjects() {
 		c.isLost[slice.Abbreviate(hash)] = true
 	}
-	pending := slices.Clone(first.moves)
+	pending := spill.Append(c.arena, nil, first.moves...)
 	if last != first {
-		pending = append(pending, last.moves...)
+		pending = spill.Append(c.arena, pending, last.moves...)
 	} else {
 		last = &history{}
 	}
@@ -87,7 +88,7 @@ func (c *converter) convertRepeatedly(ctx context.Context, moves []*move) (_ []*
 // convertMoves returns the moves for which it has found no intact slices, and the first such error.
 func (c *converter) convertMoves(ctx context.Context, moves []*move) (failed []*move, corruption error) {
 	isPending := func(next *move) (oldSlice, bool) {
-		return next.slice, c.commits[slice.Abbreviate(next.Head)].link == nil
+		return next.slice, c.commits.Get(slice.Abbreviate(next.Head)).link == nil
 	}
 	err := readAheadOf(ctx, c, moves, isPending, &c.uploads, func(next *move) error {
 		link, err := c.convertCommit(ctx, slice.Abbreviate(next.Head), next.slice)
@@ -105,26 +106,27 @@ func (c *converter) convertMoves(ctx context.Context, moves []*move) (failed []*
 // convertCommit returns the link to a new slice that reaches the closure of the commit id. It tries suggested first.
 func (c *converter) convertCommit(ctx context.Context, id codec.ID, suggested oldSlice) (*slice.Link, error) {
 	var corruption error
-	for candidates := []oldSlice{suggested}; c.commits[id].link == nil; candidates = candidates[1:] {
+	for candidates := []oldSlice{suggested}; c.commits.Get(id).link == nil; candidates = candidates[1:] {
 		if len(candidates) == 0 {
 			return nil, corruption
 		}
 		err := c.convertUpload(ctx, candidates[0])
 		if err != nil && !isCorruption(err) {
 			return nil, err
-		} else if c.commits[id].link == nil && corruption == nil {
+		} else if c.commits.Get(id).link == nil && corruption == nil {
 			corruption = cmp.Or(err, newCorruption(suggested, "it does not reach commit %s", id))
 			candidates = append(candidates, c.listHolders(id)...)
 		}
 	}
-	return c.commits[id].link, nil
+	return c.commits.Get(id).link, nil
 }
 
 func (c *converter) listHolders(id codec.ID) []oldSlice {
 	if c.holders == nil {
-		c.holders = map[codec.ID][]oldSlice{}
+		c.holders = &spill.Table[[]oldSlice]{Arena: c.arena}
 		addHolder := func(next holder) {
-			c.holders[slice.Abbreviate(next.Head)] = append(c.holders[slice.Abbreviate(next.Head)], next.slice)
+			id := slice.Abbreviate(next.Head)
+			c.holders.Set(id, spill.Append(c.arena, c.holders.Get(id), next.slice))
 		}
 		for _, s := range c.servers {
 			for _, next := range s.history.moves {
@@ -135,7 +137,7 @@ func (c *converter) listHolders(id codec.ID) []oldSlice {
 			}
 		}
 	}
-	return c.holders[id]
+	return c.holders.Get(id)
 }
 
 // convertUpload converts the last slice of an upload, after its dependencies and parts.

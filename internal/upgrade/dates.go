@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 // maxTime, the end of the year 9999, bounds the times in entries, so that their sums cannot overflow.
@@ -50,15 +51,20 @@ type logClock struct {
 	staleIndex int
 	// times has the interval of each sample, and then that of the upgrade.
 	times []interval
-	// inTransit are the arrivals that have no upper bound. byReceipt has them by the nonces of their prompt receipts.
+	// inTransit are the arrivals that have no upper bound. byReceipt has their entries by the nonces of their prompt receipts.
 	inTransit []*arrival
-	byReceipt map[codec.ID]*arrival
+	byReceipt map[codec.ID]receiptTarget
 	lastToken codec.ID
 	// isRepairing has the authors that have appended the label of a repair, and have not moved a ref since.
 	isRepairing map[string]bool
 	// The time of a pack's file dates the entries of release 0.1, which state no server time.
 	packs         map[codec.ID]*datedPack
 	packsByAuthor map[string]*datedPack
+}
+
+type receiptTarget struct {
+	*arrival
+	nonces []codec.ID
 }
 
 type datedPack struct {
@@ -70,8 +76,8 @@ type datedPack struct {
 
 func newLogClock(s *server) *logClock {
 	return &logClock{
-		server: s, samples: []clockSample{{clock: "@server"}}, byReceipt: map[codec.ID]*arrival{}, isRepairing: map[string]bool{},
-		packs: map[codec.ID]*datedPack{}, packsByAuthor: map[string]*datedPack{},
+		server: s, samples: spill.Append(s.arena, nil, clockSample{clock: "@server"}), byReceipt: map[codec.ID]receiptTarget{},
+		isRepairing: map[string]bool{}, packs: map[codec.ID]*datedPack{}, packsByAuthor: map[string]*datedPack{},
 	}
 }
 
@@ -86,9 +92,11 @@ func newSample(author string, clientTime int64, annotation oldformat.Annotation)
 // addRecord takes the next record, which follows moveCount moves, and returns its arrival if it is an accepted entry with updates.
 func (c *logClock) addRecord(record *oldformat.Record, moveCount int) *arrival {
 	if record.Kind == oldformat.KindBarrier {
-		if prompt := c.byReceipt[record.Nonce]; prompt != nil {
+		if prompt := c.byReceipt[record.Nonce]; prompt.arrival != nil {
 			prompt.delayIndex = prompt.sampleIndex
-			delete(c.byReceipt, record.Nonce)
+			for _, nonce := range prompt.nonces {
+				delete(c.byReceipt, nonce)
+			}
 		}
 		if len(c.inTransit) > 0 && slices.Contains(oldformat.ListReceiptNonces(c.lastToken, oldformat.ReceiptPrompt), record.Nonce) {
 			c.boundArrivals(record.End)
@@ -97,9 +105,11 @@ func (c *logClock) addRecord(record *oldformat.Record, moveCount int) *arrival {
 	if c.addMarker(record, moveCount); record.Kind != oldformat.KindCommit || record.Void {
 		return nil
 	}
-	index := len(c.samples)
+	index, arena := len(c.samples), c.server.arena
 	annotation, isAnnotated := oldformat.DecodeAnnotation(record.Push)
-	c.samples, c.lastToken = append(c.samples, newSample(record.Author, record.Time, annotation)), record.Nonce
+	sample := newSample(record.Author, record.Time, annotation)
+	sample.clock = arena.Intern(sample.clock)
+	c.samples, c.lastToken = spill.Append(arena, c.samples, sample), record.Nonce
 	c.boundArrivals(record.Durable.Offset)
 	for _, committed := range record.Slices {
 		pack := cmp.Or(c.packs[committed.Pack], &datedPack{})
@@ -107,7 +117,7 @@ func (c *logClock) addRecord(record *oldformat.Record, moveCount int) *arrival {
 		c.packs[committed.Pack], c.packsByAuthor[record.Author] = pack, pack
 	}
 	if pack := c.packsByAuthor[record.Author]; pack != nil && !annotation.HasClockOffset {
-		pack.undated = append(pack.undated, index)
+		pack.undated = spill.Append(arena, pack.undated, index)
 	}
 	if len(record.Updates) > 0 && record.Updates[0].Name == "tags/repair" && record.Outcome != oldformat.Accepted {
 		c.isRepairing[record.Author] = true
@@ -115,7 +125,9 @@ func (c *logClock) addRecord(record *oldformat.Record, moveCount int) *arrival {
 	if record.Outcome != oldformat.Accepted || len(record.Updates) == 0 {
 		return nil
 	}
-	next := &arrival{origin: oldformat.GetOrigin(record), sampleIndex: index, delayIndex: index, end: record.End, peerEnd: record.Peer.Offset}
+	origin := oldformat.GetOrigin(record)
+	origin.Author = arena.Intern(origin.Author)
+	next := spill.New(arena, record.Updates[0].Name, arrival{origin: origin, sampleIndex: index, delayIndex: index, end: record.End, peerEnd: record.Peer.Offset})
 	// A repair of release 0.1 moves refs in entries that have no slice and no position of the other server.
 	next.isCopy = len(record.Slices) == 0 && record.Peer.Offset == 0 &&
 		(c.isRepairing[record.Author] || !isAnnotated && c.server.format.Count == 2 && record.Durable.Offset > 0)
@@ -124,8 +136,9 @@ func (c *logClock) addRecord(record *oldformat.Record, moveCount int) *arrival {
 	}
 	if oldformat.ExpectsReceipt(record.Nonce) {
 		next.delayIndex, c.inTransit = 0, append(c.inTransit, next)
-		for _, nonce := range oldformat.ListReceiptNonces(record.Nonce, oldformat.ReceiptPrompt) {
-			c.byReceipt[nonce] = next
+		target := receiptTarget{next, oldformat.ListReceiptNonces(record.Nonce, oldformat.ReceiptPrompt)}
+		for _, nonce := range target.nonces {
+			c.byReceipt[nonce] = target
 		}
 	} else if next.lacksReceipt = !next.isCopy && !strings.HasPrefix(record.Author, oldformat.CopyAuthor); next.lacksReceipt {
 		next.delayIndex, c.inTransit = 0, append(c.inTransit, next)
@@ -238,7 +251,7 @@ func (h *history) setTimes(ctx context.Context, now int64) error {
 		c.markers = append(c.markers, lossMarker{oldformat.GapMarker, 0, len(c.samples), len(h.moves)})
 		h.markMovesSince(restoreTime, len(h.moves))
 	}
-	times := boundTimes(append(c.samples, own))
+	times := boundTimes(c.server.arena, spill.Append(c.server.arena, c.samples, own))
 	c.times = times
 	for _, moves := range h.refs {
 		setMoveTimes(moves, times, own)
@@ -303,7 +316,7 @@ func setMoveTimes(moves []*move, times []interval, own clockSample) {
 			originals = append(originals, newSample(next.origin.Author, next.origin.Time, next.origin.Annotation))
 		}
 	}
-	originalTimes, originalCount, nextOriginal := boundTimes(append(originals, own)), len(originals), interval{maxTime, maxTime}
+	originalTimes, originalCount, nextOriginal := boundTimes(nil, append(originals, own)), len(originals), interval{maxTime, maxTime}
 	for _, next := range slices.Backward(moves) {
 		next.interval = times[next.sampleIndex]
 		if next.isDelayed() {
@@ -326,7 +339,7 @@ func (u *upgrade) dateHistories(ctx context.Context) error {
 	first, last := u.servers[0].history, u.servers[len(u.servers)-1].history
 	first.markSupersededLoss(last)
 	last.markSupersededLoss(first)
-	for _, h := range slices.Compact([]*history{first, last}) {
+	for _, h := range u.listHistories() {
 		if err := h.setTimes(ctx, u.servers[0].environment.Now().Unix()); err != nil {
 			return h.clock.server.wrapError(err)
 		}
@@ -336,7 +349,7 @@ func (u *upgrade) dateHistories(ctx context.Context) error {
 			combineTimes(own, peer)
 		}
 	})
-	for _, h := range slices.Compact([]*history{first, last}) {
+	for _, h := range u.listHistories() {
 		h.finishTimes()
 	}
 	visitPairs(first, last, boundDelay)
@@ -416,12 +429,12 @@ func combineTimes(own, peer *move) {
 	}
 }
 
-// setTimes gives each of converted the bounds of the same index of moves, which are those of one ref. Both bounds ascend, so the record
+// sortIntervals gives moves, which are those of one ref, their final intervals. Both bounds ascend, so the record
 // is one run. A bound that includes a server's clock narrows the neighbors' intervals, and a contradiction widens them.
-func setTimes(converted []commitlog.Move, moves []*move) {
+func sortIntervals(moves []*move) {
 	intervals := sliceutil.Map(moves, func(next *move) interval { return next.interval })
-	upperBounds := boundByNeighbors(intervals, func(index int) bool { return moves[index].hasServerTime })
-	lowerBounds := boundByNeighbors(intervals, func(index int) bool {
+	upperBounds := boundByNeighbors(nil, intervals, func(index int) bool { return moves[index].hasServerTime })
+	lowerBounds := boundByNeighbors(nil, intervals, func(index int) bool {
 		return moves[index].hasServerTime && !moves[index].followsGap && !moves[index].isCopy
 	})
 	for index, own := range intervals {
@@ -432,10 +445,10 @@ func setTimes(converted []commitlog.Move, moves []*move) {
 	earliest, latest := int64(maxTime), int64(1)
 	for index, own := range slices.Backward(intervals) {
 		earliest = min(earliest, own.earliest)
-		converted[index].EarliestTime, converted[index].ClockLead = earliest, min(moves[index].origin.Time, maxTime)-earliest
+		moves[index].earliest = earliest
 	}
 	for index, own := range intervals {
 		latest = max(latest, own.latest)
-		converted[index].LatestTime = latest
+		moves[index].latest = latest
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 // repairAdvice names the last release that can write the old formats.
@@ -44,7 +45,7 @@ type move struct {
 	hasOriginal bool
 }
 
-// history is what one server's length record shows before the fence.
+// history is what one server's length record shows before the fence. All that grows with the pushes is in the server's arena.
 type history struct {
 	// moves are in record order, and refs has the same moves by full name.
 	moves []*move
@@ -86,9 +87,10 @@ func (s *server) readHistory(ctx context.Context) error {
 	var scan *historyScan
 	// A release that ignores entry copies may have healed the record without them.
 	for _, usesCopies := range []bool{true, false} {
-		s.history = nil // two would double the memory
+		s.releaseHistory()
+		s.arena = s.newArena()
 		scan = &historyScan{history: &history{refs: map[string][]*move{}, acceptedLosses: acceptedLosses, clock: newLogClock(s)}, server: s}
-		if scan.replay, err = s.old.ReplayLengths(ctx, usesCopies, scan.addRecord); err != nil {
+		if scan.replay, err = s.old.ReplayLengths(ctx, s.arena, usesCopies, scan.addRecord); err != nil {
 			return err
 		} else if scan.isFenced {
 			scan.replay.Summary = scan.unfenced
@@ -106,6 +108,11 @@ func (s *server) readHistory(ctx context.Context) error {
 	return nil
 }
 
+func (s *server) releaseHistory() {
+	s.arena.Close()
+	s.history, s.arena = nil, nil
+}
+
 // addRecord returns false at the first fence.
 func (h *historyScan) addRecord(record *oldformat.Record) bool {
 	if h.isFenced = record.Kind == oldformat.KindEpoch && record.Nonce == fenceNonce && !record.Void; h.isFenced {
@@ -113,7 +120,7 @@ func (h *historyScan) addRecord(record *oldformat.Record) bool {
 		return false
 	}
 	h.markUncomparedMoves(oldformat.GetLossMarker(record))
-	outcome := record.Outcome
+	outcome, arena := record.Outcome, h.server.arena
 	arrived := h.clock.addRecord(record, len(h.moves))
 	if outcome == oldformat.Voided {
 		return true
@@ -121,24 +128,21 @@ func (h *historyScan) addRecord(record *oldformat.Record) bool {
 	for _, next := range record.Slices {
 		h.packBytes, h.tableBytes = h.packBytes+next.GetSize(), h.tableBytes+next.TableLength
 		if strings.HasPrefix(record.Author, oldformat.CopyAuthor) {
-			h.repairSlices = append(h.repairSlices, oldSlice{next, h.server})
+			h.repairSlices = spill.Append(arena, h.repairSlices, oldSlice{next, h.server})
 		}
 		if len(h.acceptedLosses) > 0 && record.Epoch > 1 {
-			h.laterSlices = append(h.laterSlices, oldSlice{next, h.server})
+			h.laterSlices = spill.Append(arena, h.laterSlices, oldSlice{next, h.server})
 		}
 	}
 	origin := oldformat.GetOrigin(record)
 	for _, update := range record.Updates {
 		next, earlier := holder{update.Head, oldSlice{update.Slice, h.server}}, h.refs[update.Name]
-		if len(earlier) > 0 {
-			update.Name = earlier[0].name // the moves of a ref share one string
-		}
 		if outcome != oldformat.Accepted || len(earlier) > 0 && earlier[len(earlier)-1].Head == update.Head {
-			h.otherHolders = append(h.otherHolders, next)
+			h.otherHolders = spill.Append(arena, h.otherHolders, next)
 			continue
 		}
-		added := &move{holder: next, arrival: arrived, name: update.Name, followsGap: origin.FollowsGap()}
-		h.moves, h.refs[update.Name] = append(h.moves, added), append(earlier, added)
+		added := spill.New(arena, update.Name, move{holder: next, arrival: arrived, name: arena.Intern(update.Name), followsGap: origin.FollowsGap()})
+		h.moves, h.refs[update.Name] = spill.Append(arena, h.moves, added), spill.Append(arena, earlier, added)
 	}
 	if origin.HasComparedServers() {
 		h.comparedCount = len(h.moves)

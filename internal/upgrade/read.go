@@ -158,7 +158,8 @@ func (r *reader) readReplacements(ctx context.Context) error {
 
 // visitTables calls visit with the header and the hashes of each of selected that is on s.
 func (s *server) visitTables(ctx context.Context, selected []oldSlice, visit func(oldSlice, oldformat.Content)) error {
-	for batch := range slices.Chunk(selectSlices(selected, s), maxBatchCount) {
+	for chunk := range slices.Chunk(selected, maxBatchCount) {
+		batch := selectSlices(chunk, s)
 		contents, err := s.old.ReadSlices(ctx, batch, false)
 		if err != nil {
 			return s.wrapError(err)

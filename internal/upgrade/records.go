@@ -25,46 +25,57 @@ func (s *server) writeRecords(ctx context.Context, c *converter) error {
 		return err
 	}
 	return replica.RunParallel(ctx, slices.Sorted(maps.Keys(s.history.refs)), func(ctx context.Context, name string) error {
-		return s.writeRecord(ctx, name, c.translateMoves(s.history.refs[name]))
+		return s.writeRecord(ctx, c, name, s.history.refs[name])
 	})
 }
 
-// translateMoves follows the conversion of moves, which are those of one ref.
-func (c *converter) translateMoves(moves []*move) []commitlog.Move {
-	moves = slices.DeleteFunc(slices.Clone(moves), func(next *move) bool { return c.commits[slice.Abbreviate(next.Head)].link == nil })
-	converted := make([]commitlog.Move, len(moves))
-	for index, next := range moves {
-		head := c.commits[slice.Abbreviate(next.Head)]
-		converted[index] = commitlog.Move{
+// finishMoves follows the conversion. It removes from each ref the moves that were given up, and completes the times of the others.
+func (c *converter) finishMoves(h *history) {
+	for name, moves := range h.refs {
+		h.refs[name] = slices.DeleteFunc(moves, func(next *move) bool { return c.commits.Get(slice.Abbreviate(next.Head)).link == nil })
+		sortIntervals(h.refs[name])
+	}
+}
+
+// maxTranslatedCount exceeds the moves of one entry.
+const maxTranslatedCount = 128
+
+// translateMoves returns the next of moves, which are those of one ref, from startIndex on.
+func (c *converter) translateMoves(moves []*move, startIndex int) (translated []commitlog.Move) {
+	for index := startIndex; index < min(len(moves), startIndex+maxTranslatedCount); index++ {
+		next := moves[index]
+		head := c.commits.Get(slice.Abbreviate(next.Head))
+		converted := commitlog.Move{
 			Kind: commitlog.MoveUpgrade, Sequence: next.sequence, Order: next.order, Head: next.Head, Generation: head.generation,
 			Slice: head.link.Address, IsMirrored: len(c.servers) == 2, Author: next.origin.Author[:min(len(next.origin.Author), replica.MaxAuthorSize)],
+			EarliestTime: next.earliest, LatestTime: next.latest, ClockLead: min(next.origin.Time, maxTime) - next.earliest,
 		}
 		if index > 0 && !next.followsGap {
-			converted[index].Previous = slice.Abbreviate(moves[index-1].Head)
+			converted.Previous = slice.Abbreviate(moves[index-1].Head)
 		} else if index == 0 && next.followsGap && !strings.HasPrefix(next.name, backend.BranchPrefix+"recovered/") {
-			converted[index].Previous = slice.Abbreviate(next.Head) // zero would state that the ref was absent
+			converted.Previous = slice.Abbreviate(next.Head) // zero would state that the ref was absent
 		}
+		translated = append(translated, converted)
 	}
-	setTimes(converted, moves)
-	return converted
+	return translated
 }
 
 // writeRecord continues the record after its last accepted move, and ends with an acknowledged entry of its own. Each entry is a
 // compare-and-swap, so a paused upgrade cannot move a ref that is in use.
-func (s *server) writeRecord(ctx context.Context, name string, moves []commitlog.Move) (err error) {
-	record, last := replica.Record{Ref: commitlog.GetRefID(name)}, moves[len(moves)-1]
+func (s *server) writeRecord(ctx context.Context, c *converter, name string, moves []*move) (err error) {
+	record, last := replica.Record{Ref: commitlog.GetRefID(name)}, c.translateMoves(moves, len(moves)-1)[0]
 	for isDone := false; !isDone; {
 		record, _, err = s.MoveRef(ctx, record, func(current replica.Record) (*commitlog.Update, error) {
 			head := current.GetMove()
-			index, found := slices.BinarySearchFunc(moves, head.Sequence, func(next commitlog.Move, sequence int64) int { return int(next.Sequence - sequence) })
+			index, found := slices.BinarySearchFunc(moves, head.Sequence, func(next *move, sequence int64) int { return int(next.sequence - sequence) })
 			isDone = false
 			switch found = found && moves[index].Head == head.Head; {
 			case head.Head.IsZero():
-				return catchup.NewUpdate(name, 0, moves), nil
+				return catchup.NewUpdate(name, 0, c.translateMoves(moves, 0)), nil
 			case head.Kind != commitlog.MoveUpgrade:
 				return nil, replica.ErrChanged
 			case found && index < len(moves)-1:
-				return catchup.NewUpdate(name, head.Sequence, moves[index+1:]), nil
+				return catchup.NewUpdate(name, head.Sequence, c.translateMoves(moves, index+1)), nil
 			case head.Head != last.Head:
 				// An earlier run had the history of another server, which no client has seen.
 				last.Previous, isDone = codec.ID{}, true

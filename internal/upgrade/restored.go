@@ -7,6 +7,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 // convertRestored follows convertHistories. It copies the accepted losses that a clone has supplied again, since only the old index
@@ -42,11 +43,11 @@ func (c *converter) convertRestored(ctx context.Context) error {
 			continue
 		}
 		id := slice.Abbreviate(s.history.moves[len(s.history.moves)-1].Head)
-		head := slice.Link{Address: c.commits[id].link.Address, Commit: id}
+		head := slice.Link{Address: c.commits.Get(id).link.Address, Commit: id}
 		if err := c.addSlice(ctx, slice.Header{Links: slices.Concat(header.Links, []slice.Link{head})}, nil, converted{}); err != nil {
 			return err
 		}
-		c.commits[id] = commitLocation{&slice.Link{Address: c.getLastAddress()}, c.commits[id].generation}
+		c.commits.Set(id, commitLocation{spill.New(c.arena, "", slice.Link{Address: c.getLastAddress()}), c.commits.Get(id).generation})
 	}
 	return c.flushAll(ctx)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 const (
@@ -41,6 +42,9 @@ type server struct {
 	environment backend.Environment
 	format      formatFile
 	history     *history
+	// arena has the memory of the last history that was read here. newArena returns an empty one.
+	arena    *spill.Arena
+	newArena func() *spill.Arena
 }
 
 // formatFile has the fields that the upgrade needs of each version's file. A file with IsUpgrading keeps those of the old version.

@@ -19,8 +19,10 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 // maxPassCount bounds the passes before the fence, in case the clients push faster than the upgrade converts.
@@ -37,6 +39,8 @@ type Options struct {
 	IsSurvivor bool
 	// StopsBeforeFence leaves the old format in service.
 	StopsBeforeFence bool
+	// TemporaryDirectory has the data that grows with the history, or is empty for the default.
+	TemporaryDirectory string
 	// OnPhase, if not nil, is called with a description of each phase as it begins.
 	OnPhase func(description string)
 }
@@ -83,9 +87,6 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	for _, s := range u.servers {
-		s.history = nil // its memory follows the number of pushes
-	}
 	u.reportPhase("building the object indexes; the remote is in service in format 3")
 	return u.buildIndexes(ctx, published)
 }
@@ -97,13 +98,23 @@ func openUpgrade(options Options) (u *upgrade, err error) {
 		return nil, err
 	}
 	for _, m := range u.session.Members {
-		u.servers = append(u.servers, &server{Member: m, environment: u.Environment})
+		u.servers = append(u.servers, &server{Member: m, environment: u.Environment, newArena: u.newArena})
 	}
 	return u, nil
 }
 
 func (u *upgrade) openSession() (*replica.Session, error) {
 	return replica.Open(backend.Config{URLs: u.URLs, Environment: u.Environment})
+}
+
+func (u *upgrade) getPackSize() int64 {
+	return min(cmp.Or(u.Environment.Sizes.Pack, slice.MaxOffset), slice.MaxOffset)
+}
+
+func (u *upgrade) newArena() *spill.Arena {
+	return &spill.Arena{Directory: u.TemporaryDirectory, HeapSize: u.getPackSize(), OnError: func(err error) {
+		u.Environment.OnWarning(fmt.Sprintf("the history stays in memory, since its temporary file has failed: %v; set TMPDIR to a larger disk", err))
+	}}
 }
 
 func (u *upgrade) reportPhase(description string) {
@@ -128,11 +139,15 @@ func (u *upgrade) convertRemote(ctx context.Context) error {
 	} else if err := u.checkAdmissions(ctx); err != nil {
 		return err
 	}
+	for _, s := range u.servers {
+		defer s.releaseHistory()
+	}
 	u.reportPhase("reading the history, and copying the data; earlier releases keep working")
 	if err := u.runOnServers(ctx, (*server).readHistory); err != nil {
 		return err
 	}
 	c := newConverter(u)
+	defer c.arena.Close()
 	if !slices.ContainsFunc(u.servers, func(s *server) bool { return s.format.IsUpgrading || s.history.isFenced }) {
 		err := u.convertBeforeFence(ctx, c)
 		if err != nil {
@@ -264,10 +279,18 @@ func (u *upgrade) convertAfterFence(ctx context.Context, c *converter) error {
 	if err := c.convertRestored(ctx); err != nil {
 		return err
 	}
+	for _, h := range u.listHistories() {
+		c.finishMoves(h)
+	}
 	if err := u.runOnServers(ctx, func(s *server, ctx context.Context) error { return s.writeRecords(ctx, c) }); err != nil {
 		return err
 	}
 	return u.session.WriteFirstSnapshot(ctx, u.newSnapshot())
+}
+
+// listHistories returns the distinct histories of the servers.
+func (u *upgrade) listHistories() []*history {
+	return slices.Compact([]*history{u.servers[0].history, u.servers[len(u.servers)-1].history})
 }
 
 func (u *upgrade) newSnapshot() commitlog.Snapshot {

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/upgrade/oldformat"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 // batchPackCount packs are read at once, and written at once while the next ones are read.
@@ -40,7 +41,9 @@ type writer struct {
 	packSize, batchSize int64
 	isOpen              bool
 
-	commits map[codec.ID]commitLocation
+	// arena has commits with their links.
+	arena   *spill.Arena
+	commits spill.Table[commitLocation]
 	// parts are keyed by oldSlice.getID.
 	parts map[codec.ID]converted
 	// packLengths and writtenBytes include the slices that are not durable yet.
@@ -55,10 +58,10 @@ type writer struct {
 }
 
 func newWriter(u *upgrade) *writer {
-	packSize := min(cmp.Or(u.Environment.Sizes.Pack, slice.MaxOffset), slice.MaxOffset)
+	packSize, arena := u.getPackSize(), u.newArena()
 	return &writer{
 		upgrade: u, packSize: packSize, batchSize: batchPackCount * packSize, freeBuffers: make(chan []byte, 2*batchPackCount),
-		commits: map[codec.ID]commitLocation{}, parts: map[codec.ID]converted{}, packLengths: map[codec.ID]int64{},
+		arena: arena, commits: spill.Table[commitLocation]{Arena: arena}, parts: map[codec.ID]converted{}, packLengths: map[codec.ID]int64{},
 	}
 }
 
@@ -99,10 +102,10 @@ func (w *writer) register(next converted) {
 		w.parts[next.source] = next
 		return
 	}
-	link := &slice.Link{Address: next.address}
+	link := spill.New(w.arena, "", slice.Link{Address: next.address})
 	for _, commit := range next.commits {
-		if w.commits[commit.id].link == nil {
-			w.commits[commit.id] = commitLocation{link, commit.generation}
+		if w.commits.Get(commit.id).link == nil {
+			w.commits.Set(commit.id, commitLocation{link, commit.generation})
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 const (
@@ -70,6 +71,8 @@ type packState struct {
 // Replay applies the length record from offset 0. The zero value is ready for use.
 type Replay struct {
 	Summary
+	// Arena, which may be nil, has the memory that grows with the records.
+	Arena *spill.Arena
 	// Length is the number of bytes that Feed has consumed, and pending the unfinished frame at their end.
 	Length       int64
 	pending      []byte
@@ -112,7 +115,7 @@ func (r *Replay) Feed(data []byte, visit func(*Record) bool) bool {
 		}
 		hash := codec.ComputeDigest(append(r.Position.Hash[:], checksum[:]...))
 		r.Position.Offset, r.Position.Hash, r.Position.Anchor = end, [4]byte(hash[:]), [4]byte(frame[len(frame)-5:])
-		r.lastChecksum, r.ends, r.hashes = checksum, append(r.ends, end), append(r.hashes, r.Position.Hash)
+		r.lastChecksum, r.ends, r.hashes = checksum, spill.Append(r.Arena, r.ends, end), spill.Append(r.Arena, r.hashes, r.Position.Hash)
 		if record.After = r.Summary; !visit(record) {
 			return false
 		}

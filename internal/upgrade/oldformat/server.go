@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 // Paths on a server.
@@ -54,8 +55,8 @@ func IgnoreAbsence(err error) error {
 }
 
 // ReplayLengths replays the length record until visit returns false. With usesCopies, entry copies replace the zeros of a failed fsync.
-func (s Server) ReplayLengths(ctx context.Context, usesCopies bool, visit func(*Record) bool) (*Replay, error) {
-	for replay := (&Replay{}); ; {
+func (s Server) ReplayLengths(ctx context.Context, arena *spill.Arena, usesCopies bool, visit func(*Record) bool) (*Replay, error) {
+	for replay := (&Replay{Arena: arena}); ; {
 		data, err := s.readLengths(ctx, replay.Length)
 		if err == nil && usesCopies && slices.Contains(data, 0) {
 			err = s.restoreZeroedEntries(ctx, data, replay.Length)
