@@ -63,6 +63,8 @@ type Copier struct {
 	Rebuild func(context.Context, slice.Address) ([]byte, error)
 	// AfterWindow, if not nil, is called with about the number of moves that remain, at the start and after each window.
 	AfterWindow func(ctx context.Context, missedCount int64)
+	// EditMoves, if not nil, is called concurrently with the next moves of a ref, before their entries. Its error is the source's.
+	EditMoves func(context.Context, commitlog.RefID, []commitlog.Move) error
 	// ShouldStop, if not nil, is called concurrently before each run of slices.
 	ShouldStop func() bool
 	// Absent is the list of the target. The first copy reads it if it is nil.
@@ -382,6 +384,11 @@ func (c *Copier) appendWindow(ctx context.Context, b *backlog, closure Closure) 
 	moves := slices.DeleteFunc(slices.Clone(taken), func(move commitlog.Move) bool {
 		return !closure.IsComplete(move.Slice) || (move.Sequence != b.last.Sequence && c.Absent.HasSlice(move.Slice))
 	})
+	if c.EditMoves != nil {
+		if err := c.EditMoves(ctx, b.ref, moves); err != nil {
+			return WrapSourceError(err)
+		}
+	}
 	if err := c.appendMoves(ctx, b, moves); err != nil {
 		return err
 	}

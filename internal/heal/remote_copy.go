@@ -317,6 +317,7 @@ func (c *remoteCopy) refuse(ref commitlog.RefID) {
 func (c *remoteCopy) newForeignCopier(ctx context.Context, source, m *replica.Member) (copier *catchup.Copier, err error) {
 	copier = catchup.New(c.Session, source, m)
 	copier.IsForeign, copier.IgnoresLease, copier.MaxLeaseWait, copier.AfterWindow = true, true, 0, newProgressWriter(c.Session, m)
+	copier.EditMoves = (&gapMarker{session: c.source, source: source}).markGaps
 	copier.MaxBytesWithoutLease, copier.Rebuild = maxBytesWithoutLease, func(ctx context.Context, address slice.Address) (intact []byte, _ error) {
 		peer := source.GetPeer()
 		if peer == nil || peer.HasFailed() {
