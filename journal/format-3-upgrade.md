@@ -134,9 +134,30 @@ comes from ChaCha8 instead of the kernel, which had 11% of a profile. They cost 
 
 250,200 pushes with 10 million objects took 39, 6 and 91 s for the three phases, and 898 MiB. `GOMEMLIMIT=400MiB` gave 595 MiB, and 201 s in all.
 
+## Memory
+
+The heap followed the pushes, of which 3,000 labs make 25 million a year.
+
+| option | outcome |
+|---|---|
+| Smaller structures | By their sizes about 500 bytes a push, so 12 GB and no bound. Not built |
+| Stream each ref through files | Dates need all entries in record order, and sequences both servers' lists, so it would be a second implementation of both. Not built |
+| The same structures in a mapped temporary file (chosen) | One allocator of 200 lines. It needs `unsafe`, and the rule that nothing in it is the only pointer to a heap object |
+
+The moves of one ref share blocks of 16 KiB. A pass over one ref then reads few pages, and a pass in record order has one page open for each ref. Only the table of commits is read at random.
+The first pack's worth of bytes stays on the heap, so with the tests' packs of 2 KiB every fixture uses the file.
+
+A synthetic pair with a million pushes on 600 branches; local disk, 4 cores, a load average near 30, one run each:
+
+| | peak anonymous memory | temporary files | copy | fenced |
+|---|---|---|---|---|
+| before | 2,074 MiB | | 48 s | 48 s |
+| after | 396 MiB, which is the collector's limit | 1.5 GB | 31 s | 29 s |
+
+The live heap grew by 953 bytes a push before; `TestHeapOfAnUpgradeIgnoresThePushCount` now allows 40. One of the two nonces of each receipt had also stayed in a map.
+
 ## Left open
 
-- Memory does not follow the bytes, but it follows the pushes: 0.76 KB each in a heap profile, and twice that at the collector's peak. A bound needs the moves on disk, since
-  the sequence numbers align both servers' lists.
+- The heap still follows the packs, and the moves of the largest branch at about 100 bytes each by the sizes of the structures. The temporary file was not measured on a machine that cannot cache it.
 - For small pushes, the object index is now the longest phase. The remote is in service meanwhile.
 - With one server down, a command on an old remote waits for the retry timeout, since that server might be the upgraded one.

@@ -22,6 +22,21 @@ A third copy needed a full clone: 1.5 TB of local disk, and a push of 3,000 bran
 - **I expected a `fetch` to push back after `set-url`.** It does so only at the old URLs, because a new one may hold an older copy on purpose. The guide has a row for each case.
 - **The command had the general memory limit of 400 MiB,** and reached 316 MiB. It now has that of `repair`.
 
+## A split source
+
+Moves are taken from one server at a time. If both servers had one partial push, their sequences were consecutive, and the copy showed no gap. It answered with one side where the source refuses,
+and before the second partial push with an older head than the source. Half of 12 random histories had such a date.
+
+| option | outcome |
+|---|---|
+| Merge both records by time | A record has one head at a time, and must only fast-forward |
+| A `Loss` in the snapshot | It refuses that time for every branch, and a snapshot holds 500 |
+| A gap before each move that only one server has | Needs no other record, but refuses the dates of every outage |
+| A gap where the other record has a move that this one lacks (chosen) | Reads the other server's entries for the copied range. The third option is the fallback while that server is silent |
+
+The refusal begins at the last common move, so it is wider than the source's. A run that reaches one server leaves its gaps for good, also for upgraded moves, whose entries show no peer.
+200 random histories, with copies during splits and outages, gave the source's head or a refusal.
+
 ## Tests
 
 `TestCopySurvivesAFaultAtAnyRequest -copy-fault-stride 1` puts a kill, a lost request, a lost reply or the death of that server at each of the 234 requests of a copy to one server, and the 406 to 411 of
@@ -29,6 +44,5 @@ one to a pair. All passed. It has no power loss. A copy of 390 MB that was kille
 
 ## Open
 
-- Moves are taken from one server at a time. If the source was split at a date and has merged since, the copy answers with one side where the source refuses.
 - The copy ignores `min-free-space`.
 - `--replace` always records a loss, also for a planned move. `reflog` then warns that it may omit pushes.
