@@ -177,6 +177,9 @@ func (s *server) addSegment(ctx context.Context, h *history, heads []object.Hash
 	}
 	name, file, manifest, err := builder.Finish(ctx)
 	if err == nil {
+		err = builder.Confirm(ctx, s.manifest, manifest, heads)
+	}
+	if err == nil {
 		s.files[name], s.manifest = file, manifest
 	}
 	return err

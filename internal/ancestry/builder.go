@@ -1,6 +1,7 @@
 package ancestry
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -86,6 +87,37 @@ func (b *Builder) Finish(ctx context.Context) (name string, file, manifest []byt
 	}
 	file, err = next.encodeFile(nodes, clocks, codec.AppendBytes(state, b.Progress))
 	return next.id.String(), file, encodeManifest(append(slices.Clip(kept), next)), err
+}
+
+// ErrNotReproducible means that a fault of this machine, such as a flipped bit, has changed one of two builds of a segment.
+var ErrNotReproducible = errors.New("two builds of a segment of the ancestry index differ")
+
+// hashingReader verifies each commit again, since both builds read the same copy.
+type hashingReader struct{ CommitReader }
+
+func (r hashingReader) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	kind, body, err := r.CommitReader.Read(ctx, hash)
+	if body = slices.Clone(body); err == nil && object.ComputeHash(kind, body) != hash {
+		err = ErrNotReproducible
+	}
+	return kind, body, err
+}
+
+// Confirm repeats Add of heads and Finish, from the files of the manifest previous, and fails unless that gives the manifest next again.
+// That has the digest of the new segment. Checksums cover the bytes only from there on, and a wrong segment would spread to all later ones.
+func (b *Builder) Confirm(ctx context.Context, previous, next []byte, heads []object.Hash) error {
+	second, err := NewBuilder(ctx, Open(previous, b.readFile, hashingReader{b.commits}))
+	if err == nil {
+		second.Progress, err = b.Progress, second.Add(ctx, heads)
+	}
+	var manifest []byte
+	if err == nil {
+		_, _, manifest, err = second.Finish(ctx)
+	}
+	if err == nil && !bytes.Equal(manifest, next) {
+		return ErrNotReproducible
+	}
+	return err
 }
 
 // Verify reads every segment.

@@ -4,7 +4,7 @@
 // each chain, the position of its last ancestor there. Ancestry is then one comparison, and the merge bases are among the pointwise
 // minimum of two clocks. Commits that the files lack are added in memory, so a stale index gives the same answers.
 //
-// No hash proves that a commit is not an ancestor, so a forged index can give a wrong answer. Only a Pair may be trusted.
+// No hash proves that a commit is not an ancestor. So a segment is built twice before it is stored, and every read verifies checksums.
 // docs/format/ancestry.md specifies the files.
 package ancestry
 

@@ -15,11 +15,14 @@ import (
 // ErrDisagreement means that one index of a Pair is wrong, although its checksums match.
 var ErrDisagreement = errors.New("the ancestry indexes of the two servers disagree")
 
-// Pair answers a query only if the indexes of two servers agree. Each is built from its own earlier files and from commits that match
-// their hashes, so a wrong one does not affect the other. The zero value is invalid.
+// Pair answers a query only if the indexes of two servers agree. The second is nil if only one server has offered its index. The zero
+// value is invalid.
 type Pair [2]*Index
 
 func askBoth[T any](p Pair, query func(*Index) (T, error)) (T, error) {
+	if p[1] == nil {
+		return query(p[0])
+	}
 	var results [2]T
 	var errs [2]error
 	var group sync.WaitGroup
@@ -71,7 +74,7 @@ func (p Pair) ListOwnCommits(ctx context.Context, heads, others []object.Hash, l
 		}
 		lists[index] = sliceutil.Map(read, func(commit unindexedCommit) object.Hash { return commit.hash })
 	}
-	if !slices.Equal(lists[0], lists[1]) {
+	if p[1] != nil && !slices.Equal(lists[0], lists[1]) {
 		return nil, false, ErrDisagreement
 	}
 	return lists[0], true, nil

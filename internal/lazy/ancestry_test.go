@@ -9,12 +9,14 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const ancestryFiles = "buckets/ancestry/*"
@@ -123,20 +125,21 @@ func TestMergeNeedsNoHistoryAndSurvivesAnyIndex(t *testing.T) {
 
 	getDirectory := func(index int) string { return filepath.Dir(servers.GlobFiles(index, ancestryFiles)[0]) }
 	for _, fault := range []struct {
-		name  string
-		apply func()
+		name         string
+		needsHistory bool
+		apply        func()
 	}{
-		{"corrupt segments", func() {
+		{"corrupt segments", true, func() {
 			servers.EditFiles(0, "buckets/ancestry/[0-9a-f]*", func(data []byte) []byte { return data[1:] })
 		}},
-		{"a missing segment", func() {
+		{"a missing segment", true, func() {
 			MustSucceed(os.Remove(filepath.Join(getDirectory(1), ancestry.ListSegments(MustReturn(os.ReadFile(filepath.Join(getDirectory(1), "manifest"))))[0])))
 		}},
-		{"a corrupt manifest", func() { servers.EditFiles(1, "buckets/ancestry/manifest", ZeroMiddle) }},
-		{"a missing index", func() { MustSucceed(os.RemoveAll(getDirectory(0))) }},
+		{"a corrupt manifest", false, func() { servers.EditFiles(1, "buckets/ancestry/manifest", ZeroMiddle) }},
+		{"a missing index", false, func() { MustSucceed(os.RemoveAll(getDirectory(0))) }},
 	} {
 		fault.apply()
-		expectMerge(fault.name, nil, true)
+		expectMerge(fault.name, nil, fault.needsHistory)
 		MustReturn(author.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
 		expectMerge("maintenance after "+fault.name, nil, false)
 	}
@@ -144,6 +147,41 @@ func TestMergeNeedsNoHistoryAndSurvivesAnyIndex(t *testing.T) {
 	if expectMerge("a forged index", nil, true); !hasWarned.Load() {
 		t.Error("the forged index has caused no warning")
 	}
+}
+
+func TestMergeWithOneServerDownUsesTheIndexOfTheOther(t *testing.T) {
+	t.Parallel()
+	servers, author, _ := pushFleetHistory(t)
+	ctx, dryRun := t.Context(), bkv.MergeOptions{}
+	dryRun.DryRun = true
+	expected := MustReturn(author.Merge(ctx, fleetBranches, dryRun)).Commit
+	expectMerge := func(name string, downIndex int, failingPath string, needsHistory bool) {
+		t.Helper()
+		var isArmed, isDown atomic.Bool
+		clone := servers.WithRequestErrors(downIndex, func(request transport.Request) error {
+			if isArmed.Load() && strings.Contains(request.Path, failingPath) && !strings.HasSuffix(request.Path, failingPath+"manifest") {
+				isDown.Store(true)
+			}
+			return map[bool]error{true: syscall.ECONNREFUSED}[isDown.Load()]
+		}).OpenClone(true)
+		isArmed.Store(true)
+		var revisions []string
+		for _, branch := range fleetBranches {
+			revisions = append(revisions, "origin/"+branch)
+		}
+		if result := MustReturn(clone.Merge(ctx, revisions, dryRun)); result.Commit != expected || !isDown.Load() {
+			t.Errorf("%s: the merge is %s, expected %s; the server is down: %v", name, result.Commit, expected, isDown.Load())
+		}
+		if hasOldHistory(t, clone, author) != needsHistory {
+			t.Errorf("%s: hasOldHistory is %v", name, !needsHistory)
+		}
+	}
+	for index := range servers.Roots {
+		expectMerge("down from the start", index, "", false)
+		expectMerge("down after its manifest", index, "buckets/ancestry/", false)
+	}
+	servers.EditFiles(0, "buckets/ancestry/[0-9a-f]*", func(data []byte) []byte { return data[1:] })
+	expectMerge("the other index is corrupt", 1, "", true)
 }
 
 // Neither a fast-forward through the fleet's merges nor a head that a fetch has passed needs the history.

@@ -27,6 +27,8 @@ const (
 	ancestryLifetime = time.Minute
 )
 
+var errIndexUnreachable = errors.New("the server of an ancestry index has failed")
+
 // ancestryCache has the indexes that the queries of a Downloader share.
 type ancestryCache struct {
 	// slot guards the other fields. Its holder sends requests, so a wait for a mutex would stop a simulated clock.
@@ -64,14 +66,14 @@ func (d *Downloader) QueryAncestry(ctx context.Context, query func(ancestry.Pair
 }
 
 // getAncestry returns the indexes, or zero. failed is a pair on which a query has ended with err. It is opened once more, since
-// maintenance may have replaced a segment.
+// maintenance may have replaced a segment, or only one server may have failed.
 func (d *Downloader) getAncestry(ctx context.Context, failed ancestry.Pair, err error) ancestry.Pair {
 	c, now := &d.ancestry, d.session.Config.Environment.Now()
 	c.createSlot.Do(func() { c.slot = semaphore.NewWeighted(1) })
 	_ = c.slot.Acquire(context.WithoutCancel(ctx), 1) // It cannot fail. A cancelled caller must still discard the pair.
 	defer c.slot.Release(1)
 	switch hasFailed := err != nil && c.pair == failed; {
-	case hasFailed && (c.isRetry || !errors.Is(err, failure.ErrCorrupt)):
+	case hasFailed && (c.isRetry || !errors.Is(err, failure.ErrCorrupt) && !errors.Is(err, errIndexUnreachable)):
 		if c.pair = (ancestry.Pair{}); errors.Is(err, ancestry.ErrDisagreement) && !d.options.IsQuiet {
 			d.session.Members[0].Warnf("%v, so history is downloaded instead; delete %s on both", err, AncestryDirectory)
 		}
@@ -86,31 +88,38 @@ func (d *Downloader) getAncestry(ctx context.Context, failed ancestry.Pair, err 
 	return c.pair
 }
 
+// openAncestry returns the indexes of those servers of a pair that answer and have one.
 func (d *Downloader) openAncestry(ctx context.Context) (pair ancestry.Pair) {
 	if len(d.session.Members) != len(pair) {
 		return pair
 	}
 	r, _, err := d.start(ctx)
-	if err != nil || len(r.servers) != len(pair) || slices.ContainsFunc(r.servers, func(s *server) bool { return s.hasFailed.Load() || s.GetDirectory() == "" }) {
+	if err != nil {
 		return pair
 	}
-	if replica.RunParallel(ctx, sliceutil.ListIndexes(pair[:]), func(ctx context.Context, index int) error {
+	indexes := make([]*ancestry.Index, len(r.servers))
+	_ = replica.RunParallel(ctx, sliceutil.ListIndexes(indexes), func(ctx context.Context, index int) error { // No call fails.
+		s := r.servers[index]
+		if s.hasFailed.Load() || s.GetDirectory() == "" {
+			return nil
+		}
 		readFile := func(ctx context.Context, name string, offset, length int64) (data []byte, _ error) {
-			s := r.servers[index]
 			err := r.run(ctx, s, func(ctx context.Context) (err error) {
 				data, err = ReadAncestryFile(ctx, s.Member, name, offset, length)
 				return err
 			})
-			return data, errors.Join(err, r.getFailure(s))
+			if failed := r.getFailure(s); failed != nil {
+				err = errors.Join(err, failed, errIndexUnreachable)
+			}
+			return data, err
 		}
 		manifest, err := readFile(ctx, ManifestName, 0, 0)
-		if pair[index] = ancestry.Open(manifest, readFile, d); pair[index].GetCommitCount() == 0 {
-			return fs.ErrNotExist
+		if opened := ancestry.Open(manifest, readFile, d); err == nil && opened.GetCommitCount() > 0 {
+			indexes[index] = opened
 		}
-		return err
-	}) != nil {
-		return ancestry.Pair{}
-	}
+		return nil
+	})
+	copy(pair[:], slices.DeleteFunc(indexes, func(opened *ancestry.Index) bool { return opened == nil }))
 	return pair
 }
 

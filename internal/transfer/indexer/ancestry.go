@@ -127,14 +127,18 @@ func (u *update) writeSegment(ctx context.Context, manifest []byte) (next []byte
 	if err == nil {
 		err = d.FetchSliceCommits(ctx, heads)
 	}
+	commits := sliceutil.Map(heads, func(head download.Target) object.Hash { return head.Head })
 	if err == nil {
-		err = builder.Add(ctx, sliceutil.Map(heads, func(head download.Target) object.Hash { return head.Head }))
+		err = builder.Add(ctx, commits)
 	}
 	if err != nil {
 		return nil, false, err
 	}
 	builder.Progress, u.sliceLimit = state.Encode(), min(4*u.sliceLimit, maxSliceLimit)
 	name, file, next, err := builder.Finish(ctx)
+	if err == nil {
+		err = builder.Confirm(ctx, manifest, next, commits)
+	}
 	if err == nil {
 		err = u.writeAncestryFile(ctx, name, file)
 	}
