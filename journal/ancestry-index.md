@@ -75,10 +75,30 @@ and scrubs, took 283 and 419 MiB. With 5 tags the push takes 0.55 s, so most of 
 **Extrapolated to 25 million pushes, not measured:** the manifest grows from 0.6 to 15 KB on each server, which each pull reads, and the index to 2.2 GB. The analyst's bytes grew 1.2 to 1.3 times for five
 times the age, with the depth of the tree and the runs of the object index, which gives 17 and 35 MB. The local pass still reads the topology back to the oldest head once, so it grows with the age of a retired lab.
 
+## One index suffices
+
+At first a reader required both indexes, so with one server down every lab that pulled downloaded the whole history. The comparison also assumed that the two are never wrong alike. By reading:
+
+| fault | both wrong alike? |
+|---|---|
+| Bit rot, a torn or zeroed block, a short file, a block of another segment | No. Each block's checksum is seeded with the segment and its position, and the manifest has a digest. |
+| Healing, `remote copy`, or the manual's backup and seeding commands | No. None copies `buckets/`. |
+| A flipped bit in the indexing machine, before the checksums are computed | One index is wrong for good, since later segments build on it. |
+| That, and then an administrator's `rsync` of the whole store directory to the other server | **Yes,** and nothing would have noticed. |
+| A bug of the builder | Yes, and readers run the same code. Only the tests against a plain walk cover that, as they do for the local commit graph. |
+
+| option | outcome |
+|---|---|
+| Verify the claimed bases against the commits that the merge downloads | Rejected. That shows that a base is a common ancestor, but not that no better one exists, which is the negative claim above. |
+| Bind each index to its server, so that a copy is rebuilt | Rejected. It keeps the need for both servers. |
+| **Build each segment twice, and hash the commits again for the second build** | Chosen. No ordinary fault then stores a wrong index, so a copy is harmless and one index suffices. It reads the merged segments twice, and adds nothing to an idle step. |
+
+What is given up: a forged index on one server can change a lazy merge while the other server offers none. bkv makes no promise about a hostile server.
+`TestOneCorruptIndexGivesNoWrongAnswer` and `TestFaultOfTheIndexingMachineFailsTheConfirmation` check the two halves of the argument.
+
 ## Open
 
 - **G2 is missed.** Ancestry is under a tenth of a merge's bytes. Most are tree nodes and their lookups by hash: seven levels of four or five round trips. Locations beside the nodes would remove the lookups.
 - A pull with several bases reads the tree nodes of the lab's own new commits. The 1,438 KB are probably those of a new clone that lacked them, and I did not examine the 425 KB.
-- **While one server is down or has no index, a lazy merge downloads the whole history:** about 0.9 KB for each push, for each lab that pulls then. Trusting the survivor's index would avoid that, and give up the guarantee.
 - A single server has no index, and a pair stops using it after the accepted loss of a commit.
-- In a merge of 360 heads with little history (`BenchmarkDailyMerge -daily-labs 600`), most time is in `visitCoincidentalBases`, and not in the graph.
+- A corrupt segment on one server still costs the history, although the other server's index would do.

@@ -231,7 +231,7 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 		if set.Find(key) != nil && (isReplaced || isContended) {
 			isReplaced = f.hasReplacedField(ordered, bases, set, key)
 		}
-		isUnwritten := !f.skipsProvenanceCheck && f.failsProvenanceCheck(ordered, bases, key, set.Find(key) != nil)
+		isUnwritten := !f.skipsProvenanceCheck && f.failsProvenanceCheck(ordered, bases, key, set)
 		if isReplaced || isUnwritten {
 			result[key] = "!replaced"
 		}

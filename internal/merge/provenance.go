@@ -48,8 +48,6 @@ type stepCheck struct {
 	commonCommits []object.Hash
 	// candidates has the keys that may get a value without a write.
 	candidates map[string]*candidateKey
-	// ownRuns memoizes the runs of the commits that only one side has.
-	ownRuns [2]*commitRuns
 }
 
 // candidateKey is a key that a step changes, and in which a common commit differs from the base tree.

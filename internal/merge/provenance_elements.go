@@ -84,7 +84,8 @@ func (m *merger) takesUnwrittenValue(ctx context.Context, folded *fold, check *s
 				} else if _, isContended := reader.findContents(ctx, sides[1-side], candidate.base)[element]; isContended {
 					break
 				}
-				if isWritten, err := m.hasOwnWrite(ctx, check, side, key, reader, element, content); !isWritten || err != nil {
+				search := writeSearch{m, reader, key, element, content, candidate.base}
+				if isWritten, err := search.hasOwnWrite(ctx, check.heads[side], check.heads[1-side]); !isWritten || err != nil {
 					return err == nil, err
 				}
 			}
@@ -104,47 +105,106 @@ func (r *elementReader) findLastEditor(ctx context.Context, versions []value.Ref
 	return versions[0]
 }
 
-// hasOwnWrite reports whether a run or a merge that only side has gives element of key content. A resolution
-// decides each element in which it differs from a parent.
-func (m *merger) hasOwnWrite(ctx context.Context, check *stepCheck, side int, key string, reader *elementReader, element, content string) (bool, error) {
-	if check.ownRuns[side] == nil {
-		commits, err := m.listOwnCommits(ctx, check.heads[side], check.heads[1-side])
-		if err != nil {
-			return false, err
-		}
-		grouped, err := m.groupRuns(ctx, commitList{commits: commits})
-		if err != nil {
-			return false, err
-		}
-		check.ownRuns[side] = &grouped[0]
+// writeSearch looks for a commit that has given content to element of key.
+type writeSearch struct {
+	*merger
+	*elementReader
+	key, element, content string
+	// base is the key's value in the base tree, which has another content.
+	base value.Ref
+}
+
+// hasOwnWrite reports whether such a run or merge is among the ancestors of heads that otherHeads lack.
+func (s writeSearch) hasOwnWrite(ctx context.Context, heads, otherHeads []object.Hash) (bool, error) {
+	own, err := s.findOwnRuns(ctx, heads, otherHeads)
+	if err != nil {
+		return false, err
 	}
 	var roots []object.Hash
-	for _, run := range check.ownRuns[side].runs {
+	for _, run := range own.runs {
 		roots = append(roots, run.Side, run.Base)
 	}
-	refs, err := tree.GetInTrees(ctx, m.objects, roots, []byte(key))
-	replaces := func(ref, previous value.Ref) bool {
-		return reader.replaces(ctx, ref, previous, check.candidates[key].base, element, content)
-	}
+	refs, err := tree.GetInTrees(ctx, s.objects, roots, []byte(s.key))
 	for pair := range slices.Chunk(refs, 2) {
-		if replaces(pair[0], pair[1]) {
+		if s.replaces(ctx, pair[0], pair[1], s.base, s.element, s.content) {
 			return true, nil
 		}
 	}
-	for _, commit := range check.ownRuns[side].merges {
-		resolvedKeys, hasAppliedRule, isComplete := decodeRecord(m.commits[commit].MergeRecord)
-		isResolved := slices.Contains(resolvedKeys, key)
-		if err != nil || isComplete && !hasAppliedRule && !isResolved {
-			continue
-		} else if refs, err = tree.GetInTrees(ctx, m.objects, append([]object.Hash{m.getTree(commit)}, m.listParentTrees(commit)...), []byte(key)); err != nil {
-			break
+	isWritten := false
+	for index := 0; index < len(own.merges) && !isWritten && err == nil; index++ {
+		isWritten, err = s.isDecidedByMerge(ctx, own.merges[index])
+	}
+	return isWritten, cmp.Or(err, s.err)
+}
+
+// findOwnRuns memoizes the runs of the ancestors of heads that otherHeads lack.
+func (m *merger) findOwnRuns(ctx context.Context, heads, otherHeads []object.Hash) (commitRuns, error) {
+	name := [2]string{joinHashes(heads), joinHashes(otherHeads)}
+	if own, found := m.ownRuns[name]; found {
+		return own, nil
+	}
+	commits, err := m.listOwnCommits(ctx, heads, otherHeads)
+	if err != nil {
+		return commitRuns{}, err
+	}
+	grouped, err := m.groupRuns(ctx, commitList{commits: commits})
+	if err != nil {
+		return commitRuns{}, err
+	}
+	m.ownRuns[name] = grouped[0]
+	return grouped[0], nil
+}
+
+// isDecidedByMerge reports whether the merge commit has the content, and either no parent has that, or a resolution has chosen it.
+func (s writeSearch) isDecidedByMerge(ctx context.Context, commit object.Hash) (bool, error) {
+	resolvedKeys, hasAppliedRule, isComplete := decodeRecord(s.commits[commit].MergeRecord)
+	isResolved, parents := slices.Contains(resolvedKeys, s.key), s.commits[commit].Parents
+	if isComplete && !hasAppliedRule && !isResolved {
+		return false, nil
+	}
+	refs, err := s.readKeyOfMembers(ctx, append([]object.Hash{commit}, parents...), s.key)
+	if err != nil {
+		return false, err
+	}
+	sources := slices.DeleteFunc(slices.Clone(parents), func(parent object.Hash) bool {
+		return s.replaces(ctx, refs[0], refs[1+slices.Index(parents, parent)], s.base, s.element, s.content)
+	})
+	if len(sources) == 0 || !isResolved {
+		return len(sources) == 0, nil
+	}
+	// A record does not say which elements a resolution has chosen. Those are the ones that a parent would not have taken from a source.
+	for index, parent := range parents {
+		isTaken := slices.Contains(sources, parent)
+		for next := 0; s.element != "" && next < len(sources) && !isTaken && err == nil; next++ {
+			isTaken, err = s.isTakenWithoutResolution(ctx, commit, parent, sources[next], refs[1+index])
 		}
-		replaced := slices.DeleteFunc(slices.Clone(refs[1:]), func(parent value.Ref) bool { return !replaces(refs[0], parent) })
-		if len(replaced) == len(refs[1:]) || isResolved && len(replaced) > 0 {
-			return true, nil
+		if !isTaken || err != nil {
+			return err == nil, err
 		}
 	}
-	return false, cmp.Or(err, reader.err)
+	return false, nil
+}
+
+// isTakenWithoutResolution reports whether a merge of parent, which has the value ref, and source gives the element the content of source.
+// Both are parents of commit, whose version selects their base.
+func (s writeSearch) isTakenWithoutResolution(ctx context.Context, commit, parent, source object.Hash, ref value.Ref) (bool, error) {
+	earlier := s.earlierMergers[commit]
+	if earlier == nil {
+		earlier = newMerger(s.objects, object.Hash{}, nil, s.options)
+		earlier.commitCache, earlier.graph, earlier.indexedGraph, earlier.writeSets = s.commitCache, s.graph, s.indexedGraph, s.writeSets
+		earlier.heads, earlier.isVersion2 = s.commits[commit].Parents, s.commits[commit].MergeRecord[0] == nestedVersion
+		earlier.nested.editCache, s.earlierMergers[commit] = s.nested.editCache, earlier
+	}
+	root, err := earlier.findBaseTree(ctx, parent, source)
+	if err != nil {
+		return false, err
+	}
+	base, _, err := tree.Get(ctx, s.objects, root, []byte(s.key))
+	contents := s.findContents(ctx, ref, base)
+	if _, isChanged := contents[s.element]; isChanged || contents == nil || err != nil {
+		return false, err
+	}
+	return s.hasOwnWrite(ctx, []object.Hash{source}, []object.Hash{parent})
 }
 
 // isWrittenForAll is the provenance check of a replay. It reports whether each member of d, whose values are values, lacks an edit

@@ -123,19 +123,41 @@ func TestHeadsWhoseValuesDifferOnlyByTheOrderOfMergesConflict(t *testing.T) {
 			f.expectConflict(options, "k", "common ancestors conflict", reverted, f.addCommit(format.encode("faulty", "edited"), changed))
 			for head, texts := range map[object.Hash][2]string{reverted: {"faulty", "ok"}, changed: {"ok", "faulty"}} {
 				rewritten := f.addCommit(format.encode(texts[1], fmt.Sprint(seed)), f.addCommit(format.encode(texts[0], fmt.Sprint(seed)), head))
-				merged, _ := f.mergeTakingOurs(options, rewritten, reverted, changed)
-				f.expectContents(merged, f.contents[rewritten])
+				f.expectConflict(options, "k", "common ancestors conflict", rewritten, reverted, changed)
 			}
 		}
 	}
 }
 
-// In the last history, the edits that one head lacks form a chain of whole values, so they can be replayed. Between two of them, a merge has
-// taken a value of another cell, which that head has since replaced in a resolution.
 func TestLastWriteIsNotLostInHistoriesThatLostOne(t *testing.T) {
 	t.Parallel()
 	recurringWrites{values: []string{"0", "1"}, sharedDayCount: 7, dayCount: 7}.checkHistory(t, 198, map[string]int{})
 	cells := recurringWrites{[]string{"0", "1", "2"}, 3, 9, &rules.Rule{Pattern: "*", Strategy: rules.CSV, KeyColumns: []string{"id"}}, true}
 	cells.checkHistory(t, 0, map[string]int{})
+	// The edits that one head lacks form a chain of whole values, so they can be replayed. Between two of them, a merge has taken a
+	// value of another cell, which that head has since replaced in a resolution.
 	cells.checkHistory(t, 2, map[string]int{})
+	// A merge that resolves one cell also takes a value of the other from an order of merges.
+	cells.checkHistory(t, 1170, map[string]int{})
+	cells.checkHistory(t, 1221, map[string]int{})
+}
+
+// Both labs revert their equal changes, and each revert is merged with the other lab's change. The merge of those two has a value that
+// none of its bases against a merge of the reverts has.
+func TestValueThatOnlyTheInsideOfRunsHasConflicts(t *testing.T) {
+	t.Parallel()
+	for name, format := range provenanceFormats {
+		for _, length := range []int{0, 1, 2, maxUngroupedCount} {
+			f, options := newFixture(t), Options{Rules: format.rules}
+			root := f.addCommit(format.encode("ok", name))
+			var changes, reverts [2]object.Hash
+			for lab := range changes {
+				changes[lab] = f.addCommit(format.encode("faulty", name), f.addEmptyCommits(root, length))
+				reverts[lab] = f.addCommit(format.encode("ok", name), changes[lab])
+			}
+			crossed := f.mustMerge(options, f.mustMerge(options, reverts[0], changes[1]), f.mustMerge(options, reverts[1], changes[0]))
+			f.expectContents(crossed, format.encode("faulty", name))
+			f.expectConflict(options, "k", "common ancestors conflict", f.mustMerge(options, reverts[0], reverts[1]), crossed)
+		}
+	}
 }

@@ -228,19 +228,29 @@ func listParts(hasRule bool) (parts []func(string) string) {
 	return parts
 }
 
-// failsProvenanceCheck reports whether a step keeps one side's content of an element of key, which none of that side's own commits has written.
-func (f *fixture) failsProvenanceCheck(ordered []object.Hash, bases []contents, key string, hasRule bool) bool {
-	hasWrite := func(own []object.Hash, getPart func(string) string, content string) bool {
-		replaces := func(before, after contents) bool {
-			return getPart(before[key]) != content && getPart(after[key]) == content
+// hasWrite reports whether a run or a merge among own has given content to the element of key that getPart returns.
+func (f *fixture) hasWrite(own []object.Hash, set rules.Set, key string, getPart func(string) string, content string) bool {
+	hasContent := func(commit object.Hash) bool { return getPart(f.contents[commit][key]) == content }
+	isRunWrite := func(run [2]contents) bool { return getPart(run[0][key]) != content && getPart(run[1][key]) == content }
+	return slices.ContainsFunc(f.listRuns(own), isRunWrite) || slices.ContainsFunc(own, func(commit object.Hash) bool {
+		parents := f.readCommit(commit).Parents
+		if len(parents) < 2 || !hasContent(commit) || !slices.ContainsFunc(parents, hasContent) {
+			return len(parents) > 1 && hasContent(commit)
 		}
-		return slices.ContainsFunc(f.listRuns(own), func(run [2]contents) bool { return replaces(run[0], run[1]) }) || slices.ContainsFunc(own, func(commit object.Hash) bool {
-			parents := f.readCommit(commit).Parents
-			replaced := slices.DeleteFunc(slices.Clone(parents), func(parent object.Hash) bool { return !replaces(f.contents[parent], f.contents[commit]) })
-			return len(parents) > 1 && (len(replaced) == len(parents) || len(replaced) > 0 && slices.Contains(f.resolvedKeys[commit], key))
+		return slices.Contains(f.resolvedKeys[commit], key) && slices.ContainsFunc(parents, func(parent object.Hash) bool {
+			return !hasContent(parent) && (set.Find(key) == nil || !slices.ContainsFunc(parents, func(source object.Hash) bool {
+				defer func(isVersion2 bool) { f.isVersion2 = isVersion2 }(f.isVersion2)
+				f.isVersion2 = f.readCommit(commit).MergeRecord[0] == nestedVersion
+				return hasContent(source) && getPart(f.findPairBase(parent, source, set)[key]) == getPart(f.contents[parent][key]) &&
+					f.hasWrite(f.listOwn([]object.Hash{source}, []object.Hash{parent}), set, key, getPart, content)
+			}))
 		})
-	}
-	for _, getPart := range listParts(hasRule) {
+	})
+}
+
+// failsProvenanceCheck reports whether a step keeps one side's content of an element of key, which none of that side's own commits has written.
+func (f *fixture) failsProvenanceCheck(ordered []object.Hash, bases []contents, key string, set rules.Set) bool {
+	for _, getPart := range listParts(set.Find(key) != nil) {
 		left := getPart(f.contents[ordered[0]][key])
 		for index := 1; index < len(ordered); index++ {
 			base, right := getPart(bases[index][key]), getPart(f.contents[ordered[index]][key])
@@ -252,7 +262,8 @@ func (f *fixture) failsProvenanceCheck(ordered []object.Hash, bases []contents, 
 			} else if right != base {
 				break
 			}
-			if baseCount := len(f.findBases(ordered[index], ordered[:index])); (baseCount > 1 || f.isVersion2 && baseCount > 0) && !hasWrite(f.listOwn(winners, losers), getPart, left) {
+			if baseCount := len(f.findBases(ordered[index], ordered[:index])); (baseCount > 1 || f.isVersion2 && baseCount > 0) &&
+				!f.hasWrite(f.listOwn(winners, losers), set, key, getPart, left) {
 				return true
 			}
 		}
@@ -422,6 +433,8 @@ func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, options Option
 		f.Fatalf("seed %d: conflicts %+v, expected %v:\n%s", seed, result.Conflicts, expected, f.describeKey(append(slices.Concat(conflicts, expectedConflicts), "")[0], heads...))
 	}
 
+	f.checkOrderAndRulesDigest(seed, heads, options, result)
+
 	// Neither the direction nor the index of the commit graph may change the outcome.
 	f.check(f.graph.Add(f.Context(), heads...))
 	reversed, err := Merge(f.Context(), f.objects, graph.New(f.objects), heads[2], []Head{{Commit: heads[1]}, {Commit: heads[0]}}, options)
@@ -440,6 +453,25 @@ func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, options Option
 		return result, "other tree"
 	}
 	return result, "same tree"
+}
+
+// checkOrderAndRulesDigest checks two parts of a merge of version 2 that rarely or never change its tree.
+func (f *fixture) checkOrderAndRulesDigest(seed uint64, heads []object.Hash, options Options, result Result) {
+	f.isVersion2 = true
+	defer func() { f.isVersion2 = false }()
+	ordered, m := f.orderHeads(f.heads), newMerger(f.objects, object.Hash{}, nil, options)
+	m.graph = f.graph
+	steps, err := m.findIndependentHeads(f.Context(), heads)
+	if f.check(err); len(steps) > 2 {
+		if steps, err = m.planNestedSteps(f.Context(), steps); err != nil || !slices.Equal(listHeads(steps), ordered) {
+			f.Fatalf("seed %d: the order is %.8s, %v; expected %.8s", seed, listHeads(steps), err, ordered)
+		}
+	}
+	if result.Status == StatusMerged && f.hasBaseConflict(ordered, f.listStepBases(ordered, options.Rules), "json0") {
+		if _, hasAppliedRule, _ := decodeRecord(f.readCommit(result.Commit).MergeRecord); !hasAppliedRule {
+			f.Fatalf("seed %d: the record of a merge with a replay has no rules digest", seed)
+		}
+	}
 }
 
 // Two analysts settle one conflict in opposite ways, and one of them then edits another field.
