@@ -13,7 +13,7 @@ That rate was of the workload. With several commits a day and merges of older co
 By induction, a commit then has the value of any given ancestor, or one that was written since. Three things follow:
 
 - A write that descends from all others gives the result, since nothing was written after it. The oracle needs no exception.
-- A step with one plain base needs no check, since a side that differs from that base has written its value. A merge after 50,000 commits reads none of them.
+- A step with one base needs no check, since a side that differs from that base has written its value. A merge after 50,000 commits reads none of them.
 - In another step, an unwritten value is that of any one base, the *reference*, or was written by a common commit that the reference lacks. Those commits are usually one lab's previous day.
   Only if the step takes such a value are the winning side's own commits read.
 
@@ -37,6 +37,8 @@ For more, the descendants are listed if they are at most 16 times as many.
 - I first counted a resolution only for whole values. A resolution that discards a clean edit of another field then conflicted again in the next merge.
 - A whole value under a rule can equal an old one by a merge of fields, so only its elements are checked.
 - Step 5 had the same fault by another route. The edits that a head lacked formed a chain of whole values, and the replay carried along a field that a merge between them had taken. The replay now meets the invariant too.
+- I then let a resolution count for every element in which it differs from a parent. 2 of about 250 new histories of tables lost a write: a merge resolved one cell, and took the other cleanly. It now counts only where that parent would not have taken the element anyway.
+- I also checked the steps of version 2 that have one base. A mutation without that survived, and the induction shows why, so it is gone.
 - A failed check first went to step 5. The choice of the reference could then have changed a hash, so only a resolution settles it.
 
 ## Costs

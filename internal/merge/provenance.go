@@ -20,9 +20,9 @@ import (
 // computed base tree, and then looks like a change. The provenance check therefore keeps this invariant: a step replaces one side's
 // value only with a value that a commit which that side lacks has written or resolved.
 //
-// By induction, a commit has either the value of any given ancestor, or one that was written since that ancestor. So a step whose
-// base tree is that of its only base needs no check. In another step, a value without such a write is either that of one chosen base,
-// the reference, or was written by a common commit that the reference lacks. This file finds the keys that get such a value.
+// By induction, a commit has either the value of any given ancestor, or one that was written since that ancestor. So a step with one
+// base needs no check. In a step with several, a value without such a write is either that of one chosen base, the reference, or was
+// written by a common commit that the reference lacks. This file finds the keys that get such a value.
 
 // unwrittenBase is the sentinel that replaces a key's value in the base of a step that fails the check. Only a resolution settles such
 // a key, so the check cannot change the hash of a clean merge.
@@ -58,43 +58,42 @@ type candidateKey struct {
 	writes [][2]value.Ref
 }
 
-// listUnwrittenKeys returns, for each of folded.trees, the sorted keys that fail the provenance check. roots has the result of the fold
-// after each step.
-func (m *merger) listUnwrittenKeys(ctx context.Context, folded *fold, roots []object.Hash) ([][]string, error) {
+// checkProvenance makes the keys that fail the provenance check contended.
+func (c *foldChecker) checkProvenance(ctx context.Context) error {
 	var checks []*stepCheck
-	for index, current := range folded.steps {
-		if len(current.bases) > 1 || m.isVersion2 && len(current.bases) > 0 && folded.trees[index-1].Base != m.getTree(current.bases[0]) {
+	for index, current := range c.folded.steps {
+		if len(current.bases) > 1 {
 			checks = append(checks, &stepCheck{
-				index: index, heads: [2][]object.Hash{listHeads(folded.steps[:index]), {current.head}}, candidates: map[string]*candidateKey{},
-				roots: [2]object.Hash{roots[index-1], m.getTree(current.head)}, base: folded.trees[index-1].Base, result: roots[index],
+				index: index, heads: [2][]object.Hash{listHeads(c.folded.steps[:index]), {current.head}}, candidates: map[string]*candidateKey{},
+				roots: [2]object.Hash{c.roots[index-1], c.getTree(current.head)}, base: c.folded.trees[index-1].Base, result: c.roots[index],
 			})
 		}
 	}
-	keys := make([][]string, len(folded.trees))
 	if len(checks) == 0 {
-		return keys, nil
+		return nil
 	}
-	set, _, err := m.getRules(ctx, folded)
+	set, _, err := c.getRules(ctx, c.folded)
 	if err == nil {
-		err = m.findCandidates(ctx, folded, checks, set)
+		err = c.findCandidates(ctx, c.folded, checks, set)
 	}
 	for _, check := range checks {
-		for _, key := range slices.Sorted(maps.Keys(check.candidates)) {
-			var isUnwritten bool
+		unwrittenKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(check.candidates)), func(key string) bool {
+			isUnwritten := false
 			if err == nil {
-				isUnwritten, err = m.takesUnwrittenValue(ctx, folded, check, key, m.newContentMerger(key, set))
+				isUnwritten, err = c.takesUnwrittenValue(ctx, c.folded, check, key, c.newContentMerger(key, set))
 			}
-			if isUnwritten {
-				keys[check.index-1] = append(keys[check.index-1], key)
-			}
+			return !isUnwritten
+		})
+		if err == nil {
+			err = c.contendKeys(ctx, check.index, unwrittenBase, unwrittenKeys...)
 		}
 	}
-	return keys, err
+	return err
 }
 
 // findCandidates sets the candidates of checks.
 func (m *merger) findCandidates(ctx context.Context, folded *fold, checks []*stepCheck, set rules.Set) error {
-	m.getIndexedGraph()
+	m.getIndexedGraph() // It must exist before the concurrent calls.
 	err := m.runReads(ctx, len(checks), func(ctx context.Context, index int) error {
 		return m.selectReference(ctx, checks[index], folded.steps[checks[index].index].bases)
 	})
@@ -144,8 +143,7 @@ func (m *merger) selectReference(ctx context.Context, check *stepCheck, bases []
 	widest := slices.MaxFunc(newest, func(a, b object.Hash) int { return len(m.commits[a].Parents) - len(m.commits[b].Parents) })
 	choices := []object.Hash{widest}
 	choices = append(choices, slices.DeleteFunc(newest[:min(len(newest), 2)], func(base object.Hash) bool { return base == widest })...)
-	check.reference = widest
-	for limit, isListed := 128, len(bases) == 1; !isListed && err == nil; limit *= 4 {
+	for limit, isListed := 128, false; !isListed && err == nil; limit *= 4 {
 		for index := 0; index < len(choices) && !isListed && err == nil; index++ {
 			check.reference = choices[index]
 			check.commonCommits, isListed, err = m.indexedGraph.ListOwnCommits(ctx, bases, choices[index:index+1], limit)
@@ -242,11 +240,13 @@ func (m *merger) readCandidates(ctx context.Context, check *stepCheck, set rules
 	if len(check.candidates) == 0 {
 		return nil
 	}
-	// In version 2, the own runs usually lead from the other side's value to the own side's, and so have written every difference.
+	// In version 2, the step usually takes the own side's whole value, to which the own runs lead from the other side's.
 	objects, ownSide, replayed := newScratch(m.objects), 0, tree.EmptyRoot
 	own := m.nested.ownChanges[joinHashes(slices.Concat(check.heads[1], check.heads[0]))]
 	if m.isVersion2 {
-		ownSide = max(slices.Index(check.heads[1], own.head)+1, 0)
+		if own.head == check.heads[1][0] {
+			ownSide = 1
+		}
 		if replayed, _, err = m.applyRuns(ctx, objects, check.roots[1-ownSide], own.runs); err != nil {
 			return err
 		}
@@ -259,7 +259,8 @@ func (m *merger) readCandidates(ctx context.Context, check *stepCheck, set rules
 	var refs []value.Ref
 	for key, candidate := range check.candidates {
 		candidate.sides = [2]value.Ref{values[0][key], values[1][key]}
-		if candidate.sides[0] == candidate.sides[1] || m.isVersion2 && candidate.sides[ownSide] == values[2][key] {
+		isReplayed := m.isVersion2 && candidate.sides[ownSide] == values[2][key] && candidate.sides[1-ownSide] == candidate.base
+		if candidate.sides[0] == candidate.sides[1] || isReplayed {
 			delete(check.candidates, key)
 		} else if set.Find(key) != nil {
 			refs = append(refs, candidate.base, candidate.sides[0], candidate.sides[1])

@@ -53,13 +53,9 @@ func (m *merger) takesUnwrittenValue(ctx context.Context, folded *fold, check *s
 			reader.findEdits = findWholeEdit
 		}
 	}
-	var earlier []value.Ref // the first head's value, and then the base and the value of each earlier step
+	var stepValues []value.Ref
 	if isSentinel(candidate.sides[0]) {
-		roots := []object.Hash{folded.firstTree}
-		for _, pair := range folded.trees[:check.index-1] {
-			roots = append(roots, pair.Base, pair.Side)
-		}
-		if earlier, reader.err = tree.GetInTrees(ctx, m.objects, roots, []byte(key)); reader.err != nil {
+		if stepValues, reader.err = m.readStepValues(ctx, folded, []byte(key)); reader.err != nil {
 			return false, reader.err
 		}
 	}
@@ -75,8 +71,8 @@ func (m *merger) takesUnwrittenValue(ctx context.Context, folded *fold, check *s
 			}
 			isChecked[[2]string{element, content}] = true
 			sides := candidate.sides
-			if earlier != nil {
-				sides[0] = reader.findLastEditor(ctx, earlier, element)
+			if stepValues != nil { // the earlier heads contend
+				sides[0] = reader.findLastEditor(ctx, stepValues[1:2*check.index], element)
 			}
 			for side, ref := range sides {
 				if !reader.hasContent(ctx, ref, candidate.base, element, content) {
@@ -195,11 +191,7 @@ func (s writeSearch) isTakenWithoutResolution(ctx context.Context, commit, paren
 		earlier.heads, earlier.isVersion2 = s.commits[commit].Parents, s.commits[commit].MergeRecord[0] == nestedVersion
 		earlier.nested.editCache, s.earlierMergers[commit] = s.nested.editCache, earlier
 	}
-	root, err := earlier.findBaseTree(ctx, parent, source)
-	if err != nil {
-		return false, err
-	}
-	base, _, err := tree.Get(ctx, s.objects, root, []byte(s.key))
+	base, err := earlier.readPairBase(ctx, parent, source, []byte(s.key))
 	contents := s.findContents(ctx, ref, base)
 	if _, isChanged := contents[s.element]; isChanged || contents == nil || err != nil {
 		return false, err

@@ -139,7 +139,8 @@ func TestLastWriteIsNotLostInHistoriesThatLostOne(t *testing.T) {
 	cells.checkHistory(t, 2, map[string]int{})
 	// A merge that resolves one cell also takes a value of the other from an order of merges.
 	cells.checkHistory(t, 1170, map[string]int{})
-	cells.checkHistory(t, 1221, map[string]int{})
+	// The own runs lead from one side's whole value to the other's, but the base has a third.
+	recurringWrites{[]string{"0", "1"}, 3, 9, &rules.Rule{Pattern: "*", Strategy: rules.JSON}, true}.checkHistory(t, 2118, map[string]int{})
 }
 
 // Both labs revert their equal changes, and each revert is merged with the other lab's change. The merge of those two has a value that
@@ -159,5 +160,22 @@ func TestValueThatOnlyTheInsideOfRunsHasConflicts(t *testing.T) {
 			f.expectContents(crossed, format.encode("faulty", name))
 			f.expectConflict(options, "k", "common ancestors conflict", f.mustMerge(options, reverts[0], reverts[1]), crossed)
 		}
+	}
+}
+
+// The step with several bases can follow one in which two heads contend for the key.
+func TestFieldThatDiffersOnlyByTheOrderOfMergesConflictsBesideEditsOfOthers(t *testing.T) {
+	t.Parallel()
+	for seed := range 24 { // the hashes decide the order of the steps
+		f, options := newFixture(t), Options{Rules: provenanceFormats["field"].rules}
+		encode := func(a string, b, c int) contents {
+			return contents{"k": fmt.Sprintf(`{"a":%q,"b":%d,"c":%d}`, a, b, c)}
+		}
+		root := f.addCommit(encode("ok", 0, seed))
+		first, second := f.addCommit(encode("faulty", 0, seed), root), f.addCommit(encode("faulty", 0, seed), root)
+		revert := f.addCommit(encode("ok", 0, seed), first)
+		reverted, changed := f.mustMerge(options, f.mustMerge(options, second, first), revert), f.mustMerge(options, second, revert)
+		f.expectConflict(options, "k", "", f.addCommit(encode("ok", 1, seed), reverted), f.addCommit(encode("ok", 0, 99), reverted),
+			f.addCommit(nil, changed), f.addCommit(nil, changed))
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -17,16 +16,24 @@ import (
 // lookupBatchSize is the number of keys that visitCoincidentalBases looks up together.
 const lookupBatchSize = 16384
 
-// listCoincidentalSteps returns the indexes of the steps in which visitCoincidentalBases finds a key.
-func (m *merger) listCoincidentalSteps(ctx context.Context, folded *fold, earlier int) ([]int, error) {
-	hasKey := make([]bool, len(folded.steps))
-	err := m.runReads(ctx, len(hasKey), func(ctx context.Context, index int) error {
+// checkCoincidentalBases finds the keys in which a later step replaces the value of step earlier without having seen it.
+func (c *foldChecker) checkCoincidentalBases(ctx context.Context, earlier int) error {
+	// Few steps have such a key, so all are first searched concurrently.
+	hasKey := make([]bool, len(c.folded.steps))
+	err := c.runReads(ctx, len(hasKey), func(ctx context.Context, index int) error {
 		if index <= max(earlier, 1) {
 			return nil
 		}
-		return m.visitCoincidentalBases(ctx, folded, earlier, index, func([]byte, value.Ref) error { hasKey[index] = true; return nil })
+		return c.visitCoincidentalBases(ctx, c.folded, earlier, index, func([]byte, value.Ref) error { hasKey[index] = true; return nil })
 	})
-	return slices.DeleteFunc(sliceutil.ListIndexes(hasKey), func(index int) bool { return !hasKey[index] }), err
+	for index := range hasKey {
+		if err == nil && hasKey[index] {
+			err = c.visitCoincidentalBases(ctx, c.folded, earlier, index, func(key []byte, base value.Ref) error {
+				return c.checkCoincidentalBase(ctx, earlier, index, key, base)
+			})
+		}
+	}
+	return err
 }
 
 // visitCoincidentalBases visits each key that step index changes from the value that step earlier has set, although
@@ -68,21 +75,18 @@ func (m *merger) visitCoincidentalBases(
 	return nil
 }
 
-// isCoincidentalBase reports whether step index replaces base, the value of key in the tree previousRoot, for good,
-// although its head has not seen that value in step earlier.
-func (m *merger) isCoincidentalBase(
-	ctx context.Context, folded *fold, earlier, index int, previousRoot object.Hash, key []byte, base value.Ref,
-) (bool, error) {
-	refs, err := tree.GetInTrees(ctx, m.objects, []object.Hash{previousRoot, folded.root}, key)
+// checkCoincidentalBase makes key contended if step index replaces its value base for good, and the base tree of that step's head
+// against the head of step earlier has another value.
+func (c *foldChecker) checkCoincidentalBase(ctx context.Context, earlier, index int, key []byte, base value.Ref) error {
+	refs, err := tree.GetInTrees(ctx, c.objects, []object.Hash{c.roots[index-1], c.folded.root}, key)
 	if err != nil || refs[0] != base || refs[1] == base {
-		return false, err
+		return err
 	}
-	root, err := m.findBaseTree(ctx, folded.steps[index].head, folded.steps[earlier].head)
-	if err != nil {
-		return false, err
+	shared, err := c.readPairBase(ctx, c.folded.steps[index].head, c.folded.steps[earlier].head, key)
+	if err != nil || shared == base {
+		return err
 	}
-	shared, _, err := tree.Get(ctx, m.objects, root, key)
-	return shared != base, err
+	return c.contendReplacedKey(ctx, index, key, base)
 }
 
 // findSharedTrees returns the trees of the bases of head against earlierHead, or none if those are the bases of its step. It is safe for concurrent use.

@@ -262,8 +262,7 @@ func (f *fixture) failsProvenanceCheck(ordered []object.Hash, bases []contents, 
 			} else if right != base {
 				break
 			}
-			if baseCount := len(f.findBases(ordered[index], ordered[:index])); (baseCount > 1 || f.isVersion2 && baseCount > 0) &&
-				!f.hasWrite(f.listOwn(winners, losers), set, key, getPart, left) {
+			if len(f.findBases(ordered[index], ordered[:index])) > 1 && !f.hasWrite(f.listOwn(winners, losers), set, key, getPart, left) {
 				return true
 			}
 		}
