@@ -1,6 +1,7 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -212,7 +213,22 @@ func (r *remoteAccess) lockRemote(ctx context.Context, remoteName string) (unloc
 
 // runTransfer calls run once the remote's other transfers have ended, and returns what it moved,
 // including what a lazy clone downloaded on demand meanwhile.
+//
+// A full clone repairs a single server that has lost a push which it has fetched, and then calls run again.
 func (r *Repository) runTransfer(ctx context.Context, remoteName string, run func(context.Context, *transfer) error) (TransferCounters, error) {
+	counters, err := r.runTransferOnce(ctx, remoteName, run)
+	if !errors.Is(err, backend.ErrFetchedEntryLost) || r.objects.IsLazy() {
+		return counters, err
+	}
+	r.options.Remote.warn("the server has lost a push that this clone has fetched, so this clone checks the server and pushes it back")
+	if _, repairErr := r.Repair(ctx, RepairOptions{Remote: remoteName, Quick: true}); repairErr != nil {
+		r.options.Remote.warn("cannot repair the server: " + repairErr.Error())
+		return counters, cmp.Or(context.Cause(ctx), err)
+	}
+	return r.runTransferOnce(ctx, remoteName, run)
+}
+
+func (r *Repository) runTransferOnce(ctx context.Context, remoteName string, run func(context.Context, *transfer) error) (TransferCounters, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return TransferCounters{}, err

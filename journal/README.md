@@ -17,6 +17,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [three-thousand-labs.md](three-thousand-labs.md): 3,000 labs on separate machines: the question, the runs and the tuning
 - [healing-speed.md](healing-speed.md): The speed of healing at 2 and 20 GB, and each change to it
 - [format-3-recovery.md](format-3-recovery.md): Admission, return to service and the copy lease of format 3
+- [return-to-service.md](return-to-service.md): What a return to service hashes, and other faults of the membership
 - [format-3-salvage.md](format-3-salvage.md): Losses on every server in format 3
 - [format-3-dates.md](format-3-dates.md): Dates, the reflog and exclusions on format 3
 - [format-3-upgrade.md](format-3-upgrade.md): The upgrade to format 3 converts the data

@@ -139,6 +139,8 @@ type Sizes struct {
 	Reserve int
 	// RollbackReplay is the total size of the records up to which a bounded step walks all moves before a rollback.
 	RollbackReplay int64
+	// ReturnHash is the bytes of the newest uploads that a stale member hashes before it returns to service beside an intact one.
+	ReturnHash int64
 }
 
 // WithDefaults returns e with its timeouts, Random, Now, OnProgress and OnWarning set.

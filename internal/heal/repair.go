@@ -59,8 +59,8 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 				return err
 			}
 		}
-		// A repair that finds no loss starts no epoch. Its count ends a failed fsync that a clone could not record on a single server.
-		isCounted := request.Mode == backend.RepairFull && len(t.GetSnapshot().Members) == 1 && t.IsEveryServerUsable()
+		// A repair that finds no loss starts no epoch. Its count ends a failed fsync that a clone could not record.
+		isCounted := request.Mode == backend.RepairFull && t.IsEveryServerUsable()
 		if isCounted && t.GetSnapshot().RepairCount%2 == 0 {
 			if err := t.raiseRepairCount(ctx); err != nil {
 				return err
@@ -88,8 +88,11 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 			}
 			return t.tidyUp(ctx, m, true, false)
 		})
-		if err == nil && isCounted && len(t.problems) == 0 && t.GetSnapshot().RepairCount == repairCount {
-			err = t.raiseRepairCount(ctx)
+		if err == nil && isCounted && t.IsEveryServerUsable() && len(t.problems) == 0 && t.GetSnapshot().RepairCount == repairCount {
+			// The new snapshot may record an fsync that has failed during this repair, which a restart would clear without a remount.
+			if err = t.raiseRepairCount(ctx); errors.Is(err, replica.ErrChanged) {
+				return nil
+			}
 		}
 		return err
 	})
@@ -231,6 +234,7 @@ type returnProgress struct {
 	IsPrepared bool
 	// NextDirectory is the first pack directory that has not been compared.
 	NextDirectory string
+	returnHash
 
 	isHashed bool
 }
@@ -262,6 +266,9 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 	if err == nil && (isStale(m) || t.isRestoredInPlace) && !wasPrepared {
 		broken, err = t.prepareStale(ctx, m, c, progress)
 	}
+	if err == nil && progress.HadPacks {
+		c.HashesFound = true
+	}
 	var pass scrubProgress // A quick repair must not succeed while a slice is known to be lost.
 	if err == nil && t.isChecked != nil && t.request.Mode != backend.RepairFull {
 		pass, err = readScrubProgress(ctx, m)
@@ -292,17 +299,29 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 	if err == nil {
 		err = replica.RunParallel(ctx, sortRefs(sizes), m.AcceptInvalidTail)
 	}
+	var names []string
+	if err == nil {
+		names, err = m.GetPacks().ListDirectoryNames(ctx)
+	}
+	progress.returnHash = returnHash{HadPacks: len(names) > 0}
 	for _, record := range records {
+		progress.NewestOrder = max(progress.NewestOrder, record.GetMove().Order)
 		// An entry with the other member's epoch shows that the directory was seeded by a file copy.
 		progress.NeedsHash = progress.NeedsHash || (peer != nil && record.Epoch == peer.GetMembership().Epoch)
 	}
 	progress.NeedsHash = progress.NeedsHash || reasons&commitlog.StaleSyncFailure != 0 || peer == nil || isStale(peer) || t.isRestoredInPlace
+	var rewritten catchup.Closure
 	if err == nil && hasKeptIdentity {
-		err = rewriteLastUploads(ctx, m, c, records)
+		rewritten, err = rewriteLastUploads(ctx, m, c, records)
 	}
 	if err == nil && !progress.NeedsHash {
 		broken, err = t.findBroken(ctx, m, records, peer, t.newRewritingVisitor(m, c))
 	}
+	// findBroken trusts a move that the other member has too, but both may have lost its upload before the entries arrived.
+	progress.NeedsHash = progress.NeedsHash || slices.ContainsFunc(records, func(record replica.Record) bool {
+		address := record.GetMove().Slice
+		return !rewritten.IsComplete(address) && !t.broken[m][address]
+	})
 	if progress.IsPrepared = len(broken) == 0; err == nil {
 		err = writeDerivedFile(ctx, m, returnFileName, progress)
 	}
@@ -312,7 +331,7 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 // rewriteLastUploads writes the slices of the last moves of records again. After a rollback in place, a paused entry may have arrived
 // whose upload is unsynced, or awaits a late truncate. A push checks the witness after its entry, so such an entry has no confirmation.
 // The parts of a confirmed or converted upload, which can be most of the store, therefore stay.
-func rewriteLastUploads(ctx context.Context, m *replica.Member, c *catchup.Copier, records []replica.Record) error {
+func rewriteLastUploads(ctx context.Context, m *replica.Member, c *catchup.Copier, records []replica.Record) (catchup.Closure, error) {
 	var roots []slice.Link
 	isSettled := map[slice.Address]bool{}
 	for _, record := range records {
@@ -320,21 +339,20 @@ func rewriteLastUploads(ctx context.Context, m *replica.Member, c *catchup.Copie
 		roots = append(roots, slice.Link{Address: move.Slice})
 		isSettled[move.Slice] = isSettled[move.Slice] || record.IsConfirmed || move.Kind == commitlog.MoveUpgrade
 	}
-	_, err := catchup.Walk{
+	return catchup.Walk{
 		SelectLinks: func(ctx context.Context, links []slice.Link) ([]slice.Link, error) {
 			return catchup.SelectUnproven(ctx, m, c.Absent, links)
 		},
 		Visit: func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 			headers, err := c.CopySlices(ctx, addresses)
 			for index := range headers {
-				if isSettled[addresses[index]] {
+				if isSettled[addresses[index]] && headers[index] != nil {
 					headers[index] = &slice.Header{}
 				}
 			}
 			return headers, err
 		},
 	}.Run(ctx, roots)
-	return err
 }
 
 // hashMember hashes every slice that a move on m reaches, writes the damaged ones again, and returns the refs that reach a lost one.
@@ -384,7 +402,8 @@ func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, 
 	})
 }
 
-// completeFiles copies to m the slices that the listings show only on the other member. A hashed member needs none of those.
+// completeFiles copies to m the slices that the listings show only on the other member, and hashes those that a loss may have
+// touched. A hashed member needs neither.
 func (t *task) completeFiles(ctx context.Context, m *replica.Member, progress *returnProgress) ([]brokenRef, error) {
 	peer := getSource(m)
 	if progress.isHashed || peer == nil {
@@ -394,19 +413,31 @@ func (t *task) completeFiles(ctx context.Context, m *replica.Member, progress *r
 	if err != nil {
 		return nil, catchup.WrapSourceError(err)
 	}
+	c, err := t.getCopier(ctx, m)
+	if err != nil {
+		return nil, err
+	}
 	start, _ := slices.BinarySearch(names, progress.NextDirectory)
-	isExpired := t.startTimer()
+	isExpired, hasUnreadable := t.startTimer(), false
 	for batch := range slices.Chunk(names[start:], directoryBatchSize) {
 		if progress.NextDirectory = batch[0]; isExpired() && batch[0] != names[start] {
 			return nil, errors.Join(writeDerivedFile(ctx, m, returnFileName, progress), catchup.ErrStopped)
 		}
-		if _, hasUnreadable, err := t.copyRanges(ctx, m, batch, nil); err != nil {
-			return nil, err
-		} else if hasUnreadable {
-			return t.hashMember(ctx, m)
+		var result comparison
+		if result, hasUnreadable, err = t.copyRanges(ctx, m, batch, nil); err == nil && !hasUnreadable {
+			hasUnreadable, err = t.hashShortPacks(ctx, m, c, result.missing, &progress.returnHash)
+		}
+		if err != nil || hasUnreadable {
+			break
 		}
 	}
-	return nil, nil
+	if err == nil && !hasUnreadable && progress.HadPacks && !progress.NeedsHash {
+		hasUnreadable, err = t.hashNewest(ctx, m, c, progress)
+	}
+	if err != nil || !hasUnreadable {
+		return nil, err
+	}
+	return t.hashMember(ctx, m)
 }
 
 // checkMembers runs check on all members at once, and then settles the broken refs of one after the other.

@@ -202,6 +202,7 @@ func TestScrubHealsBitRotWithinTheDailyLimitOfEachClone(t *testing.T) {
 
 func TestIdleStepAndHealingCostNoMoreInALargerStore(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) { environment.Sizes.ReturnHash = 64 << 10 }) // The store is larger.
 		main, first, second := f.pushFleet()
 		var idleCounts []int64
 		for range 2 {

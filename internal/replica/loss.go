@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
@@ -31,6 +32,8 @@ type finding struct {
 	IsUndated bool `json:",omitempty"`
 	// EndRepairCount, unless 0, is the commitlog.Snapshot.RepairCount that supersedes a failed fsync: a whole repair has then followed it.
 	EndRepairCount int64 `json:",omitempty"`
+	// isOfFetchedEntry makes the finding match backend.ErrFetchedEntryLost.
+	isOfFetchedEntry bool
 }
 
 // hasEnded reports whether a new epoch or a repair has superseded f, a finding of m. It needs the session's mutex.
@@ -55,7 +58,12 @@ func (f *finding) Error() string {
 	return fmt.Sprintf("%v: %s; run `bkv repair`", failure.ErrServerLost, f.Message)
 }
 
-func (f *finding) Unwrap() error { return failure.ErrServerLost }
+func (f *finding) Unwrap() error {
+	if f.isOfFetchedEntry {
+		return backend.ErrFetchedEntryLost
+	}
+	return failure.ErrServerLost
+}
 
 // ReportLoss takes m out of service for this clone, until its next epoch, and returns the error for the step. The end of the
 // operation flags it for all clients. The evidence must have been read in the current attempt at the operation.
@@ -87,6 +95,10 @@ func (m *Member) addFinding(reason commitlog.StaleReasons, message string) error
 // reportLostAppend is ReportLoss for acknowledged bytes. On a member that is out of service already, it only voids the repair.
 func (m *Member) reportLostAppend(subject string, offset int64) error {
 	defer m.lock()()
+	return m.addLostAppend(subject, offset)
+}
+
+func (m *Member) addLostAppend(subject string, offset int64) error {
 	isStale := m.staleness != nil || m.getMembership().StaleReasons != 0
 	if m.hasRolledBack = m.hasRolledBack || isStale; isStale || (m.check != nil && m.check == m.outdatedCheck) {
 		return nil
@@ -99,7 +111,13 @@ func (m *Member) checkRecord(ctx context.Context, ref commitlog.RefID, known tai
 	if view.lacksOwn {
 		return m.reportLostAppend(m.describeRef(ref), known.own.Offset)
 	} else if known.entry.IsConfirmed && view.entry.Start <= known.entry.Start && view.entry.Nonce != known.entry.Nonce {
-		return m.reportLostAppend(m.describeRef(ref), known.entry.End)
+		subject := m.describeRef(ref)
+		defer m.lock()()
+		err := m.addLostAppend(subject, known.entry.End)
+		if found, isFound := errors.AsType[*finding](err); isFound {
+			found.isOfFetchedEntry = len(m.session.snapshot.Members) == 1
+		}
+		return err
 	}
 	if m.GetError() != nil {
 		return nil

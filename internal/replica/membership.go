@@ -90,7 +90,7 @@ func (m *serverFiles) findDirectory(ctx context.Context) (directory string, stat
 			found, foundView = next, view
 		}
 	}
-	if found.snapshot.Generation == 0 {
+	if m.hasOnlyFormat.Store(false); found.snapshot.Generation == 0 {
 		if err := m.checkFormat(ctx); err != nil {
 			return "", state, err
 		}
@@ -132,6 +132,7 @@ func (m *serverFiles) checkFormat(ctx context.Context) error {
 	case !known.IsZero() && format.Repository != known && slices.Equal(data, EncodeFormat(format.Repository)):
 		return errOtherRemote
 	}
+	m.hasOnlyFormat.Store(true)
 	return nil
 }
 

@@ -61,6 +61,12 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 	if len(s.Members) == 2 && s.Members[0].GetDirectory() == s.Members[1].GetDirectory() {
 		return nil, failure.Errorf(failure.ErrInvalid, "both servers have the store directory %q; rename one", s.Members[0].GetDirectory())
 	}
+	for _, m := range s.Members {
+		// An older snapshot is the only record of a restore until a reason replaces it, so the survivor could not get the new one otherwise.
+		if index := next.FindMember(m.GetDirectory()); index >= 0 && m.GetError() != nil && !slices.Contains(admitted, m) {
+			m.markStale(&next.Members[index], commitlog.StaleLoss)
+		}
+	}
 	for _, m := range admitted {
 		index := next.FindMember(m.GetDirectory()) // The snapshot of a renamed directory can name one that has lost its own.
 		isNamed := index >= 0

@@ -232,7 +232,10 @@ func (s *Session) GetFailure(ctx context.Context) error {
 			}
 		}
 	}
-	if isEmpty {
+	if index := slices.IndexFunc(s.Members, func(m *Member) bool { return m.hasOnlyFormat.Load() }); isEmpty && index >= 0 {
+		return failure.Errorf(ErrEmpty, "%s has the file %q of a remote, but its store directory is missing; check the mount, or restore a backup",
+			s.Members[index].URL, FormatPath)
+	} else if isEmpty {
 		return failure.Errorf(failure.ErrInvalid, "%s holds no remote; check the URL, or create one with `bkv remote init`", s.Members[0].URL)
 	}
 	return failure.Errorf(cmp.Or(decisive, failure.ErrUnreachable), "%s", strings.Join(messages, "; "))

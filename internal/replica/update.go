@@ -119,9 +119,9 @@ func (s *Session) publishSnapshot(ctx context.Context, next commitlog.Snapshot, 
 	writtenCount, isCopyable := 0, next.MayOverwrite(s.GetSnapshot())
 	for _, m := range targets {
 		unlock := m.lock()
-		previousID, isOverwritable := m.snapshot.ID, m.snapshot.Generation == 0 || next.MayOverwrite(m.snapshot)
+		previousID, isOverwritable := m.snapshot.ID, next.MayOverwrite(m.snapshot)
 		unlock()
-		// An older snapshot is the evidence of a restore, until a reason replaces it.
+		// An older or absent snapshot is the evidence of a loss, until a reason replaces it.
 		isEvidence := !isOverwritable && previousID != s.GetSnapshot().ID && next.Members[next.FindMember(m.GetDirectory())].StaleReasons == 0
 		if isEvidence && !m.HasFailed() && m.GetError() != nil {
 			continue
@@ -176,6 +176,14 @@ func (s *Session) requireAllWritten(ctx context.Context) error {
 	return s.NewPartialError(written[0], "only %s has the current membership", written[0].URL)
 }
 
+// markStale gives membership, that of m, a failed fsync that this clone has found, and reason unless it then has one.
+func (m *Member) markStale(membership *commitlog.Membership, reason commitlog.StaleReasons) {
+	if m.HasSyncFailure() {
+		membership.StaleReasons |= commitlog.StaleSyncFailure
+	}
+	membership.StaleReasons = cmp.Or(membership.StaleReasons, reason)
+}
+
 // BeginRepair is step 1 of a return to service, and follows a Refresh that may have found no usable member. It needs every member.
 // It records each of targets as stale on both servers, for reason unless it has one, and returns that snapshot. Concurrent repairs get
 // the same one. From then on the methods of a target report no loss, and read its records again.
@@ -187,11 +195,8 @@ func (s *Session) BeginRepair(ctx context.Context, reason commitlog.StaleReasons
 		if index < 0 || m.HasFailed() {
 			return current, m.GetError()
 		}
+		m.markStale(&next.Members[index], reason)
 		unlock := m.lock()
-		if m.finding != nil && m.finding.Reason == commitlog.StaleSyncFailure {
-			next.Members[index].StaleReasons |= m.finding.Reason
-		}
-		next.Members[index].StaleReasons = cmp.Or(next.Members[index].StaleReasons, reason)
 		m.forgetPositions()
 		unlock()
 	}

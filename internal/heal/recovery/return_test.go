@@ -130,12 +130,12 @@ func TestReturnedMemberAloneHasEverySavedPush(t *testing.T) {
 	for seed := *returnFirstSeed; seed < *returnFirstSeed+*returnSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runReturnSchedule(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runReturnSchedule(t, seed, returnLosses[seed%5]) })
 		})
 	}
 }
 
-func runReturnSchedule(t *testing.T, seed uint64) {
+func runReturnSchedule(t *testing.T, seed uint64, applyLoss func(r *Remote, index int, backup string)) {
 	ctx, servers := t.Context(), newRemote(t, 2).UseSmallPacks()
 	servers.Options.Remote.AllowPartial, servers.Options.Remote.OnWarning = true, func(string) {}
 	s := &returnSchedule{random: rand.New(rand.NewPCG(seed, 7)), index: int(seed % 2)}
@@ -173,7 +173,7 @@ func runReturnSchedule(t *testing.T, seed uint64) {
 	s.syncCommit(idle, "long", "after the backup")
 	time.Sleep(time.Duration(500+s.drawInt(1000)) * time.Millisecond)
 	synctest.Wait()
-	returnLosses[seed%5](servers, s.index, backup)
+	applyLoss(servers, s.index, backup)
 	if needsAdmission(servers.Roots[s.index]) {
 		expectRepair(t, operators[0], bkv.RepairOptions{Start: true}, nil)
 	}

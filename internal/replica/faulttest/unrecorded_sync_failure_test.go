@@ -178,3 +178,31 @@ func TestOverlappingRepairDoesNotSupersedeAnUnrecordedSyncFailure(t *testing.T) 
 		}
 	})
 }
+
+func TestOneRepairSupersedesASyncFailureThatNeitherServerRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := NewLocal(t, 2)
+		servers.Options.Remote.AllowPartial = false
+		var isDown atomic.Bool
+		failIfDown := func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+			if isDown.Load() {
+				return transport.ErrNoConnection
+			}
+			return send(request)
+		}
+		lab, fault := cloneWithSyncFault(t, servers.WithRequestHook(0, failIfDown).WithRequestHook(1, failIfDown))
+		fault.onFailure = func() error {
+			isDown.Store(true)
+			return transport.ErrSyncFailed
+		}
+		failEntry(lab, servers, fault)
+		if err := appendingCommands["push"](t, lab); err == nil {
+			t.Fatal("the push has succeeded despite the failed fsync")
+		}
+		fault.evictPages()
+		ExpectRepair(t, servers.CloneFrom(), bkv.RepairOptions{}, nil)
+		isDown.Store(false)
+		SaveNewCommit(t, lab, "last")
+		servers.ExpectIntact(lab)
+	})
+}
