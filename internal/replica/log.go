@@ -229,6 +229,16 @@ func (v *logView) setEntry(entry commitlog.Entry) {
 // hasAppended reports whether v.own is the append of r.
 func (v logView) hasAppended(r logRead) bool { return v.own.Anchor == commitlog.GetAnchor(r.nonce) }
 
+// getPadding returns the bytes that must precede the next append, or nil. If the record ends in a bad sector, its author could never read
+// the append of r, and so has no base.
+func (v logView) getPadding(r logRead) []byte {
+	const maxSectorSize = 4096
+	if v.hasAppended(r) || !bytes.HasSuffix(v.extent.Data, []byte{0}) {
+		return nil
+	}
+	return bytes.Repeat([]byte{' '}, maxSectorSize)
+}
+
 // hasAccepted reports whether the entry that r has appended is accepted.
 func (v logView) hasAccepted(r logRead) bool {
 	return slices.ContainsFunc(v.contents.Accepted, func(entry commitlog.Entry) bool { return entry.Nonce == r.nonce })

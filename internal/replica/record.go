@@ -195,14 +195,20 @@ func (m *Member) appendReceipt(ctx context.Context, record Record, unixTime int6
 
 // appendAnchored repeats an append that is no entry until one is acknowledged.
 func (m *Member) appendAnchored(ctx context.Context, ref commitlog.RefID, encode func(nonce codec.ID) []byte) (Record, error) {
+	var padding []byte
 	for retry := m.StartRetry(); ; {
 		read := m.newRecordRead(ref)
 		read.nonce = m.GenerateID()
-		read.appended = encode(read.nonce)
+		read.appended = append(padding, encode(read.nonce)...)
 		record, err := m.sendAppend(ctx, ref, read, nil, retry.failureCount)
-		if err == nil {
+		if padding = record.view.getPadding(read); err != nil {
+			err = retry.WaitAfterFailure(ctx, err)
+		} else if padding == nil {
 			return record, nil
-		} else if err := retry.WaitAfterFailure(ctx, err); err != nil {
+		} else {
+			err = retry.WaitAfterRace(ctx)
+		}
+		if err != nil {
 			return record, err
 		}
 	}

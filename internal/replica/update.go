@@ -30,12 +30,13 @@ func (m *Member) appendToState(ctx context.Context, retry *Retry, read logRead) 
 
 // takeStateBase returns the record "state" after a new barrier.
 func (m *Member) takeStateBase(ctx context.Context) (logView, error) {
+	var padding []byte
 	for retry := m.StartRetry(); ; {
 		read := m.newStateRead()
 		read.nonce = m.GenerateID()
-		read.appended = commitlog.EncodeBarrier(read.nonce)
+		read.appended = append(padding, commitlog.EncodeBarrier(read.nonce)...)
 		view, err := m.appendToState(ctx, retry, read)
-		if err != nil {
+		if padding = view.getPadding(read); err != nil {
 			err = retry.WaitAfterFailure(ctx, err)
 		} else if view.hasAppended(read) && view.hasOpenWindow() {
 			return view, nil
