@@ -16,7 +16,13 @@ The goal is a return within a minute plus 3 times the lost bytes, of which the c
 
 The limit is 128 MiB, which is 11 s at 100 Mbit/s by calculation, plus the bytes that the member has missed. Each push adds 8 KiB to its size, for its requests. A damaged slice
 restarts the count, since it shows that the pass is still inside the time of the backup. The rest of a short pack is hashed too, and so is each side file that the catch-up finds.
-An empty server skips all that, as it only has verified copies. The time at 1.5 TB was not measured.
+An empty server skips all that, as it only has verified copies.
+
+One run of `bkv-bench heal --megabytes 600`, at a load of about 47, returned the server 30 s after a short pack, and 44 s after a backup that lacked 88 MB. The goals are 60 and 81 s.
+Earlier runs without the hash, on 2 GB, took 21 and 20 s. The listings of 1.5 TB take about 34 s, so the short pack is near its goal there. That size was not measured.
+
+After a rollback in place, the last slice of every ref is still written again. Omitting the confirmed ones would end that cost, but a late truncate could then cut one after the
+return, which `TestLastUploadOfARolledBackServerIsWrittenAgainAndItsRecordsAreFenced` rules out.
 
 **Still weaker than 0.4:** in a larger store, wrong bytes in an older upload are found by the scrub, which begins at the return.
 
@@ -43,6 +49,7 @@ A test fails or replaces a server at the requests of eight operations. It passed
 - An admission did not write to a survivor whose older snapshot was the evidence of its restore, and then failed for that. It now gives the survivor a stale reason.
 - **A setting returned a member to service that had lost `state`,** without any check. So did any other update of the snapshot. An absent snapshot is now evidence, like an older one.
   A wrong first attempt at the next item revealed this.
+- A record that ended in a bad sector swallowed each barrier, so a repair reported a race with other writers. The barrier is now repeated behind 4 KiB of padding.
 - The repair count now ends an unrecorded failed fsync on a pair too. The final update of the count must not restart the repair: that cleared a failure which had followed the remount.
 
 ## KB15
