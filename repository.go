@@ -118,7 +118,7 @@ func Open(directory string, options Options) (*Repository, error) {
 	r.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))
 	r.objects = r.newLazyStore()
 	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)
-	r.graph.WithLosses(loss.OpenSet(localStore, r.graph.Contains)).WithOwnChanges(r.areUnpublished)
+	r.graph.WithLosses(loss.OpenSet(localStore, r.graph.Contains)).WithOwnChanges(r.selectUnpublished)
 	r.objects.Graph = r.graph
 	r.core = &repo.Repository{
 		Directory: directory, Store: localStore, Graph: r.graph, Objects: r.objects, Lock: lock,

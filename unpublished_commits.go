@@ -29,26 +29,18 @@ func (r *remoteAccess) storePublishedHeads() error {
 	return r.store.WriteFile(publishedHeadsFile, encoded, true)
 }
 
-// areUnpublished reports whether the commits that heads add to bases are in local branches, and no remote can have had them.
-// No lost commit of a remote then descends from them.
-func (r *remoteAccess) areUnpublished(ctx context.Context, heads, bases []Hash) (bool, error) {
+// selectUnpublished returns those of commits that are in local branches, and that no remote can have had. No lost commit of a remote
+// descends from them.
+func (r *remoteAccess) selectUnpublished(ctx context.Context, commits []Hash) (unpublished []Hash, _ error) {
 	own, published, err := r.listOwnAndPublishedHeads()
-	if err != nil {
-		return false, err
-	}
-	commits, _, err := r.graph.ListNew(ctx, heads, bases)
-	if err != nil {
-		return false, err
-	}
-	for _, commit := range commits {
-		if isPublished, err := r.graph.IsAncestorOfAny(ctx, commit, published); isPublished || err != nil {
-			return false, err
-		}
-		if isOwn, err := r.graph.IsAncestorOfAny(ctx, commit, own); !isOwn {
-			return false, err
+	for index := 0; err == nil && index < len(commits); index++ {
+		isPublished, publishedErr := r.graph.IsAncestorOfAny(ctx, commits[index], published)
+		isOwn, ownErr := r.graph.IsAncestorOfAny(ctx, commits[index], own)
+		if err = errors.Join(publishedErr, ownErr); err == nil && isOwn && !isPublished {
+			unpublished = append(unpublished, commits[index])
 		}
 	}
-	return true, nil
+	return unpublished, err
 }
 
 // listOwnAndPublishedHeads returns the heads of the local branches, and the stored commits that this clone has seen on a

@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,11 +23,60 @@ func (g *Graph) WithLosses(losses *loss.Set) *Graph {
 	return g
 }
 
-// WithOwnChanges lets merge bases rely on areUnpublished, which reports whether no remote has had the commits that heads add
-// to bases. It returns g, whose forks do not inherit this.
-func (g *Graph) WithOwnChanges(areUnpublished func(ctx context.Context, heads, bases []object.Hash) (bool, error)) *Graph {
-	g.areUnpublished = areUnpublished
+// WithOwnChanges lets merge bases rely on selectUnpublished, which returns those of commits that no remote has had. It returns g, whose
+// forks do not inherit this.
+func (g *Graph) WithOwnChanges(selectUnpublished func(ctx context.Context, commits []object.Hash) ([]object.Hash, error)) *Graph {
+	g.selectUnpublished = selectUnpublished
 	return g
+}
+
+// RecordUnpublished precedes the publication of the commits that heads add to known. It stores that the unpublished ones are no
+// ancestors of the gaps, which no later query could tell. It reads no commit unless a gap has unknown parents.
+func (g *Graph) RecordUnpublished(ctx context.Context, heads, known []object.Hash) error {
+	entries, err := g.losses.ListEntries()
+	for _, gap := range entries {
+		if err != nil || !hasUnknownParents(gap) || g.selectUnpublished == nil {
+			continue
+		}
+		var commits []object.Hash
+		if commits, err = g.listPossibleAncestors(ctx, gap, heads, known); err == nil {
+			commits, err = g.selectUnpublished(ctx, commits)
+		}
+		var newer []loss.Entry
+		isNewer := map[object.Hash]bool{}
+		for index := 0; err == nil && index < len(commits); index++ {
+			var commit *unindexedCommit
+			if commit, err = g.readCommit(ctx, commits[index]); err != nil {
+				break
+			}
+			// A descendant of a newer commit needs no entry. Another clone may have published an equal merge.
+			isNewer[commit.hash] = slices.ContainsFunc(commit.parents, func(parent object.Hash) bool { return isNewer[parent] })
+			if !isNewer[commit.hash] && len(commit.parents) < 2 {
+				isNewer[commit.hash], newer = true, append(newer, loss.Entry{Commit: commit.hash, Object: gap.Object, IsNewer: true})
+			}
+		}
+		err = cmp.Or(err, g.losses.Add(newer...))
+	}
+	return err
+}
+
+func hasUnknownParents(gap loss.Entry) bool {
+	return gap.IsGap() && !gap.IsLocal && gap.Witness != gap.Object
+}
+
+// listPossibleAncestors returns the commits that heads add to bases, parents first, except those that descend from gap or from a newer commit.
+func (g *Graph) listPossibleAncestors(ctx context.Context, gap loss.Entry, heads, bases []object.Hash) ([]object.Hash, error) {
+	commits, _, err := g.ListNew(ctx, heads, bases)
+	entries, _ := g.losses.ListEntries() // The caller has read gap from them.
+	for _, entry := range entries {
+		if newer := cmp.Or(entry.Commit, entry.Object); entry.Object == gap.Object && (entry.IsNewer || (entry.IsGap() && g.Contains(newer))) {
+			commits = slices.DeleteFunc(commits, func(commit object.Hash) bool {
+				isNewer, _ := g.IsAncestor(ctx, newer, commit) // A failure keeps the commit.
+				return isNewer
+			})
+		}
+	}
+	return commits, err
 }
 
 // GetLosses returns the argument of WithLosses, or nil. g may be nil.
@@ -97,7 +147,7 @@ func (g *Graph) checkMergeBases(ctx context.Context, lefts, rights []object.Hash
 		return err
 	}
 	for _, gap := range entries {
-		if !gap.IsGap() || gap.IsLocal || gap.MaxGeneration < int64(found.minGeneration) || gap.Witness == gap.Object {
+		if !hasUnknownParents(gap) || gap.MaxGeneration < int64(found.minGeneration) {
 			continue
 		}
 		for _, sides := range [][2][]object.Hash{{lefts, rights}, {rights, lefts}} {
@@ -129,11 +179,15 @@ func (g *Graph) mayChangeBases(ctx context.Context, gap loss.Entry, heads, other
 	if err != nil || (count > 0 && count == len(bases)) {
 		return false, err
 	}
-	if len(bases) != 1 || g.areUnpublished == nil {
+	if len(bases) != 1 || g.selectUnpublished == nil {
 		return true, nil
 	}
-	areUnpublished, err := g.areUnpublished(ctx, others, bases)
-	return !areUnpublished, err
+	commits, err := g.listPossibleAncestors(ctx, gap, others, bases)
+	if err != nil {
+		return true, err
+	}
+	unpublished, err := g.selectUnpublished(ctx, commits)
+	return len(unpublished) < len(commits), err
 }
 
 // countDescendants returns the number of commits for which IsAncestor(ancestor) returns true.

@@ -32,8 +32,8 @@ type Graph struct {
 
 	// gapDigest identifies the gaps that current may have.
 	gapDigest atomic.Uint32
-	// areUnpublished is the argument of WithOwnChanges, or nil.
-	areUnpublished func(ctx context.Context, heads, bases []object.Hash) (bool, error)
+	// selectUnpublished is the argument of WithOwnChanges, or nil.
+	selectUnpublished func(ctx context.Context, commits []object.Hash) ([]object.Hash, error)
 
 	// mappings holds a *mapping for each segment file that is mapped.
 	mappings sync.Map

@@ -19,11 +19,14 @@ import (
 //   - Object and MaxGeneration: the object is a commit, and the entry is a gap.
 //   - Commit: that commit is stored without its lost objects.
 //   - Commit and Object: the closure check of that commit may lack that object.
+//   - Commit, Object and IsNewer, only in a clone: that commit is no ancestor of the gap Object, since it was published after the loss.
 //   - Commit and Ref: that ref has moved back to before that commit.
 type Entry struct {
 	Object object.Hash `json:"object,omitzero"`
 	Commit object.Hash `json:"commit,omitzero"`
 	Ref    string      `json:"ref,omitzero"`
+
+	IsNewer bool `json:"is_newer,omitzero"`
 
 	// MaxGeneration is an upper bound of the generation of a gap's commit.
 	MaxGeneration int64 `json:"max_generation,omitzero"`
@@ -44,10 +47,10 @@ func (e Entry) IsGap() bool { return e.MaxGeneration > 0 }
 type entryKey struct {
 	object, commit object.Hash
 	ref            string
-	isGap          bool
+	isGap, isNewer bool
 }
 
-func (e Entry) getKey() entryKey { return entryKey{e.Object, e.Commit, e.Ref, e.IsGap()} }
+func (e Entry) getKey() entryKey { return entryKey{e.Object, e.Commit, e.Ref, e.IsGap(), e.IsNewer} }
 
 // EncodeEntries returns one line for each of entries. A line starts with its line feed, so a torn one hides no later one.
 func EncodeEntries(entries []Entry) (data []byte) {

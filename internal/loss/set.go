@@ -11,8 +11,9 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-// fileName is the side file of a clone with the entries that it has read from its remotes.
-const fileName = "accepted-losses"
+// fileName is the side file of a clone with the entries that it has read from its remotes. A merge needs them offline, so the file
+// copyFileName, which is written first, replaces a corrupt one.
+const fileName, copyFileName = "accepted-losses", "accepted-losses-copy"
 
 // Store is the local store of a clone.
 type Store interface {
@@ -28,7 +29,7 @@ type Set struct {
 
 	mutex    sync.Mutex
 	isLoaded bool
-	// loadErr is set if the file is unreadable. The next Add replaces it.
+	// loadErr is set if both files are unreadable. The next Add replaces them.
 	loadErr error
 	entries []Entry
 	indexes map[entryKey]int
@@ -65,7 +66,10 @@ func (s *Set) loadLocked() {
 	}
 	data, err := s.store.ReadFile(fileName)
 	if s.isLoaded, s.loadErr = true, nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.loadErr = fmt.Errorf("read the accepted losses of this clone: %w", err)
+		var copyErr error
+		if data, copyErr = s.store.ReadFile(copyFileName); copyErr != nil {
+			s.loadErr = fmt.Errorf("read the accepted losses of this clone: %w", err)
+		}
 	}
 	s.replaceLocked(DecodeEntries(data))
 }
@@ -137,8 +141,11 @@ func (s *Set) writeLocked(entries, added []Entry) error {
 	if s.store == nil {
 		return nil
 	}
-	if err := s.store.WriteFile(fileName, EncodeEntries(slices.Concat(entries, added)), true); err != nil {
-		return fmt.Errorf("store the accepted losses: %w", err)
+	data := EncodeEntries(slices.Concat(entries, added))
+	for _, name := range []string{copyFileName, fileName} {
+		if err := s.store.WriteFile(name, data, true); err != nil {
+			return fmt.Errorf("store the accepted losses: %w", err)
+		}
 	}
 	s.loadErr = nil
 	return nil

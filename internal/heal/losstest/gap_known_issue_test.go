@@ -46,14 +46,3 @@ func TestKnownIssueKeyInALostTreeNodeCannotBeWritten(t *testing.T) {
 	loseInheritedLeaf(t, servers)
 	knownissue.ExpectFailure(t, "UG21", "its loss has been accepted", overwriteArchive(t, servers.CloneFrom()))
 }
-
-func TestKnownIssueCommitThatWasPushedAfterALossIsNotMergedAcrossItsGap(t *testing.T) {
-	ctx, servers := t.Context(), startRemote(t, 1)
-	follower, _ := loseMergeOfLab(t, servers, false)
-	CommitKey(t, follower, "note", "text")
-	MustSucceed(SwitchTo(ctx, follower, "backup"))
-	ExpectPush(t, follower, bkv.PushSaved, nil)
-	MustReturn(follower.Switch(ctx, "main"))
-	_, err := follower.Sync(ctx, bkv.SyncOptions{})
-	knownissue.ExpectFailure(t, "UG22", "merge base", err)
-}

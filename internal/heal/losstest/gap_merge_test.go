@@ -193,3 +193,30 @@ func TestLogUntilCrossesTheLostParentOfAMerge(t *testing.T) {
 		t.Errorf("the log has %d commits, expected all 4 readable ones", len(logged))
 	}
 }
+
+func TestCommitThatWasPushedAfterALossIsMergedAcrossItsGap(t *testing.T) {
+	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
+		ctx, servers := t.Context(), startRemote(t, 1)
+		follower, _ := loseMergeOfLab(t, servers, isLazy)
+		CommitKey(t, follower, "note", "text")
+		MustSucceed(SwitchTo(ctx, follower, "backup"))
+		ExpectPush(t, follower, bkv.PushSaved, nil)
+		CommitKey(t, follower, "later", "text")
+		ExpectPush(t, follower, bkv.PushSaved, nil)
+		follower = reopenClone(servers, follower)
+		MustReturn(follower.Switch(ctx, "main"))
+		MustReturn(follower.Sync(ctx, bkv.SyncOptions{}))
+		MustReturn(follower.Merge(ctx, []string{"backup"}, bkv.MergeOptions{}))
+		ExpectValue(t, servers.CloneFrom(), "main", "note", "text")
+		ExpectValue(t, follower, "main", "later", "text")
+
+		// The lost merge includes the commit of the branch lab, so a push of that after the loss proves nothing.
+		MustReturn(follower.Fetch(ctx, bkv.FetchOptions{}))
+		MustSucceed(SwitchTo(ctx, follower, "copy", "origin/lab"))
+		CommitKey(t, follower, "copy", "text")
+		ExpectPush(t, follower, bkv.PushSaved, nil)
+		if _, err := follower.Merge(ctx, []string{"main"}, bkv.MergeOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+			t.Errorf("Merge = %v, expected ErrCorrupt", err)
+		}
+	})
+}

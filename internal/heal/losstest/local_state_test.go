@@ -6,12 +6,11 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-func TestKnownIssueCorruptListOfAcceptedLossesFailsAMerge(t *testing.T) {
+func TestCorruptListOfAcceptedLossesFailsNoMergeOrPush(t *testing.T) {
 	servers := startWithClonesOnDisk(t, 1)
 	follower, _ := loseMergeOfLab(t, servers, false)
 	MustReturn(follower.Sync(t.Context(), bkv.SyncOptions{}))
@@ -22,8 +21,12 @@ func TestKnownIssueCorruptListOfAcceptedLossesFailsAMerge(t *testing.T) {
 	EditFile(path, func(data []byte) []byte { return data[:1] })
 	follower = reopenClone(servers, follower)
 	CommitKey(t, follower, "note", "text")
-	_, err := follower.Merge(t.Context(), []string{"side"}, bkv.MergeOptions{})
-	knownissue.ExpectFailure(t, "ZS1", "fails its checksum", err)
+	MustReturn(follower.Merge(t.Context(), []string{"side"}, bkv.MergeOptions{}))
+	ExpectPush(t, follower, bkv.PushSaved, nil)
+
+	// Without either copy, a fetch reads the list again.
+	EditFile(filepath.Join(filepath.Dir(path), "accepted-losses-copy.data"), func(data []byte) []byte { return data[:1] })
+	follower = reopenClone(servers, follower)
 	MustReturn(follower.Fetch(t.Context(), bkv.FetchOptions{}))
 	MustReturn(follower.Merge(t.Context(), []string{"side"}, bkv.MergeOptions{}))
 	MustSucceed(os.Remove(path))

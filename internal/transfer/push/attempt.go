@@ -73,6 +73,7 @@ func (a *attempt) run(ctx context.Context) error {
 		return err
 	}
 	a.compareTags(ctx)
+	a.recordUnpublished(ctx)
 	if err := a.assignFoundValues(ctx); err != nil {
 		return err
 	}

@@ -77,6 +77,16 @@ func (a *attempt) assignFoundValues(ctx context.Context) error {
 	return nil
 }
 
+// recordUnpublished follows readLosses, and precedes every entry and offer.
+func (a *attempt) recordUnpublished(ctx context.Context) {
+	if !a.local.Graph.GetLosses().IsEmpty() {
+		listCommits := func(heads []backend.Head) []object.Hash {
+			return sliceutil.Map(heads, func(head backend.Head) object.Hash { return head.Commit })
+		}
+		_ = a.local.Graph.RecordUnpublished(ctx, listCommits(a.Heads), listCommits(a.Tracked)) // A merge across the gap is then refused.
+	}
+}
+
 // listFoundValues returns the objects of the lost values that the clone has whole. A lost tree node may hide other losses, so only checkLostNodes restores it.
 func (a *attempt) listFoundValues(ctx context.Context) (found []object.Reference, _ error) {
 	for _, hash := range slices.SortedFunc(slices.Values(a.local.Graph.GetLosses().ListLostObjects()), object.Hash.Compare) {
