@@ -70,10 +70,11 @@ func (r *Repository) readGCRoots(ctx context.Context) (roots gc.Roots, err error
 		incomplete, err := tracking.ListIncompleteHeads(r.store, target.Name)
 		if err = errors.Join(savedErr, err); err != nil {
 			return roots, err
-		} else if len(saved.LostServers) > 0 {
+		} else if len(saved.LostServers) > 0 && !saved.HasOnlyCorruption {
 			return roots, failure.Errorf(ErrCorrupt, "nothing was freed, because %s has lost data, of which this clone may have the last copy; "+
 				"run `bkv repair` and then `bkv sync`", saved.LostServers[0])
 		}
+		roots.HasCorruption = roots.HasCorruption || len(saved.LostServers) > 0
 		for _, head := range incomplete {
 			roots.Commits = append(roots.Commits, head.Commit)
 		}

@@ -27,4 +27,4 @@ simulation's schedules, also beside other commands and with kills and losses, an
 
 Of 700 schedules, two failed. In seed 9700000000332 a full clone had pushed a merge as the leader of other syncs. No ref or seen head of its own led to that merge, so `gc` freed it as
 unreachable, and the only server then lost it. A full clone now keeps every merge. Why the seen heads lacked it was not examined, nor why the repair that followed gave a recovered branch
-an incomplete closure. In seed 9700000000257 a zeroed reply to a concurrent fetch was stored as a corruption, so `gc` refused to run. That loses nothing, and the schedule still reports it.
+an incomplete closure. In seed 9700000000257 a zeroed reply to a concurrent fetch was stored as a corruption, so `gc` refused to run. [Both causes](format-3-salvage.md#rows-of-the-known-issues) were outside `gc`, and the zeroed reply was a wrong guess.

@@ -39,6 +39,8 @@ type SavedState struct {
 	SavedAt time.Time
 	// LostServers are the URLs that had lost data when they were last contacted, or have corruption that is not known to be repaired.
 	LostServers []string
+	// HasOnlyCorruption is set if none of LostServers is out of service. A read may then have met only a torn or displaced append.
+	HasOnlyCorruption bool
 }
 
 // URLChange is the result of a change of the URLs of a remote.

@@ -41,6 +41,8 @@ type Roots struct {
 	// SavedHeads has, for each remote, the heads that are saved there. URLs are the servers of all remotes.
 	SavedHeads [][]object.Hash
 	URLs       []string
+	// HasCorruption is set if the clone has read corrupt bytes on a server, and so may have the last copy of any commit.
+	HasCorruption bool
 }
 
 // Collector is a repository, with the functions that need its remotes.
@@ -121,6 +123,8 @@ func (c Collector) Run(ctx context.Context, options Options) (result Result, err
 type verifiedSet struct {
 	hashes []object.Hash
 	urls   []string
+	// isPartial is set if a server lacks other objects.
+	isPartial bool
 }
 
 func (c Collector) verifyBatches(ctx context.Context, batches [][]object.Hash, urls []string) (verifiedSet, error) {
@@ -139,7 +143,7 @@ func (c Collector) verifyBatches(ctx context.Context, batches [][]object.Hash, u
 		err = failure.Errorf(failure.ErrCorrupt, "a server has no intact copy of %d saved objects, such as %s, so this clone keeps them; "+
 			"run `bkv repair` here", len(unreadable), unreadable[0])
 	}
-	return verifiedSet{hashes, urls}, err
+	return verifiedSet{hashes, urls, len(unreadable) > 0}, err
 }
 
 func containsHash(sorted []object.Hash, hash object.Hash) bool {
@@ -158,7 +162,7 @@ func (c Collector) removeObjects(ctx context.Context, isOverLimit bool, verified
 	if err != nil {
 		return Result{}, err
 	}
-	if slices.Equal(marked.roots.URLs, verified.urls) {
+	if slices.Equal(marked.roots.URLs, verified.urls) && (!verified.isPartial || !marked.roots.HasCorruption) {
 		marked.visitEvictable(func(entry store.InventoryEntry) bool { return containsHash(verified.hashes, entry.Hash) })
 	}
 	result := marked.summarize(true)

@@ -159,6 +159,25 @@ func TestNoValueIsFreedUnlessEveryServerReturnsIt(t *testing.T) {
 	}
 }
 
+func TestCorruptionThatAReadHasFoundKeepsUnreachableCommitsAndFailsNoCollection(t *testing.T) {
+	ctx, remote := t.Context(), startPair(t)
+	lab, reader := remote.OpenClone(false), remote.OpenClone(false)
+	saveDays(t, lab, 2)
+	for index := range 2 { // The reader asks either server first.
+		CorruptValue(t, remote.GlobFiles(index, "packs/*.data"), ReadAllValues(t, lab, "HEAD")[fmt.Sprint("day99/", index)])
+	}
+	MustSucceed(SwitchTo(ctx, reader, "dropped"))
+	dropped := CommitKey(t, reader, "dropped", "value")
+	MustReturn(reader.Fetch(ctx, bkv.FetchOptions{}))
+	MustSucceed(SwitchTo(ctx, reader, "other", "origin/main"))
+	MustReturn(reader.DeleteBranch(ctx, "dropped", true))
+	if status := MustReturn(reader.GetStatus(ctx, "")); len(status.LostServers) == 0 {
+		t.Fatal("the status has no lost server, expected one")
+	}
+	MustReturn(reader.CollectGarbage(ctx, bkv.GCOptions{}))
+	ExpectValue(t, reader, dropped.String(), "dropped", "value")
+}
+
 func TestImportsAndExportsContinueOfflineAfterACollection(t *testing.T) {
 	remote := startPair(t)
 	lab, directory, exported := remote.OpenClone(false), t.TempDir(), t.TempDir()

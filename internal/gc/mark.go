@@ -114,7 +114,7 @@ func (c Collector) markObjects(ctx context.Context, isOverLimit, isLocked bool) 
 			}
 		}
 	}
-	return m, m.markUnreferenced(ctx, isLazy, len(losses) > 0, isOverLimit)
+	return m, m.markUnreferenced(ctx, isLazy, len(losses) > 0 || m.roots.HasCorruption, isOverLimit)
 }
 
 // walkObjects gives flag to each stored object that next leads to, and calls visit, unless that is nil, after those that it refers to.

@@ -58,8 +58,11 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 			err = t.rewriteSlices(ctx, m, c, addresses, headers)
 		}
 		isCorrupt := slices.Contains(headers, nil)
-		if err == nil && isCorrupt && rewrites {
-			// No repair restores a slice that no move reaches any more, as after a restore or a salvage.
+		if err == nil && isCorrupt && !rewrites {
+			headers, err = t.newHeaderVisitor(m)(ctx, addresses)
+		}
+		if err == nil && slices.Contains(headers, nil) {
+			// m need not have a slice that none of its moves reaches, as after a restore, a salvage or a partial push to the other server.
 			reached, walkErr := getReached()
 			err, isCorrupt = walkErr, reached == nil || slices.ContainsFunc(addresses, func(address slice.Address) bool { return reached.isQueued[getKey(address)] })
 		}

@@ -313,6 +313,7 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 		saved.SeenHeads = append(saved.SeenHeads, heads[name])
 	}
 	saved.LostServers = slices.DeleteFunc(losses.LostURLs, func(url string) bool { return !slices.Contains(config.URLs, url) })
+	saved.HasOnlyCorruption = len(saved.LostServers) == 0
 	for _, corruption := range ListCorruptions(config) {
 		if !slices.Contains(saved.LostServers, corruption.URL) {
 			saved.LostServers = append(saved.LostServers, corruption.URL)
