@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // VerifyRemoteOptions configures VerifyRemote.
@@ -25,9 +26,31 @@ type Comparison struct {
 	OnlySecondCount int64  `json:"only_second_count"`
 }
 
+// LostValue is a value of which no server has an intact copy, or a range of keys whose tree node has none.
+type LostValue struct {
+	// Key is the key of the value, or the first of the range. It is empty if all keys of Commit are lost.
+	Key string `json:"key"`
+	// LastKey is the last key of the range, or empty for a value.
+	LastKey string `json:"last_key,omitempty"`
+	// Object is the hash of the value or of the node. Size is that of the value.
+	Object Hash  `json:"object"`
+	Size   int64 `json:"size"`
+	// Commit is the oldest readable one that has the loss. The clone of its Author is the most likely to have a copy.
+	Commit Hash   `json:"commit"`
+	Author string `json:"author"`
+	// Refs, such as heads/main, are those whose heads have the loss. Without any, only older commits do.
+	Refs []string `json:"refs,omitempty"`
+}
+
+func convertLostValues(values []backend.LostValue) []LostValue {
+	return sliceutil.Map(values, func(value backend.LostValue) LostValue { return LostValue(value) })
+}
+
 // RemoteVerifyResult is the outcome of VerifyRemote. Its counts are totals of all servers.
 type RemoteVerifyResult struct {
 	VerifyResult
+	// LostValues lists all, in key order, if every server has been checked.
+	LostValues []LostValue `json:"lost_values,omitempty"`
 	// Comparison is of the two servers of a pair, or of a single server and the clone. It may be nil.
 	Comparison *Comparison `json:"comparison,omitempty"`
 	// IndexBytes and RequestCount are as in TransferCounters.
@@ -81,6 +104,7 @@ func newVerification(request backend.VerifyRequest, result *RemoteVerifyResult) 
 				ObjectCount: verified.ObjectCount, CommitCount: verified.CommitCount,
 				ProblemCount: int64(len(verified.Problems)), Problems: convertProblems(verified.Problems),
 			},
+			LostValues: convertLostValues(verified.LostValues),
 			Comparison: (*Comparison)(verified.Comparison), IndexBytes: counters.IndexBytes, RequestCount: counters.RequestCount,
 		}
 		return err

@@ -33,4 +33,3 @@ Six syncs behind one link sent 7.5 to 8.1 MB for a backlog of 7 MB, at 60 to 400
 - `verify` reports neither a damaged `format` nor zeroed entries that a later entry follows. No value depends on them, but the lost moves leave a gap in that server's reflog.
 - A rollback in place that loses no saved push goes unnoticed, so a late truncate can still cut a push there (KB15).
 - A copy that keeps its name, and is admitted from a clone that never had the old URL, takes turns with the original (MV1). Every saved push still has two copies.
-- Healing does not merge a mergeable unsaved head ([LIM12](bugs/bug-LIM12-replaced-head.md)).

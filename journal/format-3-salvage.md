@@ -50,8 +50,46 @@ A local pair with 1,002 pushes on 201 branches, 10.7 MB on each server, and near
 The simulated schedules found four more. A second salvage moved back the commit with the intact values, on one server only. A lazy clone pushed a discarded head to `recovered/` without
 its lost objects. An emptied tag counted as the reuse of an unsaved one. A lazy clone sent old commits again that only a deferred head had, and failed on a lost node of their parents.
 
+## Rows of the known issues
+
+Each has a directed test that failed before its fix.
+
+| row | cause | fix, and what was rejected |
+|---|---|---|
+| A `recovered/` branch without all its objects (seed 9700000000332) | Not `gc`, which only supplied a second loss. While another ref kept the salvage unsettled, a restored head got no fallback link, although the check had counted the objects of other refs' slices. | Every new head gets that link. It can reach a lost slice, so the refs whose heads stay get none until the salvage is settled. |
+| A lazy clone reports an older head as lost (9000000000189) | Two commits of one push were lost, so the gap had no ancestors. The author pushed the discarded head back, which hid the earlier head behind the gap. A full clone and `verify` were wrong too. | The pushes in the record prove the ancestry, also behind a repair's moves. My first plan trusted any saved head in the record, which is wrong after both servers have been restored. If the first server's record lacks that push, the head still counts as lost. |
+| `gc` refuses after a zeroed reply (9700000000257) | The reply was unrelated. A fetch asked one server for the slice of a partial push to the other, where a copied clone had written other bytes, and stored that as corruption. | A finding with an unreadable header ends if no move of that server reaches the slice. That did not suffice: the walk is bounded, and in seed 9700000800030 the process was killed before it. So a finding now makes `gc` keep every commit instead of refusing. The warning remains, and `status` can name that server until the next transfer. |
+| Only the author restores an unsaved head | Release 0.4 kept the server out of service until a clone with the objects ran maintenance, or until `--accept-loss` kept the intact values. Format 3 removed the head and forgot it, together with earlier complete pushes that the other server lacked. | The server still returns at once. The complete pushes stay, the head goes to `requested-heads`, and each step restores its clone's lost unsaved heads. Waiting as in 0.4 would leave every later push with one copy, for the sake of one that was never saved. |
+| [LIM12](bugs/bug-LIM12-replaced-head.md), [UG22](bugs/bug-UG22-pushed-commit-across-a-gap.md), [ZS1](bugs/bug-ZS1-corrupt-list-of-accepted-losses.md) | See their files. | |
+
+## A salvage into a new remote
+
+The design was to replace `--accept-loss` by a list of lost values and a salvage into a new remote, and to delete about 2,300 lines. The list exists (`lost_values.go`), as a result of `verify` and `repair`:
+a command of its own would read the store once more. The salvage was not built, for these reasons. The line counts are of the twelve files that exist for losses, 2,294 in all.
+
+| code | lines | with the replacement |
+|---|---|---|
+| `salvage.go`, `salvage_objects.go` | 673 | Stay. They restore objects from clones and damaged slices, also without any acceptance. |
+| `salvage_history.go` | 529 | Stays. Without its choice of heads, the first version recovered less (see above). |
+| `loss`, `graph/gaps.go` | 519 | Stay. Remotes of release 0.4 with gaps must open whole. |
+| `push/found_values.go`, both `restored.go` | 202 | Stay. Lost values remain listed, and a lab can bring one back. |
+| `graph/unsent.go`, `push/lost_nodes.go`, `tracking/discarded_heads.go` | 371 | Go, except for the ordinary path of `ListUnsent`. |
+
+So at most 371 lines go. `remote copy` cannot be the writer, since it copies slices verbatim, and one without gaps must rewrite every descendant of a lost commit or node. By my estimate that is as large as
+`remote_copy.go`, 349 lines. It would also recover less:
+
+| after a lost commit or tree node | `--accept-loss` | a new remote |
+|---|---|---|
+| hashes of later commits, and tags | stay | change |
+| a lab's unsaved commits | merge | are unrelated to the new history, or apply its changes twice |
+| a copy that a lab finds later | closes the gap | has no position in the new history |
+| cost | the damaged slices | a second 1.5 TB on each server, and a new clone for each lab |
+
+A new remote would end [UG21](bugs/bug-UG21-keys-of-a-lost-tree-node.md), by dropping the keys of the lost node. `--accept-loss` stays.
+
 ## Open
 
-- UG21, UG22 and ZS1 are as in 0.4. All three are refusals.
+- A lab whose own branch is behind a gap without ancestors cannot sync across it, although the record shows a fast-forward.
+- An unsaved head that stays in `requested-heads` makes each full repair check the closure, until a clone restores it or its loss is accepted.
 - Intact commits behind a lost head stay unreachable if the slice's table is lost in the data file and the index file on both servers.
 - A missing object in intact slices, which only a faulty writer causes, is restored only by a repair in a clone whose `verify` has found it, or with `--accept-loss`.

@@ -102,6 +102,8 @@ type VerifyResult struct {
 	// ObjectCount and CommitCount are totals of all servers.
 	ObjectCount, CommitCount int64
 	Problems                 []Problem
+	// LostValues is empty unless every server has been checked.
+	LostValues []LostValue
 	// Comparison is nil if there were not two copies to compare.
 	Comparison *Comparison
 }
@@ -113,6 +115,16 @@ type Problem struct {
 	Path    string
 	Object  object.Hash
 	Message string
+}
+
+// LostValue has the fields of bkv.LostValue, which documents them.
+type LostValue struct {
+	Key, LastKey string
+	Object       object.Hash
+	Size         int64
+	Commit       object.Hash
+	Author       string
+	Refs         []string
 }
 
 // Comparison counts the objects that only one of two copies holds. Such objects are not corruption: a partial or refused

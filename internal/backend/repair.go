@@ -109,6 +109,8 @@ type RepairResult struct {
 	Splits []string
 	// Problems are what could not be repaired.
 	Problems []Problem
+	// LostValues are those that a salvage has found, with the refs from before it.
+	LostValues []LostValue
 }
 
 // ServerRepair says what a repair did on one server.

@@ -40,7 +40,7 @@ After a server is replaced, emptied or restored from a backup, the repair needs 
 	command.RunE = a.withTransfer("Repairing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		options.Remote = getArgument(args, 0, "")
 		result, err := repository.Repair(ctx, options)
-		a.printProblems(result.Problems)
+		a.printProblems(result.Problems, result.LostValues...)
 		return a.printResult(result, err, func() {
 			for _, server := range result.Servers {
 				a.printSummary("%s: %s", server.URL, describeRepair(server, options.Start, len(result.Servers)))

@@ -3,6 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +32,7 @@ server and this clone, are also compared by digests. Nothing is written to a ser
 		return a.printResult(result, err, func() { a.printVerifySummary(result) })
 	})
 	printRemoteResult := func(result bkv.RemoteVerifyResult, err error) error {
-		a.printProblems(result.Problems)
+		a.printProblems(result.Problems, result.LostValues...)
 		return a.printResult(result, err, func() {
 			if !options.Quick {
 				a.printVerifySummary(result.VerifyResult)
@@ -55,11 +58,21 @@ server and this clone, are also compared by digests. Nothing is written to a ser
 	return command
 }
 
-func (a *app) printProblems(problems []bkv.Problem) {
-	if a.progress.stop(); !a.json {
-		for _, problem := range problems {
-			a.printf("%s\n", problem.Message)
+func (a *app) printProblems(problems []bkv.Problem, lostValues ...bkv.LostValue) {
+	if a.progress.stop(); a.json {
+		return
+	}
+	for _, problem := range problems {
+		a.printf("%s\n", problem.Message)
+	}
+	for _, lost := range lostValues {
+		keys := "the value of " + strconv.Quote(lost.Key)
+		if lost.Key == "" {
+			keys = "all keys"
+		} else if lost.LastKey != "" {
+			keys = fmt.Sprintf("the keys from %q to %q", lost.Key, lost.LastKey)
 		}
+		a.printf("lost: %s in commit %.12s by %q; current in %s\n", keys, lost.Commit, lost.Author, cmp.Or(strings.Join(lost.Refs, ", "), "no ref"))
 	}
 }
 

@@ -62,6 +62,8 @@ type task struct {
 	hasVoidedEvidence bool
 	// isRestoredInPlace makes a repair check the members in service as it does stale ones.
 	isRestoredInPlace bool
+	// lostValues is the first result of listLostValues in a salvage that is not empty.
+	lostValues []backend.LostValue
 	// request has no heads in maintenance.
 	request backend.RepairRequest
 	// isChecked has the members for which a repair has decided on a closure check. It is nil in any other task.
@@ -93,7 +95,7 @@ func (h *Healer) runTask(ctx context.Context, work func(context.Context, *task) 
 	err := h.session.RunOperation(ctx, func(ctx context.Context) error {
 		previous := t
 		t = h.newTask()
-		t.totals, t.hasVoidedEvidence = previous.totals, previous.hasVoidedEvidence
+		t.totals, t.hasVoidedEvidence, t.lostValues = previous.totals, previous.hasVoidedEvidence, previous.lostValues
 		for _, c := range h.copiers {
 			c.Absent, c.HashesFound = nil, false
 		}

@@ -107,7 +107,7 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 		server.Loss, server.IsInService = losses[m], m.GetError() == nil
 		result.Servers = append(result.Servers, server)
 	}
-	result.Splits = slices.Sorted(slices.Values(t.splits))
+	result.Splits, result.LostValues = slices.Sorted(slices.Values(t.splits)), t.lostValues
 	return result, err
 }
 

@@ -3,6 +3,7 @@ package heal_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -266,6 +267,7 @@ func TestHeadThatOnlyAStaleMemberHas(t *testing.T) {
 					f.expected["main"] = ReadAllValues(t, main.Repository, "HEAD")
 				case "diverged", "diverged further":
 					main.pushWithout(1)
+					maps.Copy(f.expected["main"], unsaved) // The heads do not conflict, so the repair merges them.
 					f.expected[fmt.Sprintf("recovered/main-%.8s", MustReturn(author.Resolve(t.Context(), "HEAD")))] = unsaved
 				}
 				f.repair(bkv.RepairOptions{Quick: true, Admit: true}, nil)

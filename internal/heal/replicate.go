@@ -105,10 +105,13 @@ func (t *task) settleDivergence(ctx context.Context, m *replica.Member, c *catch
 	case peerYields:
 		return keep(otherMove)
 	case yields:
-		if err := keep(ownMove); err != nil {
+		next, err := t.mergeDiverged(ctx, m, c, own, other)
+		if err != nil || next.Head == ownMove.Head {
+			return err
+		} else if err := keep(ownMove); err != nil {
 			return err
 		}
-		return c.SetHead(ctx, own.Name, ownMove.Head, ref, otherMove)
+		return c.SetHead(ctx, own.Name, ownMove.Head, ref, next)
 	}
 	t.mutex.Lock()
 	if !slices.Contains(t.splits, own.Name) {

@@ -14,9 +14,13 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transfer/fetch"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
@@ -140,6 +144,9 @@ func (t *task) settleBroken(ctx context.Context, m *replica.Member, broken []bro
 			err = c.Absent.Append(ctx, m, nil, catchup.Broken, next.addresses)
 		}
 		if err == nil && !next.cause.IsZero() {
+			err = requestHeads(ctx, m, backend.Head{Name: next.Name, Commit: next.GetMove().Head})
+		}
+		if err == nil && !next.cause.IsZero() {
 			err = t.replaceHead(ctx, m, c, next.Record, replacement)
 		}
 	}
@@ -174,16 +181,19 @@ func (t *task) replaceUnsaved(ctx context.Context, m *replica.Member, c *catchup
 		return none, nil
 	}
 	record, err := peer.ReadRecord(ctx, ref.Ref)
-	var common commitlog.Move
+	var common, commonFallback commitlog.Move
 	if err == nil {
 		common, err = peer.FindMove(ctx, ref.Ref, last.Sequence)
+	}
+	if err == nil && !ref.fallback.Head.IsZero() {
+		commonFallback, err = peer.FindMove(ctx, ref.Ref, ref.fallback.Sequence)
 	}
 	if err != nil || common.Slice == last.Slice {
 		return none, catchup.WrapSourceError(err)
 	}
-	// A member in service has every saved move.
+	// A member in service has every saved move. A complete one that only m has stays the head, until the catch-up has compared it.
 	switch other := record.GetMove(); {
-	case !other.Head.IsZero() && other.Kind != commitlog.MoveRemoval:
+	case !other.Head.IsZero() && other.Kind != commitlog.MoveRemoval && commonFallback.Head == ref.fallback.Head:
 		if t.broken[peer][other.Slice] || t.broken[m][other.Slice] {
 			return none, nil
 		} else if err := c.CopyClosure(ctx, []slice.Link{catchup.NewLink(ref.Ref, other)}); !errors.Is(err, catchup.ErrNoCopy) {
@@ -223,15 +233,11 @@ func (t *task) writeSlice(ctx context.Context, m *replica.Member, links []slice.
 	return encoded.Address, m.GetPacks().WriteSideFile(ctx, encoded.Address, encoded.Data)
 }
 
-// uploadHead sends to m, from the clone, what head adds to the complete moves there. It returns zero if the clone lacks any of that.
-func (t *task) uploadHead(ctx context.Context, m *replica.Member, c *catchup.Copier, head backend.Head) (slice.Address, error) {
-	local, environment := t.Config.Local, t.Config.Environment
-	if local.Graph == nil || t.duration > 0 || !local.Graph.Contains(head.Commit) {
-		return slice.Address{}, nil
-	}
+// uploadHead sends to m, from local, what head adds to the complete moves of records there. It returns zero if local lacks any of that.
+func (t *task) uploadHead(ctx context.Context, m *replica.Member, c *catchup.Copier, local backend.Local, records []replica.Record, head backend.Head,
+) (slice.Address, error) {
 	// By the accepted losses the plan tells a discarded commit from one that m has.
-	records, err := listRecords(ctx, m)
-	err = cmp.Or(err, local.Graph.GetLosses().Add(c.Absent.ListEntries()...))
+	environment, err := t.Config.Environment, local.Graph.GetLosses().Add(c.Absent.ListEntries()...)
 	request := upload.PlanRequest{Heads: []backend.Head{head}}
 	for _, record := range records {
 		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
@@ -324,9 +330,11 @@ func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) er
 	var remaining []backend.Head
 	if err := t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) error {
 		for _, head := range lost {
-			isRestored, err := t.restoreHead(ctx, m, head)
-			if err != nil {
-				return err
+			isRestored := false
+			if t.duration == 0 {
+				if isRestored, err = t.restoreHead(ctx, m, head); err != nil {
+					return err
+				}
 			}
 			// A head that a member in service lacks was never saved.
 			if !isRestored && (len(t.ListUsable()) == 0 || len(members) == 1 || slices.Contains(t.request.SavedHeads, head) || t.WasDurable(head)) {
@@ -349,18 +357,66 @@ func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) er
 	return t.replicateAll(ctx, members[1:])
 }
 
+// restoreUnsaved gives the first of members, which are in service, the unsaved heads that this clone has seen and that a loss has
+// removed. A member returns to service without those. It sends no request for a clone whose heads are all saved.
+func (t *task) restoreUnsaved(ctx context.Context, members []*replica.Member, step backend.Step) error {
+	if len(t.GetSnapshot().Losses) == 0 || step.ListTracked == nil {
+		return nil
+	}
+	heads, err := step.ListTracked()
+	if heads = slices.DeleteFunc(heads, t.State.WasCommon); err != nil || len(heads) == 0 {
+		return err
+	}
+	// The leader of other syncs tracks only its own commit, and not their merge.
+	var requested [2][]backend.Head
+	if err := t.runOn(ctx, members, func(ctx context.Context, m *replica.Member) (err error) {
+		requested[m.GetIndex()], err = readDerivedFile[[]backend.Head](ctx, m, requestedHeadsFileName)
+		return err
+	}); err != nil {
+		return err
+	}
+	heads = slices.DeleteFunc(slices.Concat(requested[0], requested[1], heads), func(head backend.Head) bool { return t.readGeneration(ctx, head.Commit) == 0 })
+	lost, err := t.selectLost(ctx, members, sliceutil.RemoveDuplicates(heads))
+	for index := 0; err == nil && index < len(lost); index++ {
+		err = t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) error {
+			_, err := t.restoreHead(ctx, m, lost[index])
+			return err
+		})
+	}
+	if err != nil || len(lost) == 0 {
+		return err
+	}
+	return t.replicateChanges(ctx, members)
+}
+
 // restoreHead makes head the head of its ref on m if that is a fast-forward, and otherwise that of a recovered/ branch.
 func (t *task) restoreHead(ctx context.Context, m *replica.Member, head backend.Head) (isRestored bool, _ error) {
+	local := t.Config.Local
+	if local.Graph == nil || (!local.Graph.Contains(head.Commit) && (local.IsLazy || t.readGeneration(ctx, head.Commit) == 0)) {
+		return false, nil
+	}
 	c, err := t.getCopier(ctx, m)
-	if err != nil {
+	records, listErr := listRecords(ctx, m)
+	if err = cmp.Or(err, listErr); err != nil {
 		return false, err
 	}
-	address, err := t.uploadHead(ctx, m, c, head)
+	if !local.Graph.Contains(head.Commit) { // A leader stores its merge without the other clones' commits, which m may have.
+		cache := objectcache.NewOverlay(local.Store)
+		defer cache.Close()
+		d := download.NewDownloader(t.Session, cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
+		local.Reader, local.Graph = d, d.NewGraph()
+		if err := local.Graph.Add(ctx, head.Commit); failure.IsUnavailable(err) {
+			return false, context.Cause(ctx)
+		} else if err != nil {
+			return false, err
+		}
+	}
+	address, err := t.uploadHead(ctx, m, c, local, records, head)
 	if err != nil || address.IsZero() {
 		return false, err
 	}
 	record, err := m.ReadRecord(ctx, commitlog.GetRefID(head.Name))
-	current, history := record.GetMove().Head, t.Config.Local.Graph
+	current, history := record.GetMove().Head, local.Graph
 	isForward := current.IsZero() || record.GetMove().Kind == commitlog.MoveRemoval || backend.Head{Name: head.Name, Commit: current}.IsEmptiedTag()
 	if err == nil && !isForward && !record.Ref.IsTag && history.Contains(current) {
 		isForward, err = history.IsAncestor(ctx, current, head.Commit)
@@ -436,8 +492,9 @@ func (t *task) containsHead(ctx context.Context, m *replica.Member, head backend
 		return recovered.Name != "", err
 	}
 	found, err := catchup.IsAncestor(ctx, t.Session, m, head.Commit, generation, last)
-	if errors.Is(err, catchup.ErrNoCopy) {
-		return false, nil
+	if found || (err != nil && !errors.Is(err, catchup.ErrNoCopy)) {
+		return found, err
 	}
-	return found, err
+	record, err := m.ReadRecord(ctx, ref) // A lost commit can hide the ancestry.
+	return err == nil && fetch.HasReplaced(ctx, m, record, head.Commit, generation, false), err
 }

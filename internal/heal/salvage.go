@@ -1,7 +1,6 @@
 package heal
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,8 +82,8 @@ func (t *task) salvage(ctx context.Context, m *replica.Member, c *catchup.Copier
 	return writeDerivedFile(ctx, m, requestedHeadsFileName, incomplete)
 }
 
-// requestedHeadsFileName is the file with the lost heads that a repair has left incomplete on a member in service. Each full repair adds
-// the objects of those that its clone has.
+// requestedHeadsFileName is the file with the incomplete heads that keep no member out of service: the lost ones of a member in service,
+// and the unsaved ones that a return to service has replaced. Each full repair adds the objects of those that its clone has.
 const requestedHeadsFileName = "requested-heads"
 
 // copySalvagedHeads gives m the moves by which a salvage of the other member has followed the heads of broken. It returns the other refs.
@@ -192,6 +191,11 @@ func (t *task) runSalvage(ctx context.Context, m *replica.Member, broken []broke
 	if err := s.restoreObjects(ctx, records, heads); err != nil {
 		return nil, err
 	}
+	if len(t.lostValues) == 0 {
+		if t.lostValues, err = listLostValues(ctx, s.check); err != nil {
+			return nil, err
+		}
+	}
 	// 2. Decide on the heads.
 	h := s.newHistory(records)
 	isSettled := t.request.AcceptsLoss || h.reportNewLosses()
@@ -242,17 +246,21 @@ func (s *salvage) moveRefs(ctx context.Context, h *history, broken []brokenRef, 
 		return nil
 	}
 	shared := s.listReplacementLinks(h)
-	if isSettled {
-		address, err := s.writeSlice(ctx, s.member, s.listRootLinks(h), nil)
-		if shared = append(shared, slice.NewFallbackLink(address)); err != nil {
-			return err
-		}
-	}
+	writeFallback := sync.OnceValues(func() (slice.Address, error) { return s.writeSlice(ctx, s.member, s.listRootLinks(h), nil) })
 	for _, ref := range slices.Backward(h.refs) {
-		if needsMove[ref.name] {
-			if err := s.moveRef(ctx, ref, shared, isSettled); err != nil {
+		if !needsMove[ref.name] {
+			continue
+		}
+		// Until the salvage is settled, the fallback link can reach a lost slice. Only a new head, which may need it, then gets one.
+		links := shared
+		if isSettled || ref.head != ref.record.GetMove().Head {
+			address, err := writeFallback()
+			if links = append(slices.Clip(shared), slice.NewFallbackLink(address)); err != nil {
 				return err
 			}
+		}
+		if err := s.moveRef(ctx, ref, links, isSettled); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -355,8 +363,15 @@ func (t *task) salvageHeads(ctx context.Context, m *replica.Member, heads []back
 	if err != nil || len(incomplete) == 0 || isStale(m) {
 		return incomplete, err
 	}
+	return incomplete, requestHeads(ctx, m, incomplete...)
+}
+
+func requestHeads(ctx context.Context, m *replica.Member, heads ...backend.Head) error {
 	requested, err := readDerivedFile[[]backend.Head](ctx, m, requestedHeadsFileName)
-	return incomplete, cmp.Or(err, writeDerivedFile(ctx, m, requestedHeadsFileName, sliceutil.RemoveDuplicates(append(requested, incomplete...))))
+	if err != nil {
+		return err
+	}
+	return writeDerivedFile(ctx, m, requestedHeadsFileName, sliceutil.RemoveDuplicates(append(requested, heads...)))
 }
 
 // startNeededEpochs starts new epochs if needsNewEpochs is set. Each clone then compares all of its heads, and pushes back a

@@ -231,7 +231,9 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 			t.hasMore.Store(true) // The pushes that it has missed meanwhile.
 		}
 	} else if len(usable) == 2 {
-		err = t.replicateChanges(ctx, usable)
+		if err = t.replicateChanges(ctx, usable); err == nil {
+			err = t.restoreUnsaved(ctx, usable, step)
+		}
 	}
 	// The work on one server does not depend on the other.
 	if !isFatal(ctx, err) && step.Kind != backend.StepHealing {

@@ -95,6 +95,9 @@ func (t *task) verifyObjects(ctx context.Context, request backend.VerifyRequest,
 			sets = append(sets, iterateHashes(ctx, check.objects.Store))
 		}
 	}
+	if err == nil && len(sets) == len(t.GetSnapshot().Members) {
+		result.LostValues, err = listLostValues(ctx, checks...)
+	}
 	if err != nil || !t.IsEveryServerUsable() || (len(sets) == 1 && request.LocalHashes == nil) {
 		return err
 	}

@@ -30,6 +30,8 @@ type serverCheck struct {
 	member *replica.Member
 	absent *catchup.Absent
 	walk   storeWalk
+	// records are those whose moves walk follows.
+	records []replica.Record
 	// salvage is nil unless the missing objects are to be restored.
 	salvage *salvage
 	// objects has the commits, tree nodes and chunk lists, and a placeholder for each blob.
@@ -72,7 +74,7 @@ func (t *task) checkServer(ctx context.Context, m *replica.Member, temporaryDire
 	if check.objects, err = store.OpenTemporary(temporaryDirectory); err != nil {
 		return nil, err
 	}
-	check.walk = storeWalk{member: m, absent: check.absent, visit: check.addSlices}
+	check.records, check.walk = records, storeWalk{member: m, absent: check.absent, visit: check.addSlices}
 	if err = check.walk.run(ctx, records); err == nil {
 		err = check.resolveDeltas(ctx, records)
 	}

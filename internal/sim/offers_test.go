@@ -112,33 +112,16 @@ func TestLeadersMergeIsRestoredAfterALossOnEveryServer(t *testing.T) {
 	}
 }
 
-// Only the first server has had a leader's merge and one of its parents, and it loses both. The leader's clone has
-// the merge without that parent's values, and the parent's author does not know of the merge. Neither was saved, so maintenance
-// returns the server to service without them, and the next sync of each author pushes them again.
+// Neither commit was saved, so maintenance returns the server to service without them, and the next sync of each author pushes them again.
 func TestSyncsRestoreAMergeWhoseParentIsInAnotherClone(t *testing.T) {
 	runDirected(t, 2, func(w *world, winner *client) {
-		s, leader := w.servers[0], w.addClone(false)
-		w.runUntilIdle()
-		w.killsBackgroundSteps, w.sizes.Part = true, 4000
-		backup := s.disk.copyFiles()
-		w.servers[1].downUntil = w.getElapsed() + maxWaitTime
-		p := w.startCommand(leader, "commit, sync", w.commitKeys(1), syncBranch)
-		held := w.holdRequest(p, isCommitAppend)
-		w.pauseProcess(p, time.Second)
-		w.requireStatus(w.startCommand(winner, "commit, push", w.commitEdits(w.drawPartEdits(1)), pushBranch), bkv.PushPartial)
-		w.deliverRequest(held, delivery{})
-		w.requireStatus(p, bkv.PushPartial)
-		w.runUntilIdle()
-		merged := savedHead{sharedRef, s.getDurableHead(sharedRef)}
-		s.replaceDisk(combineDisks(s.disk, backup), 0)
-		w.servers[1].downUntil = 0
-		w.requireCorruption(w.startCommand(leader, "repair", repairRemote(false)))
+		leader, merged := w.loseMergeAndParent(winner)
 		w.runCommand(leader, "maintenance step, status", runUpkeepStep, requireHealthyServers)
 		for _, c := range []*client{winner, leader} {
 			w.runCommand(c, "sync", syncBranch)
 		}
 		w.runCommand(leader, "verify", verifyRemote)
-		w.require(s.holdsHead(merged) && w.servers[1].holdsHead(merged), "the merge is not on both servers")
+		w.require(w.servers[0].holdsHead(merged) && w.servers[1].holdsHead(merged), "the merge is not on both servers")
 	})
 }
 

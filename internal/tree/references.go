@@ -27,6 +27,31 @@ func ListReferences(body []byte) ([]object.Reference, error) {
 	return references, nil
 }
 
+// Child is an entry of a leaf, or a subtree with the keys from Key to LastKey.
+type Child struct {
+	object.Reference
+	// LastKey is empty for an entry, and Size is 0 for a subtree.
+	Key, LastKey string
+	Size         int64
+}
+
+// ReadChildren returns the children of the non-empty node hash.
+func ReadChildren(ctx context.Context, reader object.Reader, hash object.Hash) (children []Child, _ error) {
+	body, err := object.ReadBody(ctx, reader, hash, object.KindNode)
+	if err != nil {
+		return nil, err
+	}
+	items, err := decodeNode(body, &nodeBuffer{})
+	for _, next := range items {
+		child := Child{object.Reference{Hash: next.hash, Kind: object.KindNode}, string(next.first), string(next.last), next.size}
+		if next.level == entryLevel {
+			child.Kind, child.LastKey = next.getValue().GetKind(), ""
+		}
+		children = append(children, child)
+	}
+	return children, err
+}
+
 // A LeafVisitor receives values of a leaf, and the nodes from the root down to that leaf. It must not retain nodes.
 type LeafVisitor func(nodes []object.Hash, values []value.Ref) error
 

@@ -26,3 +26,8 @@ Requiring both servers for every push would remove LIM12, and requiring the firs
 **Format 3.** The same, and both tests are ported. Healing merges no heads there either, not even those of a split between two members in service: a merge needs the
 branch's rules and owners, which are a `sync`'s. Keeping the unsaved head until a sync was rejected, since the member would return to service without a saved commit on
 that branch. The test now also shows that the author's next `sync` merges a mergeable head.
+
+**Fix for mergeable heads.** A return to service now merges them under the stored rules, which gives the commit that a sync would. The stale member moves from its own head to that merge, so no
+move drops a commit, and the other member follows by a fast-forward. A conflict, unrelated histories, a lost object or any accepted loss gives the old result. The `recovered/` branch is written first in
+either case, and listings omit it once it is merged. `TestHealingMergesAMergeableUnsavedHead` compares the hash with a clone's own merge.
+In my first version a second healer replaced the first one's merge by the saved head, since it relied on its earlier comparison (seed 7000000801381).

@@ -149,11 +149,11 @@ func TestSavedHeadReplacesADivergedOneOnAStaleServer(t *testing.T) {
 	servers := startWithSmallPacks(t, 2)
 	lab := servers.PushHistory("lab")
 	backup := servers.BackUp(0)
-	saved := CommitRandomValues(t, lab, "saved", 1, 10)
+	saved := CommitKey(t, lab, "gain", "saved")
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	servers.ReplaceDisk(0, backup)
 	other := servers.CloneFrom(servers.URLs[0])
-	diverging := CommitRandomValues(t, other, "diverging", 1, 10)
+	diverging := CommitKey(t, other, "gain", "diverging")
 	ExpectPush(t, other, bkv.PushPartial, bkv.ErrPartial)
 
 	servers.RunMaintenanceStep()
@@ -161,19 +161,31 @@ func TestSavedHeadReplacesADivergedOneOnAStaleServer(t *testing.T) {
 }
 
 func TestKnownIssueHealingReplacesTheUnsavedHeadOfARestoredServer(t *testing.T) {
-	expectReplacedHead(t, "gain")
-}
-
-// The two heads do not conflict, so a merge commit could keep both on the branch.
-func TestKnownIssueHealingReplacesAMergeableUnsavedHead(t *testing.T) {
-	expectReplacedHead(t, "offset")
-}
-
-// expectReplacedHead saves the key "gain", and pushes unsavedKey to a server that was restored to before that.
-func expectReplacedHead(t *testing.T, unsavedKey string) {
 	servers := startRemote(t, 2)
-	var saved bkv.Hash
-	unaware := restoreFirstServerDuringOutage(t, servers, func(lab *bkv.Repository) {
+	_, saved := healDivergedHeads(t, servers, "gain")
+	var failure error
+	if heads := servers.ReadHeads(0); heads["heads/main"] == saved {
+		failure = errors.New("main has moved to a commit that does not descend from its head")
+	}
+	knownissue.ExpectFailure(t, "LIM12", "does not descend", failure)
+}
+
+func TestHealingMergesAMergeableUnsavedHead(t *testing.T) {
+	servers := startRemote(t, 2)
+	unaware, saved := healDivergedHeads(t, servers, "offset")
+	MustReturn(unaware.Fetch(t.Context(), bkv.FetchOptions{}))
+	merged := MustReturn(unaware.Merge(t.Context(), []string{saved.String()}, bkv.MergeOptions{})).Commit
+	for index := range 2 {
+		servers.ExpectHeads(index, map[string]bkv.Hash{"main": merged})
+	}
+	MustReturn(unaware.Sync(t.Context(), bkv.SyncOptions{}))
+	ExpectValue(t, servers.CloneFrom(), "main", "offset", "unsaved")
+	servers.ExpectIntact(unaware)
+}
+
+// healDivergedHeads saves the key "gain", pushes unsavedKey to a server that was restored to before that, and runs maintenance.
+func healDivergedHeads(t *testing.T, servers *Remote, unsavedKey string) (unaware *bkv.Repository, saved bkv.Hash) {
+	unaware = restoreFirstServerDuringOutage(t, servers, func(lab *bkv.Repository) {
 		saved = CommitKey(t, lab, "gain", "saved")
 		ExpectPush(t, lab, bkv.PushSaved, nil)
 	})
@@ -181,17 +193,8 @@ func expectReplacedHead(t *testing.T, unsavedKey string) {
 	ExpectPush(t, unaware, bkv.PushPartial, bkv.ErrPartial)
 	servers.Servers[1].IsDown.Store(false)
 	servers.RunMaintenanceStep()
-
-	var failure error
-	if heads := servers.ReadHeads(0); heads["heads/main"] == saved {
-		failure = errors.New("main has moved to a commit that does not descend from its head")
-	}
-	knownissue.ExpectFailure(t, "LIM12", "does not descend", failure)
 	ExpectRevision(t, servers.CloneFrom(), fmt.Sprintf("origin/recovered/main-%.8s", unsaved), unsaved)
-	if _, err := unaware.Sync(t.Context(), bkv.SyncOptions{}); unsavedKey != "gain" {
-		MustSucceed(err)
-		ExpectValue(t, servers.CloneFrom(), "main", unsavedKey, "unsaved") // the author's next sync merges it
-	}
+	return unaware, saved
 }
 
 func TestSavedTagReplacesAnUnsavedOneFromABackup(t *testing.T) {

@@ -86,28 +86,31 @@ func (h *History) contains(ctx context.Context, m *replica.Member, record replic
 		return true, nil
 	}
 	local, remote := h.getGraphs()
-	if isAncestor, err := local.IsAncestor(ctx, commit, head.Head); !errors.Is(err, failure.ErrCorrupt) {
+	// The graph misses an ancestor behind a lost commit, which the pushes can still show.
+	isAncestor, err := local.IsAncestor(ctx, commit, head.Head)
+	if !errors.Is(err, failure.ErrCorrupt) && (isAncestor || err != nil || local.GetLosses().IsEmpty()) {
 		return isAncestor, err
 	}
 	if decoded, err := object.ReadCommit(ctx, h.overlay, commit); err == nil {
 		generation = decoded.Generation
 	}
-	if hasReplaced(ctx, m, record, commit, generation, needsMirrored) {
+	if HasReplaced(ctx, m, record, commit, generation, needsMirrored) {
 		return true, nil
 	}
 	return remote.IsAncestor(ctx, commit, head.Head)
 }
 
-// hasReplaced reports whether consecutive pushes in record lead from commit to its head. A push is a fast-forward, so that
+// HasReplaced reports whether pushes in record lead from commit to its head. A push is a fast-forward, so that
 // shows the ancestry without the commits in between, which may be those of a whole fleet. With needsMirrored, both servers must
 // have acknowledged the slice of each push.
-func hasReplaced(ctx context.Context, m *replica.Member, record replica.Record, commit object.Hash, generation int64, needsMirrored bool) (found bool) {
+func HasReplaced(ctx context.Context, m *replica.Member, record replica.Record, commit object.Hash, generation int64, needsMirrored bool) (found bool) {
 	_ = m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { // After a failure, the commits decide.
 		expected, count := slice.Abbreviate(record.GetMove().Head), 0
 		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
-			if count++; err != nil || slice.Abbreviate(move.Head) != expected || move.Kind != commitlog.MovePush ||
-				move.Generation <= generation || (needsMirrored && !move.IsMirrored) || (generation == 0 && count > maxBlindMoveCount) {
+			if count++; err != nil || move.Generation < generation || (needsMirrored && !move.IsMirrored) || (generation == 0 && count > maxBlindMoveCount) {
 				break
+			} else if slice.Abbreviate(move.Head) != expected || move.Kind != commitlog.MovePush {
+				continue // After a repair has moved the ref back, a clone can return it to the head of an earlier push.
 			}
 			if expected = move.Previous; expected == slice.Abbreviate(commit) {
 				found = true

@@ -1,0 +1,95 @@
+package recovery_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// pushToFirstServer pushes the current branch of author while the second server is down.
+func pushToFirstServer(t *testing.T, servers *Remote, author *bkv.Repository) {
+	servers.Servers[1].IsDown.Store(true)
+	ExpectPush(t, author, bkv.PushPartial, bkv.ErrPartial)
+	servers.Servers[1].IsDown.Store(false)
+}
+
+func TestMaintenanceOfAnyCloneRestoresALostUnsavedHead(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"author", "reader"} {
+		t.Run(role, func(t *testing.T) {
+			servers := startWithSmallPacks(t, 2)
+			servers.PushHistory("lab")
+			clones, backup := map[string]*bkv.Repository{"author": servers.CloneFrom(), "reader": servers.CloneFrom()}, servers.BackUp(0)
+			head := CommitRandomValues(t, clones["author"], "partial", 3, 100)
+			pushToFirstServer(t, servers, clones["author"])
+			MustReturn(clones["reader"].Fetch(t.Context(), bkv.FetchOptions{}))
+			servers.RestoreFiles(0, backup, "packs/*")
+
+			servers.RunMaintenanceStep()
+			MustSucceed(RunMaintenanceStep(t.Context(), clones[role]))
+			for index := range 2 {
+				servers.ExpectHeads(index, map[string]bkv.Hash{"main": head})
+			}
+			servers.ExpectIntact(clones["author"])
+		})
+	}
+}
+
+func TestCompleteUnsavedPushSurvivesAnIncompleteLaterOne(t *testing.T) {
+	servers := startWithSmallPacks(t, 2)
+	servers.PushHistory("lab")
+	author := servers.CloneFrom()
+	complete := CommitRandomValues(t, author, "complete", 3, 100)
+	pushToFirstServer(t, servers, author)
+	backup := servers.BackUp(0)
+	CommitRandomValues(t, author, "incomplete", 3, 100)
+	pushToFirstServer(t, servers, author)
+	servers.RestoreFiles(0, backup, "packs/*")
+	renameStore(servers.Roots[0])
+	expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{Quick: true}, nil)
+	for index := range 2 {
+		servers.ExpectHeads(index, map[string]bkv.Hash{"main": complete})
+	}
+}
+
+func TestAcceptedLossKeepsTheIntactValuesOfAReplacedUnsavedHead(t *testing.T) {
+	servers := startWithSmallPacks(t, 2)
+	servers.PushHistory("lab")
+	author, savedHeads := servers.CloneFrom(), servers.ReadHeads(1)
+	saved := savedHeads["heads/main"]
+	MustSucceed(author.PutBytes(t.Context(), "intact", []byte("reading")))
+	lostValue := fmt.Sprint(saved)
+	head := CommitKey(t, author, "lost", lostValue)
+	oldPaths := servers.GlobFiles(0, "packs/*.data")
+	pushToFirstServer(t, servers, author)
+	for _, path := range servers.GlobFiles(0, "packs/*.data") {
+		if !slices.Contains(oldPaths, path) {
+			EditFile(path, func(data []byte) []byte {
+				return []byte(strings.Replace(string(data), lostValue, strings.ToUpper(lostValue), 1))
+			})
+		}
+	}
+	MustSucceed(os.Remove(oldPaths[0]))
+	servers.RunMaintenanceStep()
+	servers.ExpectHeads(0, map[string]bkv.Hash{"main": saved})
+
+	expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
+	expectRepair(t, servers.CloneLazily(), bkv.RepairOptions{AcceptLoss: true}, nil)
+	for index := range 2 {
+		heads := servers.ReadHeads(index)
+		if heads["heads/main"] != saved || len(heads) != len(savedHeads)+1 {
+			t.Fatalf("server %d has %v, expected main at %.8s and a recovered branch for %.8s", index, heads, saved, head)
+		}
+		for name := range heads {
+			if branch, isRecovered := strings.CutPrefix(name, "heads/recovered/"); isRecovered {
+				ExpectValue(t, servers.CloneFrom(), "origin/recovered/"+branch, "intact", "reading")
+			}
+		}
+	}
+	MustReturn(servers.CloneFrom().VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}))
+}

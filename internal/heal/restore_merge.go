@@ -1,0 +1,57 @@
+package heal
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
+	"github.com/cuvela/bkv/internal/objectwalk"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transfer/download"
+)
+
+// mergeDiverged returns the move that follows own, the unsaved head of the stale member m, which has diverged from other, the head of the
+// member in service. That is their merge under the stored rules, as a sync makes it, or else the move of other.
+func (t *task) mergeDiverged(ctx context.Context, m *replica.Member, c *catchup.Copier, own, other replica.Record) (commitlog.Move, error) {
+	ownMove, otherMove := own.GetMove(), other.GetMove()
+	// An accepted loss may have discarded the unsaved head, or may hide the merge base.
+	if own.Ref.IsTag || c.Absent.HasSlice(ownMove.Slice) || len(c.Absent.ListEntries()) > 0 || otherMove.Kind == commitlog.MoveRemoval {
+		return otherMove, nil
+	}
+	cache := objectcache.NewOverlay(t.Config.Local.Store)
+	defer cache.Close()
+	d := download.NewDownloader(t.Session, cache, download.Options{Members: t.listMembers(), Heads: listTargets([]replica.Record{own, other}), IsQuiet: true})
+	result, err := merge.Merge(ctx, treeEditor{d, cache}, d.NewGraph(), otherMove.Head, []merge.Head{{Commit: ownMove.Head}}, merge.Options{IsLazy: true})
+	if err == nil && result.Status == merge.StatusFastForward {
+		return ownMove, nil // Another healer has merged the heads since they were compared.
+	} else if err == nil && result.Status != merge.StatusMerged {
+		return otherMove, nil
+	}
+	var records []slice.Record
+	addRecord := func(hash object.Hash, _ object.Kind) error {
+		kind, body, err := d.Read(ctx, hash)
+		records = append(records, slice.Record{Hash: hash, Kind: kind, Data: pack.AppendRecord(nil, kind, body)})
+		return err
+	}
+	var commit *object.Commit
+	if err == nil {
+		commit, err = object.ReadCommit(ctx, d, result.Commit)
+	}
+	if err == nil {
+		err = errors.Join(addRecord(result.Commit, object.KindCommit), objectwalk.WalkCommit(ctx, d, result.Commit, addRecord))
+	}
+	if failure.IsUnavailable(err) || errors.Is(err, failure.ErrInvalid) { // a lost object, unrelated histories or invalid rules
+		return otherMove, nil
+	} else if err != nil {
+		return otherMove, err
+	}
+	address, err := t.writeSlice(ctx, m, []slice.Link{catchup.NewLink(own.Ref, ownMove), catchup.NewLink(own.Ref, otherMove)}, records)
+	return t.newHealingMove(other, result.Commit, commit.Generation, address), err
+}
