@@ -67,6 +67,8 @@ type Copier struct {
 	EditMoves func(context.Context, commitlog.RefID, []commitlog.Move) error
 	// ShouldStop, if not nil, is called concurrently before each run of slices.
 	ShouldStop func() bool
+	// ReserveSpace, if not nil, is called concurrently before each write of slices, and can refuse it.
+	ReserveSpace func(byteCount int64) error
 	// Absent is the list of the target. The first copy reads it if it is nil.
 	Absent *Absent
 
@@ -409,7 +411,14 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 			if next != nil && head.Head == next.GetLastMove().Head { // the reply, and perhaps the note, of the last attempt is missing
 				return &commitlog.Update{Name: b.name, IsRepeat: true, Moves: []commitlog.Move{head}}, nil
 			}
-			if index := slices.IndexFunc(moves, func(move commitlog.Move) bool { return move.Head == head.Head }); index >= 0 && head.Head != b.head {
+			// Another client may have copied some of moves. Those of a salvage share one head, and differ in their slices.
+			index := slices.IndexFunc(moves, func(move commitlog.Move) bool {
+				return b.readSequence > 0 && move.Head == head.Head && move.Slice == head.Slice && move.Sequence == head.Sequence
+			})
+			if index < 0 && head.Head != b.head {
+				index = slices.IndexFunc(moves, func(move commitlog.Move) bool { return move.Head == head.Head })
+			}
+			if index >= 0 {
 				b.head, b.generation, moves = head.Head, head.Generation, moves[index+1:]
 			}
 			if b.isOvertaken = head.Head != b.head; b.isOvertaken || len(moves) == 0 {

@@ -272,6 +272,11 @@ func (c *Copier) RewriteRun(ctx context.Context, addresses []slice.Address) ([]*
 		}
 	}
 	for _, run := range SplitRuns(addresses, func(index int) bool { return headers[index] == nil }) {
+		if c.ReserveSpace != nil {
+			if err := c.ReserveSpace(run.GetLength()); err != nil {
+				return nil, err
+			}
+		}
 		if err := c.writeRun(ctx, run.Addresses, getRange(run)); err != nil {
 			return nil, err
 		}

@@ -47,6 +47,19 @@ func ParseMinFree(value string, totalBytes int64) (byteCount int64, isValid bool
 	return byteCount, err == nil && byteCount >= 0
 }
 
+// ReadAvailableBytes returns the free bytes of m beyond MinFreeSetting, which is negative below it. It is math.MaxInt64 without a limit.
+func ReadAvailableBytes(ctx context.Context, session *replica.Session, m *replica.Member) (int64, error) {
+	space, err := m.Client.ReadSpace(ctx)
+	minFree, isValid := ParseMinFree(session.GetSnapshot().Settings[MinFreeSetting], space.TotalBytes)
+	if !isValid {
+		minFree, _ = ParseMinFree(DefaultMinFree, space.TotalBytes)
+	}
+	if space.TotalBytes == 0 || minFree == 0 {
+		return math.MaxInt64, err
+	}
+	return space.FreeBytes - minFree, err
+}
+
 // measureRoom returns the bytes that plan may add, and the URL of the server that limits them. A small plan needs no request. A server
 // that does not report its space sets no limit.
 func (a *attempt) measureRoom(ctx context.Context, plan *upload.Plan, servers []*server) (room int64, url string) {
@@ -56,12 +69,8 @@ func (a *attempt) measureRoom(ctx context.Context, plan *upload.Plan, servers []
 	}
 	for _, s := range servers {
 		_ = s.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { // the upload meets any failure again
-			space, err := m.Client.ReadSpace(ctx)
-			minFree, isValid := ParseMinFree(a.session.GetSnapshot().Settings[MinFreeSetting], space.TotalBytes)
-			if !isValid {
-				minFree, _ = ParseMinFree(DefaultMinFree, space.TotalBytes)
-			}
-			if available := max(space.FreeBytes-minFree, smallPushSize); space.TotalBytes > 0 && minFree > 0 && available < room {
+			available, err := ReadAvailableBytes(ctx, a.session, m)
+			if available = max(available, smallPushSize); available < room {
 				room, url = available, m.URL
 			}
 			return err
