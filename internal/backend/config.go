@@ -141,6 +141,8 @@ type Sizes struct {
 	RollbackReplay int64
 	// ReturnHash is the bytes of the newest uploads that a stale member hashes before it returns to service beside an intact one.
 	ReturnHash int64
+	// StatusMoveCount is the number of moves whose slices a status looks for.
+	StatusMoveCount int64
 }
 
 // WithDefaults returns e with its timeouts, Random, Now, OnProgress and OnWarning set.

@@ -24,42 +24,66 @@ type collection struct {
 }
 
 // CollectGarbage deletes the packs that no accepted move reaches, and rolls back the torn slices of the others.
-func (h *Healer) CollectGarbage(ctx context.Context, request backend.CollectRequest) (freedBytes int64, _ error) {
+func (h *Healer) CollectGarbage(ctx context.Context, request backend.CollectRequest) (int64, error) {
+	var freedBytes atomic.Int64
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
 		// A copy cannot send its slices again under new addresses, so it relies on the files of an earlier attempt.
 		if _, isCopy := t.GetSnapshot().GetCopyTime(); isCopy {
 			return failure.Errorf(failure.ErrInvalid, "the remote is a destination of `bkv remote copy`, whose next run needs the unsaved files; --replace ends that")
 		}
-		c := &collection{task: t}
-		if err := c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error { return c.listPacks(ctx, m, request.MinAge) }); err != nil {
-			return err
-		}
-		// A new count makes every client send its unsaved uploads again, so a first pass looks whether that frees anything.
-		if err := c.markMoves(ctx, false); err != nil {
-			return err
-		}
-		// The second fenced pass finds a push that links to an entry which has vanished during the first.
-		for passCount := 0; passCount < 2 && !request.IsDryRun && c.hasGarbage(); passCount++ {
-			if err := c.raiseCollectionCount(ctx); err != nil {
-				return err
-			} else if err := c.markMoves(ctx, true); err != nil {
-				return err
-			}
-		}
-		var byteCount atomic.Int64
-		defer func() { freedBytes += byteCount.Load() }()
-		return c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error {
-			return replica.RunParallel(ctx, c.packs[m.GetIndex()].ListIDs(), func(ctx context.Context, packID codec.ID) error {
-				size, err := c.freePack(ctx, m, packID, request.IsDryRun)
-				byteCount.Add(size)
-				return err
-			})
-		})
+		return (&collection{task: t}).run(ctx, request, &freedBytes)
 	})
 	if err == nil {
 		_, err = t.finish(ctx, nil, "collected")
 	}
-	return freedBytes, err
+	return freedBytes.Load(), err
+}
+
+// collectOnFullDisk is the `remote gc` of a step. After a loss on every server, a pack without a move may be the last copy of a saved
+// push, so only the operator deletes it.
+func (t *task) collectOnFullDisk(ctx context.Context) error {
+	snapshot := t.GetSnapshot()
+	_, isCopy := snapshot.GetCopyTime()
+	if isCopy || !t.IsEveryServerUsable() || slices.ContainsFunc(snapshot.Losses, func(loss commitlog.Loss) bool { return !loss.HadIntactPeer }) {
+		return nil
+	}
+	var isLarge atomic.Bool
+	if err := t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		sizes, err := listRecordSizes(ctx, m)
+		if isLarge.CompareAndSwap(false, t.duration > 0 && !t.isWalkable(sizes)); err != nil {
+			return err
+		}
+		return checkWitnesses(ctx, m)
+	}); err != nil || isLarge.Load() {
+		return err
+	}
+	return (&collection{task: t}).run(ctx, backend.CollectRequest{MinAge: t.Config.Environment.LockTimeout}, &atomic.Int64{})
+}
+
+// run adds what it frees to freedBytes.
+func (c *collection) run(ctx context.Context, request backend.CollectRequest, freedBytes *atomic.Int64) error {
+	if err := c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error { return c.listPacks(ctx, m, request.MinAge) }); err != nil {
+		return err
+	}
+	// A new count makes every client send its unsaved uploads again, so a first pass looks whether that frees anything.
+	if err := c.markMoves(ctx, false); err != nil {
+		return err
+	}
+	// The second fenced pass finds a push that links to an entry which has vanished during the first.
+	for passCount := 0; passCount < 2 && !request.IsDryRun && c.hasGarbage(); passCount++ {
+		if err := c.raiseCollectionCount(ctx); err != nil {
+			return err
+		} else if err := c.markMoves(ctx, true); err != nil {
+			return err
+		}
+	}
+	return c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error {
+		return replica.RunParallel(ctx, c.packs[m.GetIndex()].ListIDs(), func(ctx context.Context, packID codec.ID) error {
+			size, err := c.freePack(ctx, m, packID, request.IsDryRun)
+			freedBytes.Add(size)
+			return err
+		})
+	})
 }
 
 // runOnAll runs step on every member, and fails unless each is in service before and after it.

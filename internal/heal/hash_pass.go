@@ -41,6 +41,8 @@ type hashPass struct {
 	Ref      commitlog.RefID
 	Sequence int64
 	Percent  int
+	// ByteCount is about what the pass has read.
+	ByteCount int64
 	// Lost has the first of the LostCount slices without an intact copy.
 	Lost      []slice.Address
 	LostCount int
@@ -54,6 +56,16 @@ func newHashPass(now time.Time) hashPass {
 func (p *hashPass) retryLost() {
 	p.IsHashing = p.IsHashing || len(p.Lost) > 0
 	p.Pending, p.Lost, p.LostCount = append(p.Pending, p.Lost...), nil, p.LostCount-len(p.Lost)
+}
+
+// discardCleanPass makes the next repair hash m again, unless its pass has found a lost slice. m lacks one, so it has lost files since.
+func discardCleanPass(ctx context.Context, m *replica.Member) error {
+	progress, err := readScrubProgress(ctx, m)
+	if err != nil || progress.IsHashing || progress.LostCount > 0 {
+		return err
+	}
+	progress.RepairID = codec.ID{}
+	return progress.write(ctx, m)
 }
 
 // hashMoves continues the pass of progress over m, and writes the damaged slices again. No batch exceeds half of getBudget by much.
@@ -126,6 +138,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 			progress.IsHashing, progress.Percent, progress.LastHashEnd = false, 100, t.Config.Environment.Now()
 			progress.LastLostCount = progress.LostCount
 		}
+		progress.ByteCount, progress.HashedSinceListing = progress.ByteCount+byteCount, progress.HashedSinceListing+byteCount
 		continues, err = finishBatch(byteCount)
 		byteCount = 0
 	}

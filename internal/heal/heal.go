@@ -56,6 +56,8 @@ type task struct {
 	hasMore  atomic.Bool
 	// runsOnlyDuePasses makes a task without a duration continue from the stored cursors, and omit the passes that are not due.
 	runsOnlyDuePasses bool
+	// hasFullDisk is set once the reserve of a server could not be written.
+	hasFullDisk atomic.Bool
 	// respectsLease leaves a large backlog to the client that is copying it.
 	respectsLease bool
 	// hasVoidedEvidence is set once a move on a member in service has been listed as absent.

@@ -9,7 +9,7 @@ import (
 	"path"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
@@ -18,6 +18,7 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/transfer/push"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -178,12 +179,35 @@ func (t *task) copyRanges(ctx context.Context, m *replica.Member, names []string
 	return result, slices.Contains(headers, nil), err
 }
 
-// selectDamaged returns the filter for a target in service. It omits a pack that a push may be writing, which sourceTime shows, and one
-// that was never sent to the target: an abandoned upload must not fill the second disk. The scrub finds a saved pack that has vanished.
-func selectDamaged(sourceTime time.Time, lockTimeout time.Duration) packFilter {
-	return func(source, target packstore.Pack) bool {
-		return len(target.Paths) > 0 && sourceTime.Sub(source.ModTime) >= lockTimeout
+// newDamageFilter returns the filter for m, which is in service. It omits a pack that a push may be writing. A pack of which m has no
+// slice has vanished, or is an abandoned upload, so it must fit within the setting push.MinFreeSetting. The hash pass has no such limit.
+func (t *task) newDamageFilter(ctx context.Context, m *replica.Member) (packFilter, error) {
+	sourceTime, err := readServerTime(ctx, t.Session, m.GetPeer())
+	if err != nil {
+		return nil, catchup.WrapSourceError(err)
 	}
+	var available atomic.Int64
+	byteCount, err := push.ReadAvailableBytes(ctx, t.Session, m)
+	available.Store(byteCount)
+	return func(source, target packstore.Pack) bool {
+		if sourceTime.Sub(source.ModTime) < t.Config.Environment.LockTimeout {
+			return false
+		}
+		return len(target.Files) > 0 || source.ByteCount <= available.Load() && available.Add(-source.ByteCount) >= 0
+	}, err
+}
+
+// CountUncopiedBytes returns the size of the whole slices in the pack directories names that the other member has and m lacks, other
+// than those of packs that a push may be writing. It writes nothing.
+func CountUncopiedBytes(ctx context.Context, session *replica.Session, m *replica.Member, names []string) (byteCount int64, _ error) {
+	environment := session.Config.Environment
+	result, err := New(session).newTask().compareDirectories(ctx, m, names, func(source, _ packstore.Pack) bool {
+		return environment.Now().Sub(source.ModTime).Abs() >= environment.LockTimeout
+	})
+	for _, address := range result.missing {
+		byteCount += address.Length
+	}
+	return byteCount, err
 }
 
 // checkLastSlices is the quick check of a server without a peer to compare with. It adds a problem for each head whose slice lacks

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
@@ -19,6 +20,8 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
+	"github.com/cuvela/bkv/internal/transfer/push"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // CopyResult is the outcome of CopyFrom. Unsaved has the full names of the refs that were refused, or whose data the source has lost.
@@ -42,6 +45,8 @@ type copyState struct {
 	Epochs  []codec.ID
 	Cursors [2]replica.Cursors
 	Pending []commitlog.RefID
+	// ScrubUsage is here because a copy needs no clone.
+	ScrubUsage scrubUsage
 }
 
 // errSourceChanged restarts the operation on the source, which encloses that on the destination.
@@ -151,14 +156,59 @@ func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
 	if err := c.updateLineage(ctx, startTime, replaces && len(c.failures) == 0 && c.source.CheckReadComplete() == nil); err != nil {
 		return err
 	}
-	next.Pending = sortRefs(c.failures)
-	return c.runOn(ctx, c.ListUsable(), func(ctx context.Context, m *replica.Member) error {
-		_, err := indexer.Update(ctx, c.Session, m, indexer.Options{}) // No push to a copy starts its maintenance.
-		if err != nil || m.GetIndex() > 0 || reflect.DeepEqual(previous, next) {
+	next.Pending, next.ScrubUsage = sortRefs(c.failures), previous.ScrubUsage
+	isFirstRun := previous.Epochs == nil
+	writeState := func(ctx context.Context, m *replica.Member) error {
+		if m.GetIndex() > 0 || reflect.DeepEqual(previous, next) {
+			return nil
+		}
+		previous = next
+		return writeDerivedFile(ctx, m, fileName, next)
+	}
+	if err := c.runOn(ctx, c.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		if _, err := indexer.Update(ctx, c.Session, m, indexer.Options{}); err != nil { // No push to a copy starts its maintenance.
 			return err
 		}
-		return writeDerivedFile(ctx, m, fileName, next)
-	})
+		return writeState(ctx, m)
+	}); err != nil || isFirstRun || replaces { // The first run has verified what it has written, and labs wait for a replacement.
+		return err
+	}
+	// 5. Scrub the destination.
+	c.duration = copyScrubDuration
+	budget := c.newScrubBudget(previous.ScrubUsage, defaultCopyScrubLimit)
+	if err := c.scrubMembers(ctx, budget); err != nil {
+		return err
+	}
+	next.ScrubUsage = budget.getUsage()
+	return c.runOn(ctx, c.ListUsable(), writeState)
+}
+
+// readFromSource returns the verified slice at address from one of members, or nil if none has an intact copy.
+func (c *remoteCopy) readFromSource(ctx context.Context, address slice.Address, members ...*replica.Member) (intact []byte, _ error) {
+	reader := download.NewReader(c.source, members...)
+	err := reader.Read(ctx, []*download.Extent{{Address: address, Length: address.Length, Consume: func(data []byte) (err error) {
+		if err = slice.Verify(address, data); err == nil {
+			intact = slices.Clone(data)
+		}
+		return err
+	}}})
+	if err == nil && intact == nil {
+		err = reader.GetFailure() // A server that has not answered may have the slice.
+	}
+	return intact, err
+}
+
+// newSpaceCheck returns a catchup.Copier.ReserveSpace that keeps m within the setting push.MinFreeSetting.
+func (c *remoteCopy) newSpaceCheck(ctx context.Context, m *replica.Member) (func(int64) error, error) {
+	available, err := push.ReadAvailableBytes(ctx, c.Session, m)
+	var reserved atomic.Int64
+	return func(byteCount int64) error {
+		if reserved.Add(byteCount) <= available {
+			return nil
+		}
+		return failure.Errorf(transport.ErrNoSpace, "the copy would leave less than the setting %s of the destination; free space there, or lower that setting "+
+			"with `bkv remote config`", push.MinFreeSetting)
+	}, err
 }
 
 // checkLineage refuses a destination that is neither new nor related to the source. The mark of a copy is permanent, and a
@@ -238,9 +288,13 @@ func (c *remoteCopy) copyToMembers(ctx context.Context) error {
 	var first *replica.Member
 	for _, m := range c.ListUsable() {
 		var sourceErr error
-		err := c.runOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) (err error) {
+		err := c.runOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) error {
+			copier, err := c.getCopier(ctx, m)
+			if err == nil {
+				copier.ReserveSpace, err = c.newSpaceCheck(ctx, m)
+			}
 			// The second server gets the copy in this way, and the first one the partial pushes that a refusal depends on.
-			if peer := m.GetPeer(); peer != nil && peer.GetError() == nil {
+			if peer := m.GetPeer(); err == nil && peer != nil && peer.GetError() == nil {
 				_, err = c.catchUp(ctx, m, c.refs)
 				c.reportBlocked(m)
 			}
@@ -318,19 +372,15 @@ func (c *remoteCopy) newForeignCopier(ctx context.Context, source, m *replica.Me
 	copier = catchup.New(c.Session, source, m)
 	copier.IsForeign, copier.IgnoresLease, copier.MaxLeaseWait, copier.AfterWindow = true, true, 0, newProgressWriter(c.Session, m)
 	copier.EditMoves = (&gapMarker{session: c.source, source: source}).markGaps
-	copier.MaxBytesWithoutLease, copier.Rebuild = maxBytesWithoutLease, func(ctx context.Context, address slice.Address) (intact []byte, _ error) {
+	copier.MaxBytesWithoutLease, copier.Rebuild = maxBytesWithoutLease, func(ctx context.Context, address slice.Address) ([]byte, error) {
 		peer := source.GetPeer()
 		if peer == nil || peer.HasFailed() {
 			return nil, nil
 		}
-		err := download.NewReader(c.source, peer).Read(ctx, []*download.Extent{{Address: address, Length: address.Length, Consume: func(data []byte) (err error) {
-			if err = slice.Verify(address, data); err == nil {
-				intact = slices.Clone(data)
-			}
-			return err
-		}}})
-		return intact, catchup.WrapSourceError(err)
+		data, err := c.readFromSource(ctx, address, peer)
+		return data, catchup.WrapSourceError(err)
 	}
+	copier.ReserveSpace = c.copiers[m].ReserveSpace
 	absent, err := catchup.ReadAbsent(ctx, source)
 	if err != nil {
 		return copier, catchup.WrapSourceError(err)

@@ -111,6 +111,7 @@ func TestRepeatedCopyCostsOnlyWhatIsNew(t *testing.T) {
 			}
 			MustReturn(l.Push(t.Context(), bkv.PushOptions{Tags: true}))
 			f.copyTo(destination, bkv.CopyOptions{}, bkv.PushSaved, nil)
+			f.copyTo(destination, bkv.CopyOptions{}, bkv.PushUpToDate, nil) // The second run scrubs.
 			l.save(1)
 			results = append(results, f.copyTo(destination, bkv.CopyOptions{}, bkv.PushSaved, nil))
 		}

@@ -199,7 +199,9 @@ func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err e
 	}
 	// 5. Clear the reasons, unless anything is still missing.
 	for _, m := range members {
-		t.reportBlocked(m)
+		if peer := getSource(m); t.reportBlocked(m) && peer != nil && isStale(peer) {
+			err = cmp.Or(err, t.runOn(ctx, []*replica.Member{peer}, discardCleanPass))
+		}
 	}
 	if len(stale) > 0 && len(t.problems) == 0 {
 		err = t.FinishRepair(ctx, begun, stale...)

@@ -311,7 +311,7 @@ func readLostHeads(ctx context.Context, m *replica.Member) ([]backend.Head, erro
 
 // restoreTracked gives members the heads that this clone or an earlier repair has seen, and that no server has.
 func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) error {
-	if len(members) < len(t.GetSnapshot().Members) {
+	if len(members) == 0 || len(members) < len(t.GetSnapshot().Members) {
 		return nil
 	}
 	var listed [2][]backend.Head

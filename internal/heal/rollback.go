@@ -55,14 +55,19 @@ func (t *task) newMarks(ctx context.Context, m *replica.Member) (*marks, error) 
 	return reached, err
 }
 
-// markReached returns the marks of all moves on m. With isBounded, it returns nil for a large remote.
-func (t *task) markReached(ctx context.Context, m *replica.Member, isBounded bool) (*marks, error) {
-	sizes, err := listRecordSizes(ctx, m)
+// isWalkable reports whether a bounded step may walk all moves of the records with sizes.
+func (t *task) isWalkable(sizes map[commitlog.RefID]int64) bool {
 	var totalSize int64
 	for _, size := range sizes {
 		totalSize += size
 	}
-	if err != nil || (isBounded && totalSize > cmp.Or(t.Config.Environment.Sizes.RollbackReplay, defaultRollbackReplay)) {
+	return totalSize <= cmp.Or(t.Config.Environment.Sizes.RollbackReplay, defaultRollbackReplay)
+}
+
+// markReached returns the marks of all moves on m. With isBounded, it returns nil for a large remote.
+func (t *task) markReached(ctx context.Context, m *replica.Member, isBounded bool) (*marks, error) {
+	sizes, err := listRecordSizes(ctx, m)
+	if err != nil || (isBounded && !t.isWalkable(sizes)) {
 		return nil, err
 	}
 	records, err := readRecords(ctx, m, sortRefs(sizes))

@@ -26,12 +26,14 @@ const ScrubLimitSetting = "scrub-bytes-per-day"
 const (
 	// defaultScrubLimit lets 600 clones hash two copies of 1.5 TB in 20 days.
 	defaultScrubLimit = 256 << 20
-	// A pass begins at the earliest so long after the previous one has begun.
-	hashPassInterval    = 7 * 24 * time.Hour
-	listingPassInterval = 24 * time.Hour
+	// The pause after a pass follows its cost, so that all clients together hash at most scrubBytesPerSecond of a server, and list
+	// at most one byte for every hashedPerListedByte. A pass is also due at its interval after the start of the previous one.
+	scrubBytesPerSecond, hashedPerListedByte = 1 << 20, 16
+	hashPassInterval, listingPassInterval    = 7 * 24 * time.Hour, 24 * time.Hour
+
 	maxTemporaryFileAge = time.Hour
-	// listedFileSize and scrubbedMoveSize are about what one name of a listing, and one move with its links, cost to read.
-	listedFileSize, scrubbedMoveSize = 129, 2 << 10
+	// These are about the bytes that it takes to read one name of a listing, the listings of one directory, and one move with its links.
+	listedFileSize, listedDirectorySize, scrubbedMoveSize = 129, 2 << 10, 2 << 10
 
 	scrubLease, scrubFileName, digestsFileName = "scrub", "scrub", "digests"
 )
@@ -40,9 +42,10 @@ const (
 type scrubProgress struct {
 	// Epoch starts both passes again after a return to service.
 	Epoch codec.ID
-	// NextDirectory is empty between two passes of the listings.
-	ListingStart  time.Time
-	NextDirectory string
+	// NextDirectory is empty between two passes of the listings. ListedByteCount is about what the latest one has read.
+	ListingStart                        time.Time
+	NextDirectory                       string
+	ListedByteCount, HashedSinceListing int64
 
 	hashPass
 	LastHashEnd time.Time
@@ -51,6 +54,23 @@ type scrubProgress struct {
 
 	// storedCounts are LostCount and LastLostCount as they were last read or written.
 	storedCounts [2]int
+}
+
+// isListingDue reports whether a pass of the listings may begin. Beside a hash pass, its pause is measured in hashed bytes, so that
+// the listings cannot use up the clones' daily limits.
+func (p *scrubProgress) isListingDue(now time.Time, usesCost bool) bool {
+	elapsed := now.Sub(p.ListingStart).Abs()
+	pauseBytes := elapsed.Seconds() * scrubBytesPerSecond
+	if p.IsHashing {
+		pauseBytes = float64(p.HashedSinceListing)
+	}
+	return p.NextDirectory == "" && (elapsed >= listingPassInterval || usesCost && pauseBytes >= hashedPerListedByte*float64(p.ListedByteCount))
+}
+
+// isHashDue reports whether a hash pass may begin.
+func (p *scrubProgress) isHashDue(now time.Time, usesCost bool) bool {
+	pauseBytes := now.Sub(p.LastHashEnd).Abs().Seconds() * scrubBytesPerSecond
+	return !p.IsHashing && (now.Sub(p.HashStart).Abs() >= hashPassInterval || usesCost && pauseBytes >= float64(p.ByteCount))
 }
 
 // lostFileName is a copy of scrubProgress outside the derived files, so that their deletion hides no lost slice from the status.
@@ -86,27 +106,30 @@ func readScrubProgress(ctx context.Context, m *replica.Member) (scrubProgress, e
 // RecordLostSlices adds the slices for which the scrub of m has found no intact copy to the clone's evidence of corruption.
 func RecordLostSlices(ctx context.Context, session *replica.Session, m *replica.Member) error {
 	progress, err := readScrubProgress(ctx, m)
-	session.UpdateCorruptions(sliceutil.Map(progress.Lost, func(address slice.Address) replica.Corruption {
-		return replica.Corruption{URL: m.URL, Address: address}
-	}), nil)
+	addCorruptions(session, m, progress.Lost)
 	return err
 }
 
-// scrubBudget is a clone's file with the bytes that it has read on Day.
-type scrubBudget struct {
-	Day       int64
-	ByteCount int64
-
-	limit int64
-	spent atomic.Int64
+func addCorruptions(session *replica.Session, m *replica.Member, addresses []slice.Address) {
+	session.UpdateCorruptions(sliceutil.Map(addresses, func(address slice.Address) replica.Corruption {
+		return replica.Corruption{URL: m.URL, Address: address}
+	}), nil)
 }
 
-func (t *task) readScrubBudget() *scrubBudget {
-	budget, day := &scrubBudget{limit: defaultScrubLimit}, t.Config.Environment.Now().Unix()/(24*60*60)
-	if files := t.Config.Files; files != nil {
-		if data, err := files.ReadFile(t.getLocalFileName("scrub")); err != nil || json.Unmarshal(data, budget) != nil || budget.Day != day {
-			budget.Day, budget.ByteCount = day, 0
-		}
+// scrubUsage is the bytes that one client has read for the scrub on Day, which counts from 1970.
+type scrubUsage struct{ Day, ByteCount int64 }
+
+// scrubBudget counts the bytes of one day against limit. It is safe for concurrent use.
+type scrubBudget struct {
+	day, limit int64
+	byteCount  atomic.Int64
+}
+
+// newScrubBudget continues usage if that is today's. defaultLimit applies without ScrubLimitSetting.
+func (t *task) newScrubBudget(usage scrubUsage, defaultLimit int64) *scrubBudget {
+	budget := &scrubBudget{day: t.Config.Environment.Now().Unix() / (24 * 60 * 60), limit: defaultLimit}
+	if usage.Day == budget.day {
+		budget.byteCount.Store(max(usage.ByteCount, 0))
 	}
 	if limit, err := units.RAMInBytes(t.GetSnapshot().Settings[ScrubLimitSetting]); t.duration == 0 {
 		budget.limit = math.MaxInt64
@@ -116,39 +139,54 @@ func (t *task) readScrubBudget() *scrubBudget {
 	return budget
 }
 
-func (b *scrubBudget) getRemaining() int64 { return b.limit - b.ByteCount - b.spent.Load() }
+func (b *scrubBudget) getRemaining() int64  { return b.limit - b.byteCount.Load() }
+func (b *scrubBudget) getUsage() scrubUsage { return scrubUsage{b.day, b.byteCount.Load()} }
 
-func (t *task) writeScrubBudget(budget *scrubBudget) {
-	if budget.ByteCount += budget.spent.Load(); budget.spent.Load() > 0 && t.Config.Files != nil && t.duration > 0 {
-		encoded, _ := json.Marshal(budget)                                        // no field can fail
-		_ = t.Config.Files.WriteFile(t.getLocalFileName("scrub"), encoded, false) // the clone then reads more today
+// openScrubBudget returns the clone's budget, and the function that stores its usage. A failure of that file only permits more reads.
+func (t *task) openScrubBudget() (_ *scrubBudget, store func()) {
+	files, name := t.Config.Files, t.getLocalFileName("scrub")
+	var usage scrubUsage
+	if files != nil {
+		data, _ := files.ReadFile(name)
+		_ = json.Unmarshal(data, &usage)
+	}
+	budget := t.newScrubBudget(usage, defaultScrubLimit)
+	return budget, func() {
+		if next := budget.getUsage(); next != usage && next.ByteCount > 0 && files != nil && t.duration > 0 {
+			encoded, _ := json.Marshal(next)
+			_ = files.WriteFile(name, encoded, false)
+		}
 	}
 }
 
-// scrub continues the passes over m that are due, within budget.
-func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget) error {
+// scrub continues the passes over m that are due, within budget. With retriesLost, it first visits the lost slices again.
+func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget, retriesLost bool) error {
 	progress, err := readScrubProgress(ctx, m)
 	if err != nil || budget.getRemaining() <= 0 {
 		return err
 	}
 	now, isExpired := t.Config.Environment.Now(), t.startTimer()
-	if progress.NextDirectory == "" && (t.runsEveryPass() || now.Sub(progress.ListingStart).Abs() >= listingPassInterval) {
-		progress.ListingStart, progress.NextDirectory = now, "000"
+	usesCost := !t.runsOnlyDuePasses // `maintain` has no byte limit, so in a large remote it keeps to the intervals.
+	if progress.NextDirectory == "" && t.runsEveryPass() || progress.isListingDue(now, usesCost) {
+		progress.ListingStart, progress.NextDirectory, progress.ListedByteCount, progress.HashedSinceListing = now, "000", 0, 0
 	}
-	if !progress.IsHashing && now.Sub(progress.HashStart).Abs() >= hashPassInterval {
-		progress.hashPass = newHashPass(now)
+	if progress.isHashDue(now, usesCost) {
+		lost := progress.Lost
+		if progress.hashPass = newHashPass(now); retriesLost && t.duration > 0 { // The pass can take weeks to reach them.
+			progress.Pending = lost
+		}
 		if err := checkWitnesses(ctx, m); err != nil {
 			return err
 		}
-	} else if t.duration == 0 {
+	} else if retriesLost {
 		progress.retryLost()
 	}
 	// Each batch is stored, as the step may yield to a transfer at any time.
 	finishBatch := func(byteCount int64) (continues bool, _ error) {
-		budget.spent.Add(byteCount)
+		budget.byteCount.Add(byteCount)
 		return !isExpired() && budget.getRemaining() > 0, progress.write(ctx, m)
 	}
-	continues, lastHashEnd := true, progress.LastHashEnd
+	continues, wasHashing := true, progress.IsHashing
 	if progress.NextDirectory != "" {
 		continues, err = t.compareListings(ctx, m, &progress, finishBatch)
 	}
@@ -156,13 +194,15 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 		lostCount := progress.LostCount
 		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); progress.LostCount > lostCount {
 			m.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
-			t.UpdateCorruptions(sliceutil.Map(progress.Lost, func(address slice.Address) replica.Corruption {
-				return replica.Corruption{URL: m.URL, Address: address}
-			}), nil)
+			addCorruptions(t.Session, m, progress.Lost)
 		}
 	}
-	if err == nil && t.duration == 0 && !progress.LastHashEnd.Equal(lastHashEnd) { // A bounded step cannot tell which slices no move reaches.
-		err = t.settleUnreached(ctx, m)
+	if err == nil && wasHashing && !progress.IsHashing && t.IsEveryServerUsable() && budget.getRemaining() > 0 {
+		var byteCount int64
+		if byteCount, err = t.settleUnreachedWithin(ctx, m, budget.getRemaining()); err == nil && byteCount > 0 {
+			progress.ByteCount += byteCount
+			_, err = finishBatch(byteCount)
+		}
 	}
 	t.hasMore.CompareAndSwap(false, err == nil && (progress.IsHashing || progress.NextDirectory != "") && budget.getRemaining() > 0)
 	return err
@@ -180,26 +220,24 @@ func (t *task) compareListings(ctx context.Context, m *replica.Member, progress 
 	if digests == nil {
 		digests = map[string]codec.ID{}
 	}
-	var ownTime, peerTime time.Time
+	var ownTime time.Time
 	if err == nil {
 		ownTime, err = readServerTime(ctx, t.Session, m)
 	}
 	if err == nil {
 		err = m.GetPacks().RemoveTemporaryFiles(ctx, replica.BucketDirectory, ownTime.Add(-maxTemporaryFileAge))
 	}
-	peer := m.GetPeer()
-	hasPeer := peer != nil && peer.GetError() == nil
-	if err == nil && hasPeer {
-		peerTime, err = readServerTime(ctx, t.Session, peer)
-		err = catchup.WrapSourceError(err)
+	var selectPack packFilter
+	if peer := m.GetPeer(); err == nil && peer != nil && peer.GetError() == nil {
+		selectPack, err = t.newDamageFilter(ctx, m)
 	}
 	start, _ := slices.BinarySearch(names, progress.NextDirectory)
 	byteCount := int64(len(names)) * listedFileSize
 	for batchSize := 8; err == nil; batchSize = min(2*batchSize, directoryBatchSize) {
 		batch := names[start:min(start+batchSize, len(names))]
 		var result comparison
-		if hasPeer {
-			result, _, err = t.copyRanges(ctx, m, batch, selectDamaged(peerTime, t.Config.Environment.LockTimeout))
+		if selectPack != nil {
+			result, _, err = t.copyRanges(ctx, m, batch, selectPack)
 		}
 		if err == nil {
 			err = replica.RunParallel(ctx, batch, func(ctx context.Context, name string) error {
@@ -213,7 +251,9 @@ func (t *task) compareListings(ctx context.Context, m *replica.Member, progress 
 		if start, progress.NextDirectory = start+len(batch), ""; start < len(names) {
 			progress.NextDirectory = names[start]
 		}
-		if continues, err = finishBatch(byteCount + int64(result.fileCount)*listedFileSize); err == nil && (!continues || start == len(names)) {
+		byteCount += int64(len(batch)*listedDirectorySize + result.fileCount*listedFileSize)
+		progress.ListedByteCount += byteCount
+		if continues, err = finishBatch(byteCount); err == nil && (!continues || start == len(names)) {
 			return continues, writeDerivedFile(ctx, m, digestsFileName, digests)
 		}
 		byteCount = 0

@@ -141,8 +141,9 @@ func (t *task) returnBoth(ctx context.Context, step backend.Step) (err error) {
 	return err
 }
 
-// listUnsavedLosses follows a scrub of m that has found a slice without an intact copy. If older moves that only m has reach one,
-// nothing saved depends on them, so it lists them as broken. The pass then starts again, and reports what else is lost.
+// listUnsavedLosses follows a scrub of m that has found a slice without an intact copy. If moves that only m has reach one, and are
+// older or can be superseded, nothing saved depends on them, so it lists them as broken. The pass then starts again, and reports what
+// else is lost.
 func (t *task) listUnsavedLosses(ctx context.Context, m *replica.Member) error {
 	progress, err := readScrubProgress(ctx, m)
 	if err != nil || progress.LostCount == 0 {
@@ -163,7 +164,11 @@ func (t *task) listUnsavedLosses(ctx context.Context, m *replica.Member) error {
 	broken, err := t.findBroken(ctx, m, records, m.GetPeer(), t.newRewritingVisitor(m, c))
 	var addresses []slice.Address
 	for _, ref := range broken {
-		if ref.cause.IsZero() {
+		isSuperseded := ref.cause.IsZero()
+		if err == nil && !isSuperseded {
+			isSuperseded, err = adoptPeerSlice(ctx, m, c, ref.Record)
+		}
+		if isSuperseded {
 			addresses = append(addresses, ref.addresses...)
 		}
 	}
@@ -175,6 +180,24 @@ func (t *task) listUnsavedLosses(ctx context.Context, m *replica.Member) error {
 	t.hasVoidedEvidence, progress.hashPass = true, newHashPass(t.Config.Environment.Now())
 	t.hasMore.Store(true)
 	return cmp.Or(c.Absent.Append(ctx, m, nil, catchup.Broken, addresses), progress.write(ctx, m))
+}
+
+// adoptPeerSlice follows the broken last move of record, which is on m, by that of the other member, if that has the same head in
+// another slice. A push that starts again between the two servers leaves such moves.
+func adoptPeerSlice(ctx context.Context, m *replica.Member, c *catchup.Copier, record replica.Record) (isAdopted bool, _ error) {
+	other, err := m.GetPeer().ReadRecord(ctx, record.Ref)
+	own, move := record.GetMove(), other.GetMove()
+	if err != nil || move.Head != own.Head || move.Slice == own.Slice || c.Absent.HasSlice(move.Slice) {
+		return false, catchup.WrapSourceError(err)
+	}
+	// If both servers have lost a slice, the other move may reach it too.
+	if progress, err := readScrubProgress(ctx, m.GetPeer()); err != nil || progress.LostCount > 0 {
+		return false, catchup.WrapSourceError(err)
+	}
+	if err = c.SetHead(ctx, record.Name, own.Head, record.Ref, move); errors.Is(err, catchup.ErrNoCopy) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // checkedLossesFileName has the lost slices for which listUnsavedLosses has found nothing to list.
@@ -241,20 +264,28 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 			return t.tidyUp(ctx, m, t.runsEveryPass(), step.MayWait)
 		}))
 	}
+	if err == nil && t.hasFullDisk.Load() {
+		err = t.collectOnFullDisk(ctx)
+	}
 	// The scrub has its own leases, so that it never delays the work above.
 	if release(); err != nil || step.Kind == backend.StepHealing || t.hasMore.Load() {
 		return err
 	}
-	budget := t.readScrubBudget()
-	defer t.writeScrubBudget(budget)
-	err = t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+	return t.scrubAll(ctx, step)
+}
+
+// scrubAll continues the scrub of each server in service, and settles what that has found.
+func (t *task) scrubAll(ctx context.Context, step backend.Step) error {
+	budget, storeUsage := t.openScrubBudget()
+	defer storeUsage()
+	err := t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 		release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, m, scrubLease, t.duration > 0)
 		if release == nil && t.respectsLease {
 			return nil
 		} else if release != nil {
 			defer release()
 		}
-		return t.scrub(ctx, m, budget)
+		return t.scrub(ctx, m, budget, t.duration == 0)
 	})
 	for _, m := range t.Members {
 		if err == nil && len(t.ListUsable()) == 2 {
@@ -385,7 +416,7 @@ func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete, mayWai
 			err = errors.Join(m.RestoreFormat(ctx), writeDerivedFile(ctx, m, sweepsFileName, next))
 		}
 	}
-	if err != nil || isFull { // The index would take the space of the reserve, which `remote gc` needs.
+	if t.hasFullDisk.CompareAndSwap(false, isFull); err != nil || isFull { // The index would take the space of the reserve, which `remote gc` needs.
 		return err
 	}
 	hasMore, err := indexer.Update(ctx, t.Session, m, indexer.Options{Duration: t.duration, ListsRecords: isComplete, Verifies: t.request.Mode == backend.RepairFull})

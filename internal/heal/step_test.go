@@ -236,6 +236,7 @@ func TestIdleStepAndHealingCostNoMoreInALargerStore(t *testing.T) {
 		measure("a restore", getLag(), func() { f.repair(bkv.RepairOptions{Quick: true, Admit: true}, nil) })
 
 		f.runSteps()
+		f.setScrubLimit(0) // The outage outlasts the pause of the scrub, which has its own byte limit.
 		for range 40 {
 			first.pushWithout(1)
 		}

@@ -182,7 +182,7 @@ func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head)
 
 // checkUnreached adds the damage of the uploads that no accepted move reaches, such as those of refused pushes.
 func (c *serverCheck) checkUnreached(ctx context.Context) error {
-	addresses, err := c.listCorruptUnreached(ctx, c.member, &c.walk)
+	addresses, _, err := c.listCorruptUnreached(ctx, c.member, &c.walk, math.MaxInt64)
 	for index := 0; err == nil && index < len(addresses); index++ {
 		var lost []pack.Entry
 		_, lost, err = c.reassemble(ctx, []*replica.Member{c.member}, addresses[index], false)

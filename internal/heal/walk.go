@@ -144,32 +144,38 @@ func (t *task) newHeaderVisitor(members ...*replica.Member) visitor {
 }
 
 // ListRecentSlices returns the slices of about moveCount of the newest moves of records on m, and at least those of each last move,
-// with their parts. It omits what m lists as absent, and the parts of such a slice or of one whose header is lost.
-func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.Member, records []replica.Record, moveCount int) ([]slice.Address, error) {
+// with their parts. It omits what m lists as absent, and the parts of such a slice or of one whose header is lost. isComplete is set
+// if it has omitted no move.
+func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.Member, records []replica.Record, moveCount int64,
+) (addresses []slice.Address, isComplete bool, _ error) {
 	var mutex sync.Mutex
 	var roots []slice.Link
+	var totalCount int64
+	for _, record := range records {
+		totalCount += min(record.GetMove().Sequence, moveCount+1)
+	}
+	isComplete = totalCount <= moveCount
 	err := replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
-		remainingCount := moveCount / len(records)
+		remainingCount := moveCount / int64(len(records))
 		for entry, err := range m.IterateEntries(ctx, record.Ref, record.Entry) {
 			mutex.Lock()
 			for _, move := range entry.Moves {
 				roots = append(roots, slice.Link{Address: move.Slice})
 			}
 			mutex.Unlock()
-			if remainingCount -= len(entry.Moves); err != nil || remainingCount < 0 {
+			if remainingCount -= int64(len(entry.Moves)); err != nil || (remainingCount < 0 && !isComplete) {
 				return err
 			}
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	var absent *catchup.Absent
+	if err == nil {
+		absent, err = catchup.ReadAbsent(ctx, m)
 	}
-	absent, err := catchup.ReadAbsent(ctx, m)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	var addresses []slice.Address
 	isFirstLevel := true
 	_, err = catchup.Walk{Visit: New(session).newTask().newHeaderVisitor(m), SelectLinks: func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
 		links = slices.DeleteFunc(links, func(link slice.Link) bool {
@@ -181,5 +187,5 @@ func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.
 		isFirstLevel = false
 		return links, nil
 	}}.Run(ctx, roots)
-	return addresses, err
+	return addresses, isComplete, err
 }

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/catchup"
-	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
@@ -25,7 +24,7 @@ func listUnreached(ctx context.Context, m *replica.Member, reached *storeWalk) (
 	var mutex sync.Mutex
 	err = replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
 		directory, err := m.GetPacks().ListDirectory(ctx, name)
-		for _, packID := range slices.SortedFunc(maps.Keys(directory), func(a, b codec.ID) int { return bytes.Compare(a[:], b[:]) }) {
+		for _, packID := range directory.ListIDs() {
 			listed := directory[packID]
 			// A pack that is reached up to its end needs no request.
 			ranges := listed.ListRangesBeyond(packstore.Pack{Files: reached.covered[packID]})
@@ -50,18 +49,25 @@ const minZeroedLength = 8
 
 // listCorruptUnreached returns the results of listUnreached that are corrupt and not listed. It omits those with a zeroed or missing part: a power loss,
 // a rollback or `remote gc` does that to an upload which was never acknowledged. An index file also lists a slice that another append has displaced.
-func (t *task) listCorruptUnreached(ctx context.Context, m *replica.Member, reached *storeWalk) (corrupt []slice.Address, _ error) {
+// It hashes byteCount bytes, and skips the slices beyond maxByteCount.
+func (t *task) listCorruptUnreached(ctx context.Context, m *replica.Member, reached *storeWalk, maxByteCount int64) (corrupt []slice.Address, byteCount int64, _ error) {
 	addresses, err := listUnreached(ctx, m, reached)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	addresses = slices.DeleteFunc(addresses, reached.absent.HasSlice)
+	addresses = slices.DeleteFunc(addresses, func(address slice.Address) bool {
+		if reached.absent.HasSlice(address) || address.Length > maxByteCount-byteCount {
+			return true
+		}
+		byteCount += address.Length
+		return false
+	})
 	headers, err := t.hashSlices(ctx, m, addresses, nil)
 	for index := 0; err == nil && index < len(addresses); index++ {
 		if headers[index] != nil {
 			continue
 		} else if hasTrailer, err := m.GetPacks().HasTrailer(ctx, addresses[index]); err != nil {
-			return nil, err
+			return nil, 0, err
 		} else if !hasTrailer {
 			continue
 		}
@@ -75,24 +81,27 @@ func (t *task) listCorruptUnreached(ctx context.Context, m *replica.Member, reac
 			corrupt = append(corrupt, addresses[index])
 		}
 	}
-	return corrupt, err
+	return corrupt, byteCount, err
 }
 
 // settleUnreached writes the corrupt uploads on m that no move reaches again, and lists those without an intact copy as broken.
 func (t *task) settleUnreached(ctx context.Context, m *replica.Member) error {
+	_, err := t.settleUnreachedWithin(ctx, m, math.MaxInt64)
+	return err
+}
+
+// settleUnreachedWithin is settleUnreached for at most maxByteCount bytes of uploads, and returns about the bytes that it has read. In a
+// bounded step it does nothing if markReached finds the remote too large.
+func (t *task) settleUnreachedWithin(ctx context.Context, m *replica.Member, maxByteCount int64) (byteCount int64, _ error) {
 	c, err := t.getCopier(ctx, m)
-	var records []replica.Record
+	var reached *marks
 	if err == nil {
-		records, err = listRecords(ctx, m)
+		reached, err = t.markReached(ctx, m, t.duration > 0)
 	}
-	if err != nil {
-		return err
+	if err != nil || reached == nil || len(reached.lost) > 0 {
+		return 0, err
 	}
-	reached := &storeWalk{member: m, absent: c.Absent, visit: t.newHeaderVisitor(m)}
-	var corrupt []slice.Address
-	if err = reached.run(ctx, records); err == nil && len(reached.lost) == 0 {
-		corrupt, err = t.listCorruptUnreached(ctx, m, reached)
-	}
+	corrupt, byteCount, err := t.listCorruptUnreached(ctx, m, &reached.storeWalk, maxByteCount)
 	headers := make([]*slice.Header, len(corrupt))
 	err = cmp.Or(err, t.rewriteSlices(ctx, m, c, corrupt, headers))
 	for index := 0; err == nil && index < len(corrupt); index++ {
@@ -100,5 +109,5 @@ func (t *task) settleUnreached(ctx context.Context, m *replica.Member) error {
 			err = c.Absent.Append(ctx, m, nil, catchup.Broken, corrupt[index:index+1])
 		}
 	}
-	return err
+	return byteCount + int64(len(reached.isQueued))*scrubbedMoveSize, err
 }

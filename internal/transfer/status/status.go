@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
@@ -47,10 +48,12 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 		if errors.Is(err, replica.ErrChanged) || (err != nil && len(s.ListUsable()) > 0) {
 			return err
 		}
-		return cmp.Or(s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *replica.Member) (err error) {
-			status := &statuses[slices.Index(s.Members, m)]
+		listings := make([]packListing, len(s.Members))
+		err = cmp.Or(s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *replica.Member) (err error) {
+			index := slices.Index(s.Members, m)
+			status := &statuses[index]
 			if status.RefCount = len(refs[m]); m.GetError() == nil {
-				status.Usage, err = r.readUsage(ctx, m, refs[m])
+				status.Usage, err = r.readUsage(ctx, m, refs[m], &listings[index])
 			}
 			if err == nil && m.GetIndex() >= 0 {
 				status.RepairProgress, err = heal.ReadProgress(ctx, m, m.GetError() != nil || len(status.BehindRefs) > 0 || len(s.Members) < len(s.GetSnapshot().Members))
@@ -60,6 +63,10 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 			}
 			return err
 		}), err)
+		if err != nil || len(s.ListUsable()) < 2 {
+			return err
+		}
+		return r.compareListings(ctx, listings, statuses)
 	})
 	// A server that cannot be used is a status, but a wrong URL or another format is an error.
 	if _, isOtherFormat := errors.AsType[*backend.FormatError](err); isOtherFormat || errors.Is(err, failure.ErrInvalid) || ctx.Err() != nil ||
@@ -85,7 +92,7 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 			status.Health, status.Reason = backend.Lost, fmt.Sprintf("%q no longer has commit %s; run `bkv sync` in this clone to push it back", head.Name, head.Commit)
 		case len(status.SplitRefs) > 0:
 			status.Health = backend.Split
-		case len(status.BehindRefs) > 0:
+		case len(status.BehindRefs) > 0 || status.MissingBytes > 0:
 			status.Health = backend.Behind
 		default:
 			status.Health = backend.Healthy
@@ -146,14 +153,40 @@ func (r Reporter) compareRefs(ctx context.Context, refs replica.Refs, statuses [
 	return err
 }
 
-// checkedMoveCount is the number of moves whose slices a status compares with the listing. Maintenance compares all packs of a pair daily.
-const checkedMoveCount = 8192
+// defaultCheckedMoveCount is the number of moves whose slices a status compares with the listing. With more moves, it also compares the
+// listings of a pair with each other.
+const defaultCheckedMoveCount = 8192
+
+// packListing has the bucket digest of each pack directory of a server. isChecked is set if the slices of all moves have been found.
+type packListing struct {
+	digests   map[string]codec.ID
+	isChecked bool
+}
+
+// compareListings sets MissingBytes to what only the other server has. Only a walk of all moves could tell a lost slice from an
+// abandoned upload, so the server stays in service, and maintenance copies both.
+func (r Reporter) compareListings(ctx context.Context, listings []packListing, statuses []backend.ServerStatus) error {
+	return r.session.RunOn(ctx, r.session.Members, func(ctx context.Context, m *replica.Member) (err error) {
+		index := slices.Index(r.session.Members, m)
+		own, other := listings[index], listings[1-index]
+		if own.isChecked {
+			return nil
+		}
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(other.digests)), func(name string) bool { return own.digests[name] == other.digests[name] })
+		if statuses[index].MissingBytes, err = heal.CountUncopiedBytes(ctx, r.session, m, names); errors.Is(err, catchup.ErrSourceFailed) && !errors.Is(err, replica.ErrChanged) {
+			m.GetPeer().SetError(err)
+			return nil
+		}
+		return err
+	})
+}
 
 // readUsage lists the packs. Only a walk of all moves could tell an upload that was never saved, so only torn slices count as uncommitted.
-func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[string]replica.Record) (usage backend.Usage, _ error) {
-	packs := m.GetPacks()
-	addresses, err := heal.ListRecentSlices(ctx, r.session, m, slices.Collect(maps.Values(records)), checkedMoveCount)
-	if err != nil {
+func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[string]replica.Record, listing *packListing) (usage backend.Usage, _ error) {
+	packs, environment := m.GetPacks(), r.session.Config.Environment
+	moveCount := cmp.Or(environment.Sizes.StatusMoveCount, defaultCheckedMoveCount)
+	addresses, isComplete, err := heal.ListRecentSlices(ctx, r.session, m, slices.Collect(maps.Values(records)), moveCount)
+	if *listing = (packListing{digests: map[string]codec.ID{}, isChecked: isComplete}); err != nil {
 		return usage, err
 	}
 	directories, err := packs.ListDirectoryNames(ctx)
@@ -178,6 +211,7 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 		directory, err := packs.ListDirectory(ctx, name)
 		mutex.Lock()
 		defer mutex.Unlock()
+		listing.digests[name] = directory.ComputeDigest()
 		for packID, pack := range directory {
 			if uncovered[packID] != nil {
 				dataSizes[packID] = pack.DataSize
@@ -204,7 +238,6 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 		return usage, err
 	}
 	// Each clone keeps its pack open between its pushes, so only a torn end is a push in progress.
-	environment := r.session.Config.Environment
 	if err := replica.RunParallel(ctx, locks, func(ctx context.Context, packID codec.ID) error {
 		pack := locked[packID]
 		if pack.DataSize == 0 {
