@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
@@ -23,6 +24,9 @@ func (w *world) checkHealing() {
 	}
 	if clones := w.listClones(); w.hasLostData() && len(clones) > 0 && w.drawBool(0.25) {
 		w.checkRepairResult(drawElement(w, clones...))
+	}
+	if len(w.servers) == 2 && len(healers) > 0 && w.drawBool(0.5) {
+		w.checkMaintenanceAlone(healers[0])
 	}
 	w.healServers(healers)
 	if len(healers) > 0 {
@@ -50,6 +54,24 @@ func (w *world) checkHealing() {
 	}
 	if len(w.servers) == 2 && len(healers) > 0 && w.drawBool(0.2) {
 		w.destroyServer(drawElement(w, w.servers...))
+	}
+}
+
+// checkMaintenanceAlone requires that the steps of healer make the pair whole, unless the status reports missing commits. No verify
+// or sync has shown healer any damage, so the scrub must find it.
+func (w *world) checkMaintenanceAlone(healer *client) {
+	w.runUntilIdle()
+	for range 4 {
+		if w.needsAdmission() {
+			w.runCommand(healer, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+		}
+		w.runFor(w.lockTimeout + time.Minute)
+		w.waitForExit(w.startCommand(healer, "maintenance step", runUpkeepStep))
+	}
+	if !w.lacksCommits(healer) {
+		defect := w.findDefect(healer)
+		w.require(defect == nil, "liveness: maintenance alone has not healed the pair: %v", defect)
+		w.countEvent("recovery: healed by maintenance alone")
 	}
 }
 

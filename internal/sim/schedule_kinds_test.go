@@ -37,7 +37,7 @@ func listScheduleKinds() []scheduleKind {
 		{firstLossSeed, faultSelection{losesData: true}.wrapScript(runSchedule), []string{
 			"fault: announced restore", "fault: restore under open connections", "fault: no server intact", "fault: " + lossOldDisk,
 			"fault: " + lossEmptyDisk, "fault: " + lossBitRot, "fault: " + lossCopiedFiles, "fault: " + lossOldPacks, "fault: " + lossShortPack,
-			"recovery: healed by a new clone", "recovery: server destroyed after healing",
+			"recovery: healed by a new clone", "recovery: healed by maintenance alone", "recovery: server destroyed after healing",
 		}, quickSeedCount},
 		{firstReportSeed, faultSelection{losesData: true}.wrapScript(runReportSchedule), reportCoverage, quickSeedCount},
 		{firstRestoreReportSeed, faultSelection{losesData: true}.wrapScript(runRestoreReportSchedule), reportCoverage, quickSeedCount},
