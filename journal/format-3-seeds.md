@@ -54,7 +54,7 @@ The reviewer wrote none of them. The verdicts are model-labelled.
 | A corrupt `format` without a store directory is deleted | Kept. Format 2 did the same without `claims/` |
 | The recovery admits a directory that the newest snapshot does not name | Kept. Admission is a documented change, and a second one fails the run |
 | Fragments are reassembled | Kept. The auditor still compares every byte |
-| Bit rot is healed because the recovery runs `verify` | Weaker: the scrub of format 2 ran within a schedule. `TestScrubAloneHealsBitRotInAnyPartOfASlice` now requires healing without `verify`. The schedules still let no week pass |
+| Bit rot is healed because the recovery runs `verify` | Weaker: the scrub of format 2 ran within a schedule. `TestScrubAloneHealsBitRotInAnyPartOfASlice` now requires healing without `verify`. [scrub-period.md](scrub-period.md) has the schedules that require it |
 
 Two checks were wrong, and their changes need a review of their own. A date need not show an entry that a power loss removed before its acknowledgement, if
 the same push sent it again with a later time. The model of a salvage's commit accepts a value of the discarded commit that its parent has overwritten.
@@ -80,7 +80,7 @@ docs/known-issues.md describes these. `go test ./internal/sim -run '^TestTrace$'
 | seed | case |
 |---|---|
 | 9000000300122 | a date gave a head too early; [fixed](format-3-dates.md#a-second-move-to-the-same-head) |
-| 7000000300249; 7000000300914; 8000000301471 | maintenance does not heal an unsaved upload; a diverged partial push; a missing object |
+| 7000000300249; 7000000300914; 8000000301471 | maintenance does not heal an unsaved upload; a diverged partial push; a missing object. [Fixed](scrub-period.md#the-four-seeds), with the superseded entry |
 | 7000000303830 | `repair --start` fails after losses on both servers |
 | 7000000301627 | a directory with only `format` is reported as no remote |
 

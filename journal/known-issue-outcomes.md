@@ -161,3 +161,15 @@ The tables above are from before the switch. These rows were still open then. Th
 | case | outcome | test |
 |---|---|---|
 | A value from another order of merges replaced a later write or resolution | [fixed](merge-provenance.md) | `TestHeadsWhoseValuesDifferOnlyByTheOrderOfMergesConflict`, `TestLastWriteIsNotLostInHistoriesThatLostOne` |
+
+## The scrub, later
+
+[scrub-period.md](scrub-period.md) has the decisions.
+
+| case | outcome | test |
+|---|---|---|
+| TE1 | fixed | `TestCopyHealsBitRotOfTheDestinationFromTheSource`, `TestCopyLeavesTheFreeSpaceOfEachServer` |
+| Maintenance left bit rot or a missing object | fixed; an unsaved upload of a large remote needs `maintain` | `TestStepsHealBitRotInAnUnsavedUpload`, `TestStepsEndTheReportOfACorruptSupersededEntry`, `TestStepsReplaceALostSliceOfAHeadThatTheOtherServerHasInAnother`, `TestTwoCopiersAppendEachMoveOfASalvageOnce` |
+| Bit rot and vanished packs waited for a week | fixed, except that a pack which no server has waits for the hash | `TestPauseOfTheScrubFollowsTheSizeOfTheStore`, `TestListingRestoresAVanishedPackBeforeTheNextHashPass` |
+| `remote status` checked only recent pushes | narrower, and open | `TestStatusOfALongHistoryShowsAnOldPackThatOneServerLacks` |
+| An abandoned upload stayed on a full disk | narrower, and open | `TestStepFreesACompleteUploadOnAFullDiskUnlessEveryServerHasLostData` |
