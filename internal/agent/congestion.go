@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -11,6 +12,8 @@ const (
 	// One failure explains maxExplainedStallCount stalls: those of a connection and of its standby.
 	maxExplainedStallCount = 2
 	maxLoginDelayStepCount = 4
+
+	minSlowLeaseDuration, maxStandbyDelay = 1500 * time.Millisecond, 30 * time.Second
 )
 
 // recordStall notes that a connection to any server has an overdue acknowledgement. The caller holds p.mutex.
@@ -40,5 +43,13 @@ func (p *Pool) getLoginDelay(key poolKey) time.Duration {
 func (p *Pool) isCongested() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.countUnexplainedStalls() > 0
+	return p.countUnexplainedStalls() > 0 || time.Now().Before(p.standbyTime)
+}
+
+// recordLease notes a lease of duration. After a long one, the server may still be busy with the pushes of other labs, so the
+// standbys of a fleet log in at random times. The caller holds p.mutex.
+func (p *Pool) recordLease(duration time.Duration) {
+	if duration >= minSlowLeaseDuration && time.Since(p.standbyTime) > maxStandbyDelay {
+		p.standbyTime = time.Now().Add(maxStandbyDelay/4 + rand.N(maxStandbyDelay*3/4))
+	}
 }

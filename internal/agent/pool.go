@@ -65,6 +65,8 @@ type Pool struct {
 	lostCounts map[sshconn.Target]int
 	// stallTimes are those of the latest calls of recordStall.
 	stallTimes []time.Time
+	// standbyTime is the earliest time of a standby's login.
+	standbyTime time.Time
 	// The pool does not borrow while it is the agent, or before nextBorrowTime.
 	isLending      bool
 	nextBorrowTime time.Time

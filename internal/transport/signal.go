@@ -28,6 +28,9 @@ const (
 	SignalDelayed
 	// SignalUnacknowledged means that it is later than the recent queues of the path explain.
 	SignalUnacknowledged
+	// SignalQueueFull means that the host has answered a SYN, and has then ignored the connection. Its accept queue had room and is
+	// full again, so sshd is busy with other logins. A new dial follows.
+	SignalQueueFull
 )
 
 // Observable is a Transport with one connection, whose state it can report.

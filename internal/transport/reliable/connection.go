@@ -1,6 +1,7 @@
 package reliable
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,9 @@ const (
 	maxQuickRaceTime  = time.Second
 	maxQuickRaceCount = 6
 	quickRacePeriod   = time.Minute
+
+	// A login that waits for room in the accept queue counts as progress for up to maxQueueFactor retry timeouts.
+	maxQueueFactor = 4
 
 	// A proxy on a slow link may acknowledge a whole SSH packet of maxPingSize bytes long before the server can
 	// answer it. So without evidence from TCP, the candidate must move twice that, in pings that double in size.
@@ -95,6 +99,7 @@ func (c *Client) recordReply(source *connection, byteCount int) {
 	}
 	source.lastSignal = 0
 	c.health.recordProgress()
+	c.health.queueStart = time.Time{}
 	c.recordProgress(source)
 	if c.candidate != nil {
 		c.checkConnections()
@@ -119,6 +124,13 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 		if source.loginStage < transport.SignalLoginStep {
 			return // A full accept queue drops the first segments of a connection.
 		}
+	case transport.SignalQueueFull:
+		if c.health.queueStart = cmp.Or(c.health.queueStart, time.Now()); time.Since(c.health.queueStart) < maxQueueFactor*c.config.RetryTimeout {
+			c.health.replyWait.addSample(min(time.Since(c.health.queueStart), replyTimeout)) // The steps of the login will be slow too.
+			c.health.recordProgress()
+			source.restartWait()
+		}
+		return
 	case transport.SignalLoginStep, transport.SignalReady, transport.SignalTransfer:
 		c.recordProgress(source)
 	default:
@@ -142,6 +154,8 @@ func (c *Client) getTimeUntilSuspect(waiting *connection) time.Duration {
 	switch {
 	case waiting.lastSignal == transport.SignalUnacknowledged:
 		return min(minTimeout, maxTimeout, replyTimeout) - time.Since(waiting.silenceStart)
+	case waiting.loginStage == transport.SignalDialing && !c.health.queueStart.IsZero():
+		return maxTimeout - time.Since(waiting.waitStart) // The dial repeats its SYN, and a second one would double the logins.
 	case waiting.loginStage == transport.SignalLoginStep:
 		return min(remaining, getRemaining(waiting.silenceStart, loginStepTimeout))
 	case waiting.loginStage != transport.SignalReady:

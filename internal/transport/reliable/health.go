@@ -34,6 +34,8 @@ type health struct {
 	// replyWait estimates the longest wait that ends in progress, and lostWait the longest after which a
 	// connection was replaced.
 	replyWait, lostWait decayingPeak
+	// queueStart is the time of the first transport.SignalQueueFull since the last reply, or zero.
+	queueStart time.Time
 	// quickRaceCount counts the races since quickRaceStart that have shown a dead connection.
 	quickRaceStart time.Time
 	quickRaceCount int
@@ -57,7 +59,7 @@ func (h *health) recordSignal(signal transport.Signal) {
 		if h.state == stateUnknown || h.state == stateResponding && signal == transport.SignalUnacknowledged {
 			h.state, h.silenceStart = stateUnanswered, time.Now()
 		}
-	case transport.SignalReady, transport.SignalDelayed: // A kept connection is ready without any response.
+	case transport.SignalReady, transport.SignalDelayed, transport.SignalQueueFull: // A kept connection is ready without any response.
 	}
 }
 

@@ -151,12 +151,14 @@ func TestEvidenceDecidesTheOutcome(t *testing.T) {
 		"very slow fsync":    {nil, []stall{{25 * time.Second, transport.SignalSyncing}}, false, nil, 42, 2},
 		"slow upload":        {nil, []stall{{time.Minute, transport.SignalTransfer}}, false, nil, 60.5, 1},
 		"full accept queue":  {[]stall{{12 * time.Second, transport.SignalDialing}}, nil, true, nil, 12.5, 1},
+		"busy accept queue":  {[]stall{{70 * time.Second, transport.SignalQueueFull}}, nil, false, nil, 70.5, 1},
 		"loss, then a full queue": {[]stall{{}, {1200 * time.Millisecond, transport.SignalDialing}},
 			[]stall{packetLoss, {}}, false, nil, 2.3, 2},
 
 		"silent host":            {[]stall{unanswered}, nil, false, failure.ErrUnreachable, 2, 1},
 		"lost host":              {[]stall{{}, lost}, []stall{packetLoss}, false, failure.ErrUnreachable, 1.5, 1},
 		"partition from one lab": {[]stall{unanswered}, nil, true, failure.ErrUnreachable, 17, 1},
+		"ignored connections":    {[]stall{{forever, transport.SignalQueueFull}}, nil, false, failure.ErrUnreachable, 151, 1},
 		"hung disk":              {nil, []stall{stoppedProcess}, false, failure.ErrUnreachable, 8.5, 2},
 		"hung fsync":             {nil, []stall{{forever, transport.SignalSyncing}}, false, failure.ErrUnreachable, 47, 2},
 	} {

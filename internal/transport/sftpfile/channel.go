@@ -89,7 +89,7 @@ func OpenChannel(ctx context.Context, route *sshconn.Route, onSignal func(transp
 			dialStart = time.Now()
 		case transport.SignalConnected:
 			dialEnd = time.Now()
-		case transport.SignalLoginStep:
+		case transport.SignalLoginStep, transport.SignalQueueFull:
 			timeout.Reset(handshakeTimeout)
 		}
 		onSignal(signal)

@@ -26,6 +26,9 @@ const (
 	minTransferSize = 400
 	minUploadSize   = 2 << 10
 
+	// A connection whose first segment stays unacknowledged for minAdmissionTime is outside the server's accept queue.
+	minAdmissionTime = 500 * time.Millisecond
+
 	keepaliveRequest = "keepalive@openssh.com"
 )
 
@@ -45,6 +48,8 @@ type Connection struct {
 	isLoggedIn, isWaiting, isKeepalivePending atomic.Bool
 	// isDelayed follows transport.SignalDelayed, and both follow transport.SignalUnacknowledged.
 	isDelayed, isUnacknowledged atomic.Bool
+	// hasReceived is set by the server's first byte. isIgnored is set if the socket was closed for the lack of any acknowledgement.
+	hasReceived, isIgnored atomic.Bool
 }
 
 // SetWaiting says whether the caller expects bytes from the server. Only then is the connection checked.
@@ -103,10 +108,14 @@ func (c *Connection) openSocket(ctx context.Context, hostName, port string) (net
 	return socket, nil
 }
 
-// watchSocket checks the connection whenever it is silent during a wait, until ctx is done.
+// watchSocket checks the connection whenever it is silent during a wait, until ctx is done or the server has ignored it.
 func (c *Connection) watchSocket(ctx context.Context, getState func() tcp.SendState) {
 	var transitStart time.Time
-	for interval := minCheckInterval; ctx.Err() == nil; {
+	for interval, startTime := minCheckInterval, time.Now(); ctx.Err() == nil; {
+		if c.isUnacknowledged.Load() && !c.isLoggedIn.Load() && !c.hasReceived.Load() && time.Since(startTime) >= minAdmissionTime {
+			c.isIgnored.Store(true)
+			return
+		}
 		var nextCheck <-chan time.Time
 		if c.isWaiting.Load() || c.isKeepalivePending.Load() {
 			silentTime := time.Since(*c.silenceStart.Load())
@@ -189,6 +198,7 @@ const sessionStartReadCount = 3
 func (s *observedSocket) Read(buffer []byte) (int, error) {
 	byteCount, err := s.Conn.Read(buffer)
 	if !s.hasVersion.Load() {
+		s.connection.hasReceived.CompareAndSwap(false, byteCount > 0)
 		s.preamble = append(s.preamble, buffer[:byteCount]...)
 		s.hasVersion.Store(bytes.Contains(s.preamble, []byte("SSH-")) && bytes.HasSuffix(s.preamble, []byte("\n")))
 	}

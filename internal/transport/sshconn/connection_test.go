@@ -78,3 +78,21 @@ func TestKernelStateBecomesSignals(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAConnectionWithoutAnyAcknowledgementIsDialedAgain(t *testing.T) {
+	for _, test := range []struct{ isAcknowledged, hasReceived, expected bool }{{false, false, true}, {true, false, false}, {false, true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			c := &Connection{onSignal: func(transport.Signal) {}}
+			c.hasReceived.Store(test.hasReceived)
+			c.SetWaiting(true)
+			c.watchSocket(ctx, func() tcp.SendState {
+				return tcp.SendState{ExpectsAcknowledgement: !test.isAcknowledged, RoundTripBound: 120 * time.Millisecond}
+			})
+			if c.isIgnored.Load() != test.expected {
+				t.Errorf("isIgnored = %t in the case %+v", c.isIgnored.Load(), test)
+			}
+		})
+	}
+}

@@ -47,15 +47,20 @@ var keyExchanges = []string{
 // cancel ctx even after an error. onSignal is called concurrently until then. A wrong key or host key is
 // transport.ErrRejected. A rejected login fails again without a connection until a delay has passed; see loginBackoff.
 func (r *Route) Dial(ctx context.Context, onSignal func(transport.Signal)) (*Connection, error) {
-	c := &Connection{onSignal: onSignal, waitStarted: make(chan struct{}, 1)}
-	c.SetWaiting(true)
-	client, err := r.server.dialHost(ctx, c)
-	if err != nil {
-		return nil, err
+	for {
+		c := &Connection{onSignal: onSignal, waitStarted: make(chan struct{}, 1)}
+		c.SetWaiting(true)
+		client, err := r.server.dialHost(ctx, c)
+		if err == nil {
+			c.Conn = client
+			c.isLoggedIn.Store(true)
+			return c, nil
+		} else if !c.isIgnored.Load() || ctx.Err() != nil {
+			return nil, err
+		}
+		// TCP would repeat the first segment at doubling intervals, and so rarely find room in the queue.
+		onSignal(transport.SignalQueueFull)
 	}
-	c.Conn = client
-	c.isLoggedIn.Store(true)
-	return c, nil
 }
 
 // dialHost logs in. If the server's limit on attempts leaves keys untried, it offers those on one more connection.
