@@ -28,3 +28,21 @@ at once, in the middle of the storm. The accept queue overflowed 227,000 times i
 
 That leaves a second question for the same cluster: does a login that dials again pass the full queue, so that 3,000 cold pushes queue instead of failing?
 On one machine the clients and the listener share their cores, and the queue hardly overflows.
+
+## Logins that queue
+
+A host with a full accept queue drops SYNs. It also drops the last segment of a handshake that it has begun while the queue had room. The client then takes itself for connected, and TCP repeats its
+version string at doubling intervals: seven tries in 30 s. The second login that raced it had four times the wait of the first, so the unlucky clients tried ever more rarely.
+
+A login now closes a connection whose first segment is unacknowledged after 0.5 s, and dials again. Only a queue that alternates between full and not full gives that pattern, so it also proves that sshd
+makes progress, which a stopped listener or a dead host cannot imitate. A firewall that passes only handshakes can, so the proof expires after four retry timeouts.
+
+| 3,000 cold standard pushes of sensor data; one round, no limit on the rate | p50, s | p99, s | logins on the first server | failures |
+|---|---|---|---|---|
+| the floor | 12.9 | 18.2 | | 0 |
+| without faults; each branch's first push | 17.7 | 26.0 | | 0 |
+| with faults | 19.2 | 28.7 | 3,800 | 1 false `partial` |
+| the first server loses power after about 10 s, and returns 30 s later | | 20 to 21 on each machine | | 0 |
+
+All 12,000 clones of the two checks succeeded, and every value was on each server. The false `partial` was that of a lab behind the benchmark's fault proxy, which hides TCP's evidence.
+At the power loss, 620 pushes had exited 0, and that server alone listed each of them afterwards. The other 2,380 exited 5, and one more push saved them.

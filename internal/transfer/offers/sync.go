@@ -224,7 +224,7 @@ func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (pushed ba
 			m.ClearError()
 		}
 	}
-	plain := push.Request{PushRequest: request, SkipsFailed: s.isShared}
+	plain := push.Request{PushRequest: request, SkipsFailed: s.isShared, CopiesWholeBacklog: true}
 	if s.isShared {
 		s.startProbe(ctx)
 	}

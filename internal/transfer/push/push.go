@@ -62,6 +62,8 @@ type Request struct {
 	MayCommit func() bool
 	// SkipsFailed omits a server that has failed in the session's previous operation.
 	SkipsFailed bool
+	// CopiesWholeBacklog lifts maxCopyDuration. The other syncs of a branch leave that copy to the one that has the lease.
+	CopiesWholeBacklog bool
 }
 
 // Result is the result of Pusher.Run.

@@ -28,7 +28,7 @@ const (
 	bypassesCopy
 
 	maxCopyWait = 5 * time.Second
-	// maxCopyDuration bounds a push's copies to a lagging server, so that a lab's next commits do not wait for a backlog. It exceeds
+	// maxCopyDuration bounds a push's copies to a lagging server, so that a script does not wait for a backlog. It exceeds
 	// the wait for another client's copy, and a longer retry timeout replaces it.
 	maxCopyDuration = 75 * time.Second
 )
@@ -38,6 +38,9 @@ var errLagging = failure.Errorf(failure.ErrUnreachable, "the server is behind, a
 // runCopy runs copyMissing, which copies from the other server to s, within the push's time limit for s. It counts the seconds in
 // which the process runs, so a pause ends no copy.
 func (a *attempt) runCopy(ctx context.Context, s *server, copyMissing func(context.Context) error) error {
+	if a.CopiesWholeBacklog {
+		return copyMissing(ctx)
+	}
 	copyContext, cancel := context.WithCancelCause(ctx)
 	var counter sync.WaitGroup
 	counter.Go(func() {
