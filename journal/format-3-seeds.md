@@ -81,7 +81,5 @@ docs/known-issues.md describes these. `go test ./internal/sim -run '^TestTrace$'
 |---|---|
 | 9000000300122 | a date gave a head too early; [fixed](format-3-dates.md#a-second-move-to-the-same-head) |
 | 7000000300249; 7000000300914; 8000000301471 | maintenance does not heal an unsaved upload; a diverged partial push; a missing object. [Fixed](scrub-period.md#the-four-seeds), with the superseded entry |
-| 7000000303830 | `repair --start` fails after losses on both servers |
-| 7000000301627 | a directory with only `format` is reported as no remote |
 
 Seeds 7000000000208 (a superseded entry) and 9000000000189 (a lazy fetch after `--accept-loss`) failed on a draft of the switch. [local-gc.md](local-gc.md) has the two of `gc`.
