@@ -86,7 +86,8 @@ func (r *Remote) TakeBackups() (restoreBackups func(indexes ...int)) {
 // RestoreFiles replaces the files that match pattern by those of backup, as if they had been copied earlier
 // than the others.
 func (r *Remote) RestoreFiles(index int, backup, pattern string) {
-	for _, path := range r.GlobFiles(index, pattern) {
+	r.T.Helper()
+	for _, path := range r.mustGlobFiles(index, pattern) {
 		earlier, err := os.ReadFile(filepath.Join(backup, MustReturn(filepath.Rel(r.Roots[index], path))))
 		if err == nil {
 			EditFile(path, func([]byte) []byte { return earlier })
@@ -112,7 +113,8 @@ func EditFile(path string, edit func([]byte) []byte) {
 
 // EditFiles calls EditFile for each result of GlobFiles.
 func (r *Remote) EditFiles(index int, pattern string, edit func([]byte) []byte) {
-	for _, path := range r.GlobFiles(index, pattern) {
+	r.T.Helper()
+	for _, path := range r.mustGlobFiles(index, pattern) {
 		EditFile(path, edit)
 	}
 }
@@ -144,4 +146,14 @@ func (r *Remote) HalveDataFiles(index int) {
 	for _, path := range r.GlobFiles(index, "packs/*.data") {
 		MustSucceed(os.Truncate(path, MustReturn(os.Stat(path)).Size()/2))
 	}
+}
+
+// mustGlobFiles is GlobFiles for a fault, which a pattern without a match would omit.
+func (r *Remote) mustGlobFiles(index int, pattern string) []string {
+	r.T.Helper()
+	paths := r.GlobFiles(index, pattern)
+	if len(paths) == 0 {
+		r.T.Errorf("no file of server %d matches %s", index, pattern)
+	}
+	return paths
 }

@@ -41,16 +41,20 @@ func TestSavedTagIsRestoredAfterAPowerLossOfItsClone(t *testing.T) {
 
 func TestSavedTagIsRestoredAfterItsStateFilesAreTorn(t *testing.T) {
 	servers := StartLocal(t, 2)
+	servers.Options = WithFileSystem(servers.Options, nil) // The test edits the clone's files.
 	lab := servers.OpenClone(false, "main")
 	SaveNewCommit(t, lab, "base")
 	operator, restoreBackups := servers.CloneFrom(), servers.TakeBackups()
 	saved := PushTag(t, lab, "saved", nil)
-	paths := MustReturn(filepath.Glob(filepath.Join(GetStoreDirectory(lab), "files", "server-*")))
+	paths := MustReturn(filepath.Glob(filepath.Join(GetStoreDirectory(lab), "files", "replica-*")))
 	syncedCopies := map[string]string{}
 	for _, path := range paths {
 		if strings.HasSuffix(path, "-synced.data") {
 			syncedCopies[path] = string(MustReturn(os.ReadFile(path)))
 		}
+	}
+	if len(syncedCopies) == 0 || len(syncedCopies) == len(paths) {
+		t.Fatalf("the state files are %q, expected a synced copy and another", paths)
 	}
 	SaveNewCommit(t, lab, "later")
 	for _, path := range paths {

@@ -333,3 +333,9 @@ func (f fixture) expectRefusal(text string) {
 		f.T.Fatalf("upgrade = %v, expected %q before the fence", err, text)
 	}
 }
+
+// EditFiles takes the patterns of f.GlobFiles, whereas the embedded method takes "packs/" for that of format 3.
+func (f fixture) EditFiles(index int, pattern string, edit func([]byte) []byte) {
+	f.T.Helper()
+	f.Remote.EditFiles(index, "./"+pattern, edit)
+}

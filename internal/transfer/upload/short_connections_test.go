@@ -240,7 +240,7 @@ func TestPushOnASlowLinkContinuesAnAppendBeforeItTimesOut(t *testing.T) {
 }
 
 // lateBytesTransport ends each write after 100 KB. A further lateSize bytes of an append arrive just before the next append to
-// that file, and so after the size check.
+// that file or the next replace, and so after the size check.
 type lateBytesTransport struct {
 	transport.Transport
 	lateSize  int
@@ -263,6 +263,11 @@ func (l lateBytesTransport) Append(ctx context.Context, path string, data []byte
 const maxLateLength = 100_000
 
 func (l lateBytesTransport) Replace(ctx context.Context, path string, data []byte) error {
+	for latePath := range l.lateBytes.Range {
+		if err := l.Append(ctx, latePath.(string), nil); err != nil {
+			return err
+		}
+	}
 	return shortConnectionTransport{l.Transport, maxLateLength, keepPrefix}.Replace(ctx, path, data)
 }
 
@@ -270,6 +275,10 @@ func TestPushEndsIfTheLastBytesOfEachConnectionArriveLate(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		pushWithLateBytes := func(seed byte, lateSize int) error {
 			lateBytes := &sync.Map{}
+			defer lateBytes.Range(func(path, _ any) bool {
+				t.Errorf("the late bytes of %s have not arrived", path)
+				return false
+			})
 			return pushLargeValue(t, r, NewFastLink(), seed, func(server transport.Transport) transport.Transport {
 				return lateBytesTransport{server, lateSize, lateBytes}
 			})
