@@ -122,9 +122,8 @@ func TestReplicationCopiesNoDamagedUpload(t *testing.T) {
 				reconnect()
 				s.recordLoss()
 				damage(s, s.getHeadAddress(sharedRef))
-				if w.waitForExit(w.startCommand(operator, "repair --quick", repairRemote(true))).err == nil {
-					w.requireServed(w.servers[1], w.getLastCommit())
-				}
+				p := w.waitForExit(w.startCommand(operator, "repair --quick", repairRemote(true)))
+				w.require(p.err != nil, "the repair has succeeded without the objects of the partial push")
 				w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
 			})
 		})

@@ -35,7 +35,7 @@ func TestOneSyncCopiesTheCommitsOfAnOutage(t *testing.T) {
 			}
 			uploaders := map[*process]bool{}
 			w.intercept = func(r *request) bool {
-				if isPackAppendRequest(r) {
+				if isPackAppendRequest(r) || isSliceCopy(r) {
 					uploaders[r.process] = true
 				}
 				return false
@@ -44,9 +44,9 @@ func TestOneSyncCopiesTheCommitsOfAnOutage(t *testing.T) {
 				w.requireSuccess(p)
 			}
 			w.intercept = nil
-			w.require(len(uploaders) <= maxUploaderCount, "%d syncs uploaded, expected at most %d", len(uploaders), maxUploaderCount)
+			w.require(len(uploaders) > 0 && len(uploaders) <= maxUploaderCount, "%d syncs uploaded, expected 1 to %d", len(uploaders), maxUploaderCount)
 			for path := range w.servers[0].disk {
-				w.require(!strings.Contains(path, "catch-up"), "the syncs have left %s", path)
+				w.require(!strings.HasSuffix(path, copyLeasePath), "the syncs have left %s", path)
 			}
 		})
 	}
