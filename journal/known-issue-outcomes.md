@@ -140,10 +140,10 @@ The tables above are from before the switch. These rows were still open then. Th
 
 | id | outcome | test |
 |---|---|---|
-| KB6 | fixed for renumbered equal rows, by a conflict that `stable_rows` turns off | `TestRenumberedEqualRowKeepsItsEdit`, `TestShiftOfEqualRowsNeverMovesAnEdit` |
+| KB6 | fixed for a deletion among equal rows, by a conflict that `stable_rows` turns off; [the rest](bugs/bug-KB6-renumbered-row.md#independent-check) is a limit (checked) | `TestRenumberedEqualRowKeepsItsEdit`, `TestShiftOfEqualRowsNeverMovesAnEdit` |
 | TE2 | fixed | `TestReportBesideARejectedHeadHasTheValuesOfTheOtherHeads` |
 | KB17 | fixed on macOS and BSD, and not run there | `TestLsofFindsOnlyCurrentWriters`, `TestFstatOutputGivesTheWrittenInodes` |
-| UF5 | fixed on Linux for a suspended `open`; [the rest](bugs/bug-UF5-export-loses-racing-write.md) is a proposed limit, unchecked | `TestWriteOfASuspendedOpenIsKeptInTheOutputDirectory` |
+| UF5 | fixed on Linux for a suspended `open`; open on a local NTFS volume; [the rest](bugs/bug-UF5-export-loses-racing-write.md#independent-check) is a limit (checked) | `TestWriteOfASuspendedOpenIsKeptInTheOutputDirectory` |
 
 ## Dates and the upgrade, later
 

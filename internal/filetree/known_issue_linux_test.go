@@ -92,3 +92,10 @@ func TestKnownIssueRenameBeforeAReplacementWithoutExchangeIsLost(t *testing.T) {
 	finishWrite()
 	knownissue.ExpectFailure(t, "UF5", "no file has the written content", findWrittenContent(t, directory))
 }
+
+func TestProbeWithoutAWatchReportsAReference(t *testing.T) {
+	isReferenced, err := removeDirectoryAndProbe(filepath.Join(t.TempDir(), "absent"))
+	if !isReferenced || err != nil {
+		t.Errorf("removeDirectoryAndProbe = %t, %v; expected true, so that the next export checks the files", isReferenced, err)
+	}
+}

@@ -32,6 +32,13 @@ func TestRenumberedEqualRowKeepsItsEdit(t *testing.T) {
 	runMergeCases(t, newTableRule("id"), []mergeCase{{"second history", base, left, right, "conflict: set stable_rows = true"}})
 }
 
+// First history: one side appends a channel with the default gain. Second: it inserts that channel first, and renumbers the other.
+func TestRowInsertedAmongEqualRowsKeepsTheirEdits(t *testing.T) {
+	failure := expectCleanMerge(t, newTableRule("id"), "id,gain\n1,1.00\n", "id,gain\n1,1.00\n2,1.00\n",
+		"id,gain\n1,1.25\n", "id,gain\n1,1.25\n2,1.00\n")
+	knownissue.ExpectFailure(t, "KB6", "without a conflict", failure)
+}
+
 // First history: one side corrects a serial number. Second: it deletes the row, and inserts another sensor's.
 func TestRowReplacedInItsPositionKeepsItsEdit(t *testing.T) {
 	failure := expectCleanMerge(t, newTableRule(), "serial,status\n101,ok\n102,ok\n", "serial,status\n900,ok\n102,ok\n",

@@ -234,8 +234,9 @@ func TestRandomTablesMatchModel(t *testing.T) {
 			}
 		}
 		merged, err := newTableRule("id").Merge(encode(base), encode(left), encode(right))
-		// A row that equals another may have been renumbered, unless the rule declares stable rows.
-		if row := tiedRow.FindStringSubmatch(fmt.Sprint(err)); row != nil && base.hasEqualRow(row[1], left, right) {
+		// After a deletion, a row that equals another may have been renumbered, unless the rule declares stable rows.
+		hasDeletion := min(len(left), len(right)) < len(base)
+		if row := tiedRow.FindStringSubmatch(fmt.Sprint(err)); row != nil && hasDeletion && base.hasEqualRow(row[1], left, right) {
 			merged, err = (&Rule{Strategy: CSV, KeyColumns: []string{"id"}, HasStableRows: true}).Merge(encode(base), encode(left), encode(right))
 		}
 		// With so few distinct texts, a row often gets the value that another lost.

@@ -81,14 +81,16 @@ func TestRenumberingAmongFewValuesNeverMovesAnEdit(t *testing.T) {
 	}
 }
 
-// Without further edits, an insertion or deletion among equal rows never gives an edit to another row.
+// Without further edits, a deletion among equal rows never gives an edit to another row. Nor does an insertion, unless it gives
+// the same table as an appended row; see TestRowInsertedAmongEqualRowsKeepsTheirEdits.
 func TestShiftOfEqualRowsNeverMovesAnEdit(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3000) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		base := generateNumberedRows(random, 2+random.IntN(12), 1+int(seed%2))
 		side, index := renumberRows(random, base, 1+int(seed%2), 0), random.IntN(len(base))
-		if len(side) != len(base) && mergesWithStatusEdit(base, side, index) && side[index].identity != index {
+		isAppend := len(side) > len(base) && slices.EqualFunc(base, side[:len(base)], func(a, b numberedRow) bool { return a.cells == b.cells })
+		if len(side) != len(base) && !isAppend && mergesWithStatusEdit(base, side, index) && side[index].identity != index {
 			t.Errorf("seed %d: the edit of row %d of %v merged with %v", seed, index, base, side)
 		}
 	}
@@ -100,7 +102,11 @@ func TestShorterRenumberingConflicts(t *testing.T) {
 			"id,a,b,c,s\n0,4,4,0,bad\n1,4,4,0,ok\n2,4,4,3,ok\n", "conflict: renumbered"},
 		{"equal row in a shifted range", "id,v,s\n0,a,ok\n1,b,ok\n2,b,ok\n3,c,ok\n", "id,v,s\n0,b,ok\n1,b,ok\n2,c,ok\n",
 			"id,v,s\n0,a,ok\n1,b,bad\n2,b,ok\n3,c,ok\n", "conflict: renumbered"},
-		{"equal row appended", "id,v\n0,a\n1,a\n", "id,v\n0,a\n1,a\n2,a\n", "id,v\n0,x\n1,a\n", "conflict: renumbered"},
+		{"equal row appended", "id,v\n0,a\n1,a\n", "id,v\n0,a\n1,a\n2,a\n", "id,v\n0,x\n1,a\n", "id,v\n0,x\n1,a\n2,a\n"},
+		{"row edited, and an equal row appended", "id,v\n0,5\n1,0\n2,0\n", "id,v\n0,6\n1,0\n2,0\n3,0\n",
+			"id,v\n0,5\n1,7\n2,0\n", "id,v\n0,6\n1,7\n2,0\n3,0\n"},
+		{"two rows edited around equal rows", "id,v\n0,5\n1,0\n2,0\n3,0\n", "id,v\n0,0\n1,0\n2,0\n3,6\n",
+			"id,v\n0,5\n1,7\n2,0\n3,0\n", "id,v\n0,0\n1,7\n2,0\n3,6\n"},
 		{"other row appended", "id,v\n0,a\n1,a\n", "id,v\n0,a\n1,a\n2,b\n", "id,v\n0,x\n1,a\n", "id,v\n0,x\n1,a\n2,b\n"},
 		{"last row edited, and another appended", "id,v,s\n0,a,ok\n", "id,v,s\n0,b,ok\n1,c,ok\n", "id,v,s\n0,a,bad\n", "id,v,s\n0,b,bad\n1,c,ok\n"},
 	})

@@ -51,8 +51,6 @@ func TestOnlyAnImportReplacesAStagedImport(t *testing.T) {
 func TestEditMergesAfterCorrectionsOfAnImport(t *testing.T) {
 	t.Parallel()
 	w := newWorkingDirectory(t)
-	w.commitValue(RulesKey, tableRules+"stable_rows = true\n") // the appended row equals those before it
-	mustReturn(w.exportFiles(ExportOptions{}))
 	w.writeFile("cal.csv", initialTable+"4,0\n")
 	w.importFiles(ImportOptions{})
 	w.correctImport("cal.csv", "id,gain\n1,11\n2,0\n3,0\n4,0\n")
@@ -81,8 +79,6 @@ func TestPutCannotDropTheDeletionOfASecondImport(t *testing.T) {
 func TestEditMergesAfterACorrectionOfAForcedImport(t *testing.T) {
 	t.Parallel()
 	w := newWorkingDirectory(t)
-	w.commitValue(RulesKey, tableRules+"stable_rows = true\n") // the appended row equals those before it
-	mustReturn(w.exportFiles(ExportOptions{}))
 	w.path = createDirectory(t, map[string]string{"cal.csv": initialTable + "4,0\n"})
 	w.importFiles(ImportOptions{Force: true})
 	w.correctImport("cal.csv", "id,gain\n1,11\n2,0\n3,0\n4,0\n")

@@ -61,3 +61,33 @@ A row that is renumbered and edited at once, among distinct values, is still rea
 | `TestAmbiguousEditsOfATableConflict`, "cut in an empty first cell" | Its two rows differ, so that its control merges and the truncation is the only reason of its conflict. |
 
 `TestShiftOfEqualRowsNeverMovesAnEdit` is new.
+
+## Independent check
+
+A model that wrote none of the change reviewed 5d8a3977. The verdicts are model-labelled.
+
+**The conflict for every tie among equal rows was a regression.** These merges ran through the command line, under `key = "id"`. The other side edits the second row.
+
+| base | one side | 0.4 | 5d8a3977 | now |
+|---|---|---|---|---|
+| 5, 0, 0 | appends a row with 0 | merges | conflict | merges |
+| 5, 0, 0 | edits the first row, and appends a row with 0 | merges | conflict | merges |
+| 5, 0, 0, 0 | edits two cells, to 0, 0, 0, 6 | merges | conflict | merges |
+| 5, 0, 0 | deletes the last row | merges | conflict | conflict |
+
+Labs append rows with default values every day, and two tests of imports had needed `stable_rows` to keep passing. So a tie now conflicts only if the side has fewer rows than the base.
+That conflict stays, although it too can be false: dropping a row and resetting the index is the usual way to renumber, and deleting exactly the last of several equal rows is rare.
+
+| test | verdict on 5d8a3977 | now |
+|---|---|---|
+| `TestRenumberedEqualRowKeepsItsEdit` | Stricter. | Unchanged. |
+| `TestShorterRenumberingConflicts`, "equal row appended" | Weaker: it required a merge, and then required the false conflict. | As in 0.4, with the second and third merge above as new cases. |
+| The two tests of corrected imports | Weaker: they no longer ran under the default rule. | As in 0.4. |
+| `TestRandomTablesMatchModel` | Weaker for insertions and edits. | The retry under `stable_rows` needs a side with fewer rows. |
+| `TestEveryEditOfManyHeadsIsMergedOrInConflict` | As strict, given the conflict: only a head without the last row allows the retry. | Unchanged. |
+| `TestAmbiguousEditsOfATableConflict` | As strict: the truncated file has the same last line. | Unchanged. |
+| `TestShiftOfEqualRowsNeverMovesAnEdit` | New. | Weaker: it exempts an insertion that gives the same table as an append. `TestRowInsertedAmongEqualRowsKeepsTheirEdits` is that case's expected failure. |
+
+**The remaining cases are limits.** An exchange of equal rows changes no byte, so refusing it would refuse every edit of a row that has an equal one, even without another side. A row that is
+renumbered and edited has the bytes of an edit under its key, so refusing it would end merging by cell. An insertion among equal rows has the bytes of an append. The commits between the base and the
+head add no evidence, since one save can hold either history.

@@ -46,3 +46,25 @@ An ordinary export leaves nothing in the output directory. The probe gave the ri
 | (b), without an exchange | The export links the file, and renames its own over it. | Another program renames a file to the path between the two calls. | Both calls return the same, the link has the same content and link count, and the other program's file has no name or descriptor from which to read it. Renaming the old file away first leaves no file for a reader or after a kill, in every replacement. Refusing ends `export` on NFS, SMB and Windows. |
 | (a), across two exports | A reader had the file open during the first export. | An `open` stays suspended until after the second. | The probe consumes the entry that the call refers to, so the second export sees the same in both. Never deleting a replaced file lets the disk fill. |
 | (a), not on Linux, or where the file cannot be linked | No call is suspended. | One is. | Without a second link, the probe destroys the file. No interface of macOS or BSD that we found lists a path lookup in progress. Retaining every file frees no space, and leaves old versions in every output directory. |
+
+## Independent check
+
+A model that wrote none of the change reviewed 65217ecc and f40ce2da. The verdicts are model-labelled. Nothing was run on Windows, NFS or SMB.
+
+`TestWriteOfASuspendedOpenIsKeptInTheOutputDirectory` is stricter than the expected failure: it has the same race, adds a deletion, and requires the report.
+With a reader holding a file on another file system, `.bkv-export-retained` appeared. `import --delete`, a watcher's import and the import of 0.4 staged none of it, and the next `export --delete` removed it.
+
+**One fault was found and fixed.** Without an inotify instance or watch, as at the user's limit, the probe reported no reference, and the export deleted the files. They now wait for the next export
+(`TestProbeWithoutAWatchReportsAReference`).
+
+| attempted fix | result |
+|---|---|
+| `ReplaceFile` with a backup name | It is two renames. `ERROR_UNABLE_TO_MOVE_REPLACEMENT_2` is the documented state between them, in which the path has no file. That is the option rejected above. |
+| A handle without `FILE_SHARE_DELETE` | It blocks the export's own replacement as well, and the race returns when it is closed. |
+| A handle with `FILE_SHARE_DELETE`, and a rename with POSIX semantics | It makes another program's `MoveFileEx` fail, but not a save that first renames the old file away, nor another POSIX rename. |
+| Two calls of `MoveFileTransacted` in one transaction | **This would be an exchange**, so the argument fails for a local NTFS volume. It takes only local files, Microsoft advises against it, and Wine has a stub. Untested code would then replace every file, so it was not built, and that case stays open. |
+| Comparing the change times of the link and the new file | It could at most report the loss, since the other program's file has no name left. |
+| A write lease, to tell a reader from a suspended `open` | It shows only that there is no reader. With a reader, the two histories still agree. |
+| Keeping a referenced file for more exports, or for a fixed time | It moves the bound, and no bound covers every suspension. |
+
+So (b) on a file system without an exchange or transactions, and both cases of (a), are limits.
