@@ -159,5 +159,7 @@ The live heap grew by 953 bytes a push before; `TestHeapOfAnUpgradeIgnoresThePus
 ## Left open
 
 - The heap still follows the packs, and the moves of the largest branch at about 100 bytes each by the sizes of the structures. The temporary file was not measured on a machine that cannot cache it.
+- The indexes, which follow the release of the temporary files, peaked at 397 MiB for 250,000 pushes, and at 492 and 706 MiB for a million, in about 200 s. In a profile, the blocks that one new segment of the ancestry
+  index reads from the earlier ones grew from 26 to 64 MB during that phase. More than a million pushes were not measured.
 - For small pushes, the object index is now the longest phase. The remote is in service meanwhile.
 - With one server down, a command on an old remote waits for the retry timeout, since that server might be the upgraded one.
