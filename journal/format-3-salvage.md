@@ -62,6 +62,9 @@ Each has a directed test that failed before its fix.
 | Only the author restores an unsaved head | Release 0.4 kept the server out of service until a clone with the objects ran maintenance, or until `--accept-loss` kept the intact values. Format 3 removed the head and forgot it, together with earlier complete pushes that the other server lacked. | The server still returns at once. The complete pushes stay, the head goes to `requested-heads`, and each step restores its clone's lost unsaved heads. Waiting as in 0.4 would leave every later push with one copy, for the sake of one that was never saved. |
 | [LIM12](bugs/bug-LIM12-replaced-head.md), [UG22](bugs/bug-UG22-pushed-commit-across-a-gap.md), [ZS1](bugs/bug-ZS1-corrupt-list-of-accepted-losses.md) | See their files. | |
 
+New seeds found one more fault (7000000802215). A stale member had the right head in a lost slice, and another healer's fence voided the move to the intact slice. The retry saw the equal head,
+repeated the broken move, and the member returned to service. It now compares the slice too.
+
 ## A salvage into a new remote
 
 The design was to replace `--accept-loss` by a list of lost values and a salvage into a new remote, and to delete about 2,300 lines. The list exists (`lost_values.go`), as a result of `verify` and `repair`:

@@ -408,7 +408,8 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 		var next *commitlog.Update
 		record, _, err = c.target.MoveRef(ctx, record, func(current replica.Record) (*commitlog.Update, error) {
 			head := current.GetMove()
-			if next != nil && head.Head == next.GetLastMove().Head { // the reply, and perhaps the note, of the last attempt is missing
+			// The reply, and perhaps the note, of the last attempt is missing. A move that keeps the head shows only by its slice.
+			if next != nil && head.Head == next.GetLastMove().Head && (head.Head != b.head || head.Slice == next.GetLastMove().Slice) {
 				return &commitlog.Update{Name: b.name, IsRepeat: true, Moves: []commitlog.Move{head}}, nil
 			}
 			// Another client may have copied some of moves. Those of a salvage share one head, and differ in their slices.

@@ -120,3 +120,25 @@ func TestSecondHealerKeepsTheMergeOfTheFirstAtAnyRequest(t *testing.T) {
 		w.require(s.holdsHead(heads[0]) && w.history.includesHead(s.getDurableHead(sharedRef), heads[1]), "server1 has not merged both heads")
 	})
 }
+
+// Both servers have one head, in different slices. Another healer's fence voids the entry that gives the stale member the intact slice.
+func TestVoidReplacementOfAMoveWithAnEqualHeadIsSentAgain(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, author := w.servers[1], w.addClone(false)
+		w.runCommand(author, "commit", w.commitKeys(1))
+		for index, c := range []*client{author, w.copyClient(author)} {
+			reconnect := w.refuseConnections(c, w.servers[1-index])
+			w.requireStatus(w.startCommand(c, "push", pushBranch), bkv.PushPartial)
+			reconnect()
+		}
+		s.replaceDisk(renameStore(s.disk.omitFiles(getPackStem(s.getHeadAddress(sharedRef).Pack)), storePrefix+w.drawName()), 0)
+		p := w.startCommand(lab, "repair --quick", repairRemote(true))
+		held := w.holdRequest(p, isCommitAppend)
+		record := s.disk[held.path]
+		record.data = append(record.data, strings.Repeat(" ", 200)...)
+		w.deliverRequest(held, delivery{})
+		w.requireSuccess(p)
+		w.runCommand(lab, "verify", verifyRemote)
+	})
+}
