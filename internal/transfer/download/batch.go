@@ -48,6 +48,28 @@ func (r *Reader) readFromBoth(ctx context.Context, batches []batch) (slowIndex i
 	return -1, cmp.Or(first.err, second.err)
 }
 
+// readHalves reads extent in two requests, so that both servers get one and a slow one is noticed. Only the whole extent can be verified,
+// so corrupt bytes leave it unread.
+func (r *Reader) readHalves(ctx context.Context, extent *Extent) error {
+	data := make([]byte, extent.Length)
+	newHalf := func(start, end int64) *Extent {
+		return &Extent{Address: extent.Address, Offset: extent.Offset + start, Length: end - start, Consume: func(half []byte) error {
+			copy(data[start:], half)
+			return nil
+		}}
+	}
+	first, second := newHalf(0, extent.Length/2), newHalf(extent.Length/2, extent.Length)
+	if err := r.Read(ctx, []*Extent{first, second}); err != nil || !first.IsRead || !second.IsRead {
+		return err
+	}
+	err := extent.Consume(data)
+	if _, isLocal := errors.AsType[localError](err); err != nil && (isLocal || !errors.Is(err, failure.ErrCorrupt)) {
+		return localError{err}
+	}
+	extent.IsRead = err == nil
+	return nil
+}
+
 // batch is the extents of one request, which covers the range from start to end of their pack.
 type batch struct {
 	extents    []*Extent
@@ -79,7 +101,16 @@ func (r *Reader) readBatches(ctx context.Context, index, stage int, batches []ba
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(maxRequestCount)
 		var err error
-		for position := next.Add(1) - 1; err == nil && position < int64(len(batches)); position = next.Add(1) - 1 {
+		for err == nil && next.Load() < int64(len(batches)) {
+			// The next batch stays available to the other server until this one has room.
+			if err = s.budget.Acquire(ctx, 1); err != nil {
+				break
+			}
+			s.budget.Release(1)
+			position := next.Add(1) - 1
+			if position >= int64(len(batches)) {
+				break
+			}
 			size := batches[position].end - batches[position].start
 			weight := min(size*(maxActiveBytes/max(s.windowSize.Load(), minActiveBytes)), maxActiveBytes)
 			s.activeBytes.Add(size)

@@ -225,6 +225,12 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 	} else if len(r.servers) == 0 {
 		return r.session.GetFailure(ctx)
 	}
+	isUnavailable := func(s *server) bool { return s.hasFailed.Load() || s.isSlow.Load() }
+	if len(extents) == 1 && extents[0].Length >= minSplitSize && len(r.servers) == 2 && !slices.ContainsFunc(r.servers, isUnavailable) {
+		if err := r.readHalves(ctx, extents[0]); err != nil || extents[0].IsRead {
+			return err
+		}
+	}
 	pending := slices.SortedFunc(slices.Values(extents), func(a, b *Extent) int {
 		return cmp.Or(slices.Compare(a.Address.Pack[:], b.Address.Pack[:]), cmp.Compare(a.getStart(), b.getStart()))
 	})

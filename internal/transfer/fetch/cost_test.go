@@ -164,11 +164,17 @@ func (s slowTransport) Read(ctx context.Context, path string, offset, length int
 	return s.Transport.Read(ctx, path, offset, length)
 }
 
-func TestSlowServerDoesNotDelayALargeFetch(t *testing.T) {
+func TestSlowServerDoesNotDelayALargeFetch(t *testing.T) { fetchBesideASlowServer(t, 1<<20, 500) }
+
+func TestSlowServerDoesNotDelayTheFetchOfOneLargeSlice(t *testing.T) {
+	fetchBesideASlowServer(t, 16<<20, 750) // The slow server first gets twice the time in which the other reads half of the slice.
+}
+
+func fetchBesideASlowServer(t *testing.T, partSize int, maxMilliseconds int64) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
-		f.partSize = 1 << 20
+		f.partSize = partSize
 		f.pushValues(mainName, 40, 200_000)
 		dial := f.Environment.Dial
 		for _, slowURL := range f.URLs {
@@ -182,7 +188,7 @@ func TestSlowServerDoesNotDelayALargeFetch(t *testing.T) {
 			for range 4 { // The first server of a fetch is random.
 				start := time.Now()
 				f.newClone(false).mustFetch("*")
-				expectAtMost(t, "milliseconds", time.Since(start).Milliseconds(), 500)
+				expectAtMost(t, "milliseconds", time.Since(start).Milliseconds(), maxMilliseconds)
 			}
 		}
 	})
