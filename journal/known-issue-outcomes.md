@@ -173,3 +173,18 @@ The tables above are from before the switch. These rows were still open then. Th
 | Bit rot and vanished packs waited for a week | fixed, except that a pack which no server has waits for the hash | `TestPauseOfTheScrubFollowsTheSizeOfTheStore`, `TestListingRestoresAVanishedPackBeforeTheNextHashPass` |
 | `remote status` checked only recent pushes | narrower, and open | `TestStatusOfALongHistoryShowsAnOldPackThatOneServerLacks` |
 | An abandoned upload stayed on a full disk | narrower, and open | `TestStepFreesACompleteUploadOnAFullDiskUnlessEveryServerHasLostData` |
+
+## Losses and salvage, later
+
+[format-3-salvage.md](format-3-salvage.md#rows-of-the-known-issues) has the causes.
+
+| row | outcome | test |
+|---|---|---|
+| LIM12, mergeable heads | fixed, unless the remote has an accepted loss | `TestHealingMergesAMergeableUnsavedHead` |
+| UG22 | fixed for a push after the acceptance | `TestCommitThatWasPushedAfterALossIsMergedAcrossItsGap` |
+| ZS1 | fixed | `TestCorruptListOfAcceptedLossesFailsNoMergeOrPush` |
+| UG21 | open; [a proposed limit](bugs/bug-UG21-keys-of-a-lost-tree-node.md), unchecked | `TestKnownIssueKeyInALostTreeNodeCannotBeWritten` |
+| a `recovered/` branch without its objects | fixed | `TestUnsettledSalvageLinksARestoredHeadToTheValueOfAnotherRef` |
+| an older head is reported as lost | fixed | `TestSavedHeadBehindAGapIsNotReportedAsLost` |
+| `gc` refuses without a loss | fixed | `TestSliceThatOnlyTheOtherServerReachesIsNoCorruption`, `TestCorruptionThatAReadHasFoundKeepsUnreachableCommitsAndFailsNoCollection` |
+| an unsaved head or merge is lost | as in release 0.4, but the server does not wait for it | `TestMaintenanceRestoresAMergeWhoseParentIsInAnotherClone`, and those of `unsaved_heads_test.go` |
