@@ -188,3 +188,17 @@ The tables above are from before the switch. These rows were still open then. Th
 | an older head is reported as lost | fixed | `TestSavedHeadBehindAGapIsNotReportedAsLost` |
 | `gc` refuses without a loss | fixed | `TestSliceThatOnlyTheOtherServerReachesIsNoCorruption`, `TestCorruptionThatAReadHasFoundKeepsUnreachableCommitsAndFailsNoCollection` |
 | an unsaved head or merge is lost | as in release 0.4, but the server does not wait for it | `TestMaintenanceRestoresAMergeWhoseParentIsInAnotherClone`, and those of `unsaved_heads_test.go` |
+
+## Membership and the return to service
+
+[return-to-service.md](return-to-service.md) has the reasons.
+
+| case | outcome | test |
+|---|---|---|
+| A member returned with a head whose upload both servers had lost | fixed | `TestMemberDoesNotReturnWithAHeadWhoseUploadBothServersHaveLost` |
+| `repair --start` failed beside a survivor that was rolled back | fixed | `TestAdmissionBesideASurvivorThatWasRolledBack` |
+| A directory with only `format` was reported as no remote | fixed | `TestDirectoryWithOnlyAFormatFileIsALostServer` |
+| A failed fsync that neither server recorded needed two repairs | fixed | `TestOneRepairSupersedesASyncFailureThatNeitherServerRecords` |
+| A member returned without a hash | fixed up to 128 MiB; the rest stays listed | `TestReturnInALargeStoreHashesWhatALossMayHaveTouched`, `TestReturnedMemberAloneHasEverySavedPushAfterARestoreWithWrongBytes` |
+| A single server that was restored in place needed a `repair` | fixed for a full clone | `TestFetchPushesBackWhatEveryServerHasLost` |
+| KB15 | open; no option was acceptable | |
