@@ -155,16 +155,18 @@ func (m *merger) selectReference(ctx context.Context, check *stepCheck, bases []
 // groupCommonCommits returns the runs of the common commits of each of checks. A merge has seen a value within a run only if the history
 // forks there. So each commit is a run of its own, unless all descendants of the common commits are listed.
 func (m *merger) groupCommonCommits(ctx context.Context, checks []*stepCheck) ([]commitRuns, error) {
-	counts, childCounts := map[object.Hash]int{}, map[object.Hash]int{}
+	count, childCounts, isTried := 0, map[object.Hash]int{}, map[object.Hash]bool{}
 	for _, check := range checks {
-		counts[check.reference] += len(check.commonCommits)
+		count += len(check.commonCommits)
 	}
-	for reference, count := range counts {
-		if count <= maxUngroupedCount {
+	isUnlisted := func(commit object.Hash) bool { return childCounts[commit] == 0 }
+	// The commits that a reference lacks include all their own children. Those of the oldest usually include all common commits.
+	for _, check := range slices.SortedStableFunc(slices.Values(checks), func(a, b *stepCheck) int { return m.compareCommits(a.reference, b.reference) }) {
+		if count <= maxUngroupedCount || isTried[check.reference] || !slices.ContainsFunc(check.commonCommits, isUnlisted) {
 			continue
 		}
-		// The commits that reference lacks include all their own children.
-		commits, isListed, err := m.indexedGraph.ListOwnCommits(ctx, m.heads, []object.Hash{reference}, count*commitsPerComparison)
+		isTried[check.reference] = true
+		commits, isListed, err := m.indexedGraph.ListOwnCommits(ctx, m.heads, []object.Hash{check.reference}, count*commitsPerComparison)
 		var parentLists [][]object.Hash
 		if err == nil && isListed {
 			parentLists, err = m.indexedGraph.ListParents(ctx, commits)
