@@ -30,7 +30,7 @@ The rejected ones were only reasoned about.
 | **Suspect the reference and the common commits that it lacks** | Chosen. It replaces both checks of reapplied changes. |
 
 A value inside an unbranched run reached no merge, but only a list of all descendants shows where a run forks. Up to 128 common commits are each compared with their parent.
-For more, the descendants are listed if they are at most 16 times as many.
+For more, counted over all steps, the descendants are listed if they are at most 16 times as many.
 
 ## Wrong guesses
 
@@ -39,8 +39,27 @@ For more, the descendants are listed if they are at most 16 times as many.
 - Step 5 had the same fault by another route. The edits that a head lacked formed a chain of whole values, and the replay carried along a field that a merge between them had taken. The replay now meets the invariant too.
 - I then let a resolution count for every element in which it differs from a parent. 2 of about 250 new histories of tables lost a write: a merge resolved one cell, and took the other cleanly. It now counts only where that parent would not have taken the element anyway.
 - I also checked the steps of version 2 that have one base. A mutation without that survived, and the induction shows why, so it is gone.
+- I skipped a key if the own runs lead from the other side's whole value to the own side's. Under a rule the base can have a third value, and 1 of about 400 histories of fields lost a write.
 - A failed check first went to step 5. The choice of the reference could then have changed a hash, so only a resolution settles it.
 
 ## Costs
 
-With half of all writes equal, conflicts rose from 12.8 to 18.9 for each history.
+With half of all writes equal, conflicts rose from 12.8 to about 19 for each history. Heads that differ only by the order of merges now conflict even if nobody has written the key since.
+
+The check alone took the merge of 600 labs from 3.4 to 5.5 s in memory. Searching the coincidental bases of all steps concurrently paid that back. On the aged pair it still took 3.8 to 4.3 s,
+since the common commits were counted for each reference, and 1,700 were compared one by one. All figures are from 4 cores of a machine with a load of 30 to 55, old and new alternating.
+
+| case | before | after |
+|---|---|---|
+| `BenchmarkDailyMerge`, 600 labs, 100 keys, day 5; two runs | 3.3, 3.5 s | 3.1, 2.8 s |
+| `merge --dry-run 'origin/lab/*'` in a full clone of `bkv-bench age --pushes 100000`; three runs, one hash | 3.5, 3.0, 3.4 s; 3.1 s of CPU | 3.2, 3.0, 3.5 s; 3.8 s of CPU |
+| `bkv-bench daily` on that pair, one run each: a lazy analyst's merge of 51 heads, day 1 | 5.8 s, 6.8 MB | **8.5 s, 12.0 MB** |
+| the same on day 2 | 6.8 s, 6.8 MB | **12.7 s, 28.0 MB** |
+| two lazy labs' pulls with one base | 188, 166 KB | 188, 163 KB |
+| their next pulls, with two bases | 98, 97 KB; 2.1 s | **2,265, 710 KB;** 3.3, 2.4 s |
+
+**A lazy merge with several bases is slower.** It reads the trees of the common commits, or a day of the fleet's commits to find their forks. That benchmark's labs lack the nodes of their own
+commits of the previous day, which a real lab has made itself; with those, the two pulls took 370 and 258 KB in a variant that also prefetched the runs. That prefetch gained nothing, and is not kept.
+
+Only the fourth option would be free, at the price of a known wrong result (`TestValueThatOnlyTheInsideOfRunsHasConflicts`). The likely remedy is a list of forks in the ancestry index,
+which would replace both the comparisons of single commits and the listing. It is not built.

@@ -2,6 +2,7 @@ package lazy_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -182,6 +183,39 @@ func TestMergeWithOneServerDownUsesTheIndexOfTheOther(t *testing.T) {
 	}
 	servers.EditFiles(0, "buckets/ancestry/[0-9a-f]*", func(data []byte) []byte { return data[1:] })
 	expectMerge("the other index is corrupt", 1, "", true)
+}
+
+// Two labs change a key equally, and the first reverts it. One branch merges the change before the revert, and the other both at once.
+func TestValuesThatDifferOnlyByTheOrderOfMergesConflictInALazyClone(t *testing.T) {
+	t.Parallel()
+	servers, author, _ := pushFleetHistory(t)
+	ctx := t.Context()
+	writeStatus := func(branch, status string) string {
+		MustSucceed(SwitchTo(ctx, author, branch))
+		MustSucceed(author.Put(ctx, "status", strings.NewReader(status)))
+		return MustReturn(author.Commit(ctx, "Set the status on "+branch)).String()
+	}
+	writeStatus("main", "ok")
+	for _, branch := range fleetBranches {
+		MustSucceed(SwitchTo(ctx, author, branch))
+		MustReturn(author.Merge(ctx, []string{"main"}, bkv.MergeOptions{}))
+	}
+	first, second, revert := writeStatus("lab/0", "faulty"), writeStatus("lab/1", "faulty"), writeStatus("lab/0", "ok")
+	for branch, revisions := range map[string][]string{"lab/2": {second, first, revert}, "lab/3": {revert, second}} {
+		MustSucceed(SwitchTo(ctx, author, branch))
+		for _, revision := range revisions {
+			MustReturn(author.Merge(ctx, []string{revision}, bkv.MergeOptions{}))
+		}
+		ExpectPush(t, author, bkv.PushSaved, nil)
+	}
+	for _, isLazy := range []bool{false, true} {
+		clone := servers.OpenClone(isLazy)
+		MustSucceed(SwitchTo(ctx, clone, "lab/2", "origin/lab/2"))
+		result, err := clone.Merge(ctx, []string{"origin/lab/3"}, bkv.MergeOptions{})
+		if !errors.Is(err, bkv.ErrConflict) || len(result.Conflicts) != 1 || result.Conflicts[0].Key != "status" || hasOldHistory(t, clone, author) == isLazy {
+			t.Errorf("the merge with isLazy %v = %+v, %v; expected a conflict in status, and no download of the history", isLazy, result, err)
+		}
+	}
 }
 
 // Neither a fast-forward through the fleet's merges nor a head that a fetch has passed needs the history.
