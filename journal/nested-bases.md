@@ -135,9 +135,32 @@ The fold now sees equal changes, so it reads a subtree that two heads have added
 The shortcuts of version 1 for nested bases are deleted. Three tests compared them with the full recursion; two are now the oracle above, and one checks that the index of writes changes no result.
 Two directed tests need histories with wrong merges of earlier releases, which they now build with the model of that recursion, since today's merge refuses or corrects those.
 
+## An independent review
+
+Model-labelled. The reviewer had not written version 2, and compared the specification, the model in the tests and the code by reading, by new seeds, and by mutations.
+The reviewer did write [the provenance check](merge-provenance.md) and its model, so those have had no independent review.
+
+| question | finding | change |
+|---|---|---|
+| Does the specification determine the result? | Not in three cases: the earlier heads' value of a key that a rule merges, the rules of bases whose rules file conflicts or is malformed, and the elements of an absent or unreadable value. Code and model agreed on the first. | All three are specified. |
+| | A replay in step 5 could replace a later resolution, as specified. | The specification, the model and the code are fixed. |
+| Does the model follow the specification? | Yes for version 2: it tests the three rows of the base tree directly, where the code undoes and replays runs. It does not model the rules file, segments or incomplete records, which have their own tests. | |
+| | No for the check of replaced edits under a rule. The model compares fields, where the specification and the code merge in two orders. The test excused one direction, and seed 3564 fails in the other, also before this review. Both only concern a conflict. | The test counts that direction, and bounds it. |
+| Does the code equal both? | Otherwise yes, on the seeds that were run. One of them, 3578, showed a needless conflict of the new check. | Fixed. |
+
+Of 26 mutations of the code, the tests at first missed 7:
+
+| mutation | outcome |
+|---|---|
+| A replay does not count as a use of the rule; the first head ignores the number of parents | These change hashes. The model test now checks the record and the order, and has heads that are merges. |
+| Step 5 settles a failed provenance check; that check skips a key for which earlier heads contend | Directed tests now fail. |
+| The provenance check skips steps with one base | It is equivalent, so that case is deleted. |
+| The writes of an own merge with too many keys to index are ignored | Still missed. An own run nearly always makes such a key irregular as well. |
+| A write stays current although a later one replaces it | Still missed. It differs only if a resolution has restored the earlier value, and then gives that value instead of a conflict. |
+
 ## Left to do
 
-- With 600 labs, most of the 4 s is the check of coincidental bases: one search for merge bases for each head.
+- With 600 labs, the check of coincidental bases still makes one search for merge bases for each head.
 - A table that hundreds of labs edit daily spends its time in the check of replaced edits, which compares each head with each of its bases against the first head.
 - A contended key still reads the commits that some base lacks. If some labs never pull while others merge each other, that is the whole history.
 - A rule's replay fails while two concurrent edits of one element are among the commits that some base lacks, and the fold then recurses

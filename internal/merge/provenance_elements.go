@@ -57,6 +57,8 @@ func (m *merger) takesUnwrittenValue(ctx context.Context, folded *fold, check *s
 	if isSentinel(candidate.sides[0]) {
 		if stepValues, reader.err = m.readStepValues(ctx, folded, []byte(key)); reader.err != nil {
 			return false, reader.err
+		} else if stepValues = stepValues[1 : 2*check.index]; hasContendedBase(stepValues) {
+			return false, nil // No rule merges the key.
 		}
 	}
 	isChecked := map[[2]string]bool{}
@@ -72,7 +74,7 @@ func (m *merger) takesUnwrittenValue(ctx context.Context, folded *fold, check *s
 			isChecked[[2]string{element, content}] = true
 			sides := candidate.sides
 			if stepValues != nil { // the earlier heads contend
-				sides[0] = reader.findLastEditor(ctx, stepValues[1:2*check.index], element)
+				sides[0] = reader.findLastEditor(ctx, stepValues, element)
 			}
 			for side, ref := range sides {
 				if !reader.hasContent(ctx, ref, candidate.base, element, content) {
@@ -90,11 +92,29 @@ func (m *merger) takesUnwrittenValue(ctx context.Context, folded *fold, check *s
 	return false, reader.err
 }
 
-// findLastEditor returns the value from which a fold of versions has element. versions is a first value, and then pairs of a base and a value.
+// hasContendedBase reports whether a step of a fold changes a key against a base in conflict. versions is the key's first value, and then
+// pairs of a base and a value.
+func hasContendedBase(versions []value.Ref) bool {
+	current := versions[0]
+	for pair := range slices.Chunk(versions[1:], 2) {
+		switch base, side := pair[0], pair[1]; {
+		case side == base || side == current:
+		case isSentinel(base):
+			return true
+		case base == current:
+			current = side
+		default:
+			current = makeSentinel(1) // The key is contended, and equals no value.
+		}
+	}
+	return false
+}
+
+// findLastEditor returns the value from which a fold of versions, as for hasContendedBase, has element.
 func (r *elementReader) findLastEditor(ctx context.Context, versions []value.Ref, element string) value.Ref {
 	for index := len(versions) - 1; index > 0; index -= 2 {
 		contents := r.findContents(ctx, versions[index], versions[index-1])
-		if _, isEdited := contents[element]; isEdited || contents == nil {
+		if _, isEdited := contents[element]; isEdited || contents == nil && !isSentinel(versions[index-1]) {
 			return versions[index]
 		}
 	}

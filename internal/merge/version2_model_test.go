@@ -255,7 +255,9 @@ func (f *fixture) failsProvenanceCheck(ordered []object.Hash, bases []contents, 
 		for index := 1; index < len(ordered); index++ {
 			base, right := getPart(bases[index][key]), getPart(f.contents[ordered[index]][key])
 			winners, losers := ordered[:index], ordered[index:index+1]
-			if left == right {
+			if f.hasBaseConflict(ordered[:index], bases, key) {
+				break
+			} else if left == right {
 				continue
 			} else if left == base {
 				left, winners, losers = right, losers, winners
@@ -399,6 +401,7 @@ func TestVersion2MatchesItsModel(t *testing.T) {
 				}
 				labs[index] = f.mustMerge(options, heads[0], heads[1:]...)
 			}
+			f.checkVersion2(seed, []object.Hash{labs[0], labs[1], labs[2]}, Options{Rules: set}) // heads that are merges
 		}
 	}
 	if t.Log(counts); counts["not nested"] < 500 || counts["same tree"] < 200 || counts["conflict"] < 200 || counts["no longer a conflict"] < 20 ||
