@@ -425,7 +425,7 @@ func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, options Option
 		f.isVersion2 = true
 		expected["json0"], f.isVersion2 = f.mergeByBruteForce(heads, options.Rules)["json0"], false
 	}
-	// In the other direction, it misses a conflict of that check in about one of 10,000 merges.
+	// In the other direction, it misses a conflict of that check in about one of 30,000 merges.
 	if index := slices.Index(listKeys(result.Conflicts), "json0"); index >= 0 && !isConflict(expected["json0"]) &&
 		strings.HasPrefix(result.Conflicts[index].Reason, replacedChangeReason+";") {
 		return result, "not modelled"
