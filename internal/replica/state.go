@@ -313,8 +313,9 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 		saved.SeenHeads = append(saved.SeenHeads, heads[name])
 	}
 	saved.LostServers = slices.DeleteFunc(losses.LostURLs, func(url string) bool { return !slices.Contains(config.URLs, url) })
-	saved.HasOnlyCorruption = len(saved.LostServers) == 0
-	for _, corruption := range ListCorruptions(config) {
+	corruptions := ListCorruptions(config)
+	saved.HasOnlyCorruption = len(saved.LostServers) == 0 && len(corruptions) > 0
+	for _, corruption := range corruptions {
 		if !slices.Contains(saved.LostServers, corruption.URL) {
 			saved.LostServers = append(saved.LostServers, corruption.URL)
 		}
