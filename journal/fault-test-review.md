@@ -443,7 +443,7 @@ The drops were judged by their names and reasons, and each subject is gone. The 
 | a lost tag is not pushed back | `LostPartialPushReturnsWithItsTag` |
 | the upgrade appends no fence | `PausedOldPush…`, `PausedOldRepair…` |
 | the upgrade overwrites a move of format 3 | none, as the check of the snapshot stops it too. Without both, `PausedUpgrade…` |
-| a push rewrites no known corruption | `PushAfterACorruptRead…`, `PushIsNotSavedUntil…`. The three tests of a write-back pass, so another path rewrites it there, which was not identified |
+| a push rewrites no known corruption | `PushAfterACorruptRead…`, `PushIsNotSavedUntil…`. The three tests of a write-back passed, since `FinishTransfer` rewrites it too. [They now fail](#fixes-that-no-test-forced) |
 
 ### Repeated runs
 
@@ -453,7 +453,9 @@ Repeated runs of these packages, several at once on three cores, found two fault
 - `ConcurrentUpgradesGiveOneRemote` failed once. The loser of a race for the store directory had left its own, and every later upgrade refused both.
   An upgrade now deletes such an empty directory (`EmptyStoreDirectoryOfARivalDoesNotStopTheUpgrade`).
 
-### Not examined
+### Not examined by that review
+
+[The last section](#the-rest-of-the-ports-to-format-3) covers the plain ports, the replacements and the dropped tests.
 
 - The rows that no table above names: most plain ports, the replacements in `commitlog`, `packstore`, `slice` and `oldformat`, the fuzz tests, the other replaced tests of dates, and the rows of `cli` and the root package.
 - The bodies of the dropped tests, and the product code of the ten earlier ports.
@@ -493,4 +495,84 @@ The verdicts follow from the diffs. Each run named here was made once, with `go 
 - The other changed mutation of c8244af, and any mutation of the product against the new checks of dates, salvages and merges.
 - The 60 runs of `TestLazyHistoryTakesFewRequests`, and whether watchers under overload need a pause in format 3.
 
-The two deleted tests are restored, the oracle of last writes has lost its second exception and bounds its counts, and only the limit for 150 pushes is raised. The exemption of the date check is still too wide.
+The two deleted tests are restored, the oracle of last writes has lost its second exception and bounds its counts, and only the limit for 150 pushes is raised. The exemption of the date check now needs a power loss between the two moves.
+
+## The rest of the ports to format 3
+
+A model that wrote none of the ports or of the earlier reviews' fixes compared c9f5b82 with 8de51d55. Its own fixes and tests, which this section lists, have had no second reader. Names omit `Test`.
+
+### Method
+
+| set | what was done |
+|---|---|
+| 1,520 tests of release 0.4 that have kept their names | A script compared the bodies without messages and renamed fixtures. 1,047 are equal, and 8 only gained lines. The other 465 differences were read, except the last few of `worktree`, as were those of the shared fixtures that have kept their names |
+| 332 names of release 0.4 that are gone | 237 have a row in a porting table or above. Each old body was read, beside its replacement where the row names at most two. The other 95 are almost all tests of rules, imports and merges, which earlier sections cover, and former expected failures under new names |
+| names that a later commit has removed | A script listed them from the history. Each has a successor in the same commit or a row, except `CloneAfterTheAcceptedLossOfAResentCommit`, which is back. It still passes without the fix that it was written for |
+| faults that are never injected | An overlay put a probe into each of 3,734 closures, loops and conditional blocks of the tests of 18 packages, and one run listed those that never execute. In `sim` it covered the directed tests' own bodies |
+
+**The probes found what reading could not:** a vacuous test is often unchanged, and only a file name or a request has changed under it. `EditFiles` and `RestoreFiles` now fail without a match.
+
+### Faults of the product
+
+Each test failed before its fix.
+
+| fault | found by | test |
+|---|---|---|
+| **A failed fsync was forgotten, and its server stayed in service.** An append of round trip 1 precedes the snapshot, so the finding took the clone's older epoch and repair count. Any repair that the clone had not seen then ended it | reading 1dd3781e. The existing test let the same clone run the earlier repair | `RepairThatTheCloneHasNotSeenDoesNotSupersedeALaterSyncFailure` |
+| **A clone accepted a wrong repository** after one `remote copy` with a wrong source, and a later `--replace` ([remote-copy.md](remote-copy.md)) | reading | `CopyOfAnUnrelatedRemoteIsRefusedAndItsClonesAcceptNoSuccessor` |
+| An entry of a newly required feature was reported as corruption | a case that the replacement of `UndecodableDataIsCorruptOnlyWithoutAnUnknownFeature` had dropped | `EntryOfAFeatureThatIsAddedDuringAFetchIsNoCorruption` |
+| A push with about nine collected uploads ran out of restarts, in 8 of 10 runs | forcing the fix below | `PushWithoutARestartLeftReportsNoCorruptionOfACollectedUpload` |
+
+A failed fsync now belongs to the last snapshot that its command reads. If the command reads none, the next one counts, so a repair in between must be repeated. Always waiting for a later snapshot would have required that after every failed link. 300 new seeds of failed fsyncs passed.
+
+No way was found in which `--replace` loses a head. `remote_replace_test.go` tries nine first commands on a rebuilt pair, each server down during the copy, lost notes, the old URLs again, and a restored source.
+
+### Weaker, and now restored
+
+All pass, so they hid no fault.
+
+| test | what was lost |
+|---|---|
+| `SavedTagIsRestoredAfterItsStateFilesAreTorn` | **Vacuous:** the files had another name, and the clone was in memory, as in release 0.4. It now fails if the synced copy is ignored |
+| `CorruptSlicesAreTakenFromThePeer`, `CorruptTableIsRebuiltFromTheRecords` | **Vacuous:** their patterns selected packs of format 3, before the upgrade |
+| `PushEndsIfTheLastBytesOfEachConnectionArriveLate` | **Vacuous:** the bytes waited for a second append to the file, which format 3 never sends |
+| `OneSyncCopiesTheCommitsOfAnOutage` | **Vacuous:** it counted appends, and copies are side files. It also looked for the old lease |
+| `PowerLossBetweenTwoUnsyncedEntriesIsNoLoss` | **Vacuous:** it zeroed nothing, since the second writer syncs the first entry. It now asserts that |
+| `RepairedServerStaysInServiceWithoutItsDerivedFiles` | the push between the restore and the late entry |
+| `ReplicationCopiesNoDamagedUpload` | that the quick repair fails |
+| `RetriedCopyDoesNotTakeTheSpaceOfTheReserve` | the killed first copy |
+| `AuthorRestoresACorruptPartialPushOfTwoBranches` | the repair in a clone without the value. That now succeeds, since a step removes an unsaved head |
+| `CorruptionOfOldEntriesOnBothServersStopsNoPush` | It had gained a push that could heal the record |
+| dropped: `EpochIsNotReusedIfTheOtherServerRefusedItsEntry`, `MaintenanceRecordsTheEpochOfAnInterruptedFence` | Their fault still exists: `PairHealsIfTheIntactServerHasRefusedASnapshotOfTheRepair` |
+| dropped: `ReplayDoesNotCombineTwoDisksOfItsSource` | Likewise: `RepairCopiesNoRefusedHeadFromTwoDisksOfItsSource` |
+
+The other dropped tests concern checkpoints, atomic pushes, markers, the lenient replay, earlier writers or deleted code. Three ports stay looser, without a wrong result: `RepeatedPushSucceedsIfARepairOverlapsIt` accepts any success,
+`EntryBeforeARepairDoesNotCountAsSaved` accepts a failure although the head has arrived, and `NoReusePathExcusesAnObjectThatNoAncestorHas` tries one path instead of 2,000, as no check reads it.
+
+### Fixes that no test forced
+
+Each test fails with that fix reverted.
+
+| fix | test | why the earlier test passed |
+|---|---|---|
+| a push rewrites known corruption before its verdict | `PushWritesAgainWhatAReadFoundCorrupt`, `WriteBackLeaves…`, `WriteBackIsRepeated…` | `FinishTransfer` rewrites it again afterwards. They now require it before the witness, or a partial push |
+| `FinishTransfer` rewrites it | `RefusedPushWritesAgainWhatAReadFoundCorrupt` | No test needed that path |
+| a step syncs a killed healer's entry | `StepSyncsAnEqualHeadBeforeItsCursorPassesIt` | It deletes the cursors, which is probably why a later step copies again |
+| a push continues on a stalled server | `PushSendsTheSkippedPartsToAStalledServerIfTheOtherFails` | The stall must last from its detection at 3 s until after the other's failure, and end before its own timeout, which another retry covers |
+| a witnessed receipt behind torn appends | `ReaderOfOneURLAcceptsAReceiptBehindTornEntries` | There was none. Only the repetition of a partial push witnesses a receipt, and the torn bytes must be about as long as an entry |
+| an expired upload is no corruption | `PushWithoutARestartLeft…` | Only a deletion before the last attempt shows it |
+
+### The earlier reviewers' changes
+
+The product code of 16f6a2a4, 1dd3781e, 6f761556, f752bd28, 4783d4c2, d3db1794 and a164ff8f was read, and gave the first fault above. A mutation removed each of six fixes, and its test failed: the cached entries, the earlier epoch,
+the superseded position, the size of the reserve, the rival's directory and the named branch. The test changes of f519fd0d, 0a396e8e, 736e1402, 302c7f82, fba190bd, 0ebc0857, 1cb133b3, d64f50f1 and 8de51d55 are stricter, by reading.
+
+The three test changes of f2e3cb51 have the limits of release 0.4 again, and are accepted. That commit made `WaitingSyncsDoNotTakeOverOnALinkThatTheyShareWithTheHolder` fail, until c930eac9 changed the product.
+
+### Not examined
+
+- Changes of tests after 8de51d55, except those of f2e3cb51.
+- The scripts in `testdata`, the Python tests, the tests that are new in format 3 except by the probes, and the changes of test files in 8c702016 and a164ff8f except by their result against release 0.4.
+- Renamed fixtures, the simulation's auditor and schedules, and the probes' results inside its fixtures. A probe shows that a fault is injected, and not that it is the intended one.
+- The fix of an export in 3aed09b9, the code of the salvage, the product code of the ten earlier ports, and the items above that concern 8bd131f and `ReportSchedules`.
+- A header, as opposed to an entry, that a new feature makes undecodable; `--replace` in a lazy clone, with a power loss, or on OpenSSH.

@@ -17,7 +17,7 @@ The trace now has a line for each sent slice, with its links and objects. That e
 | **Promise 3.** A plain `repair` moved a branch back | Every closure check judged every head again. After the third regression here the contract became: only an acceptance moves a branch back | directed test |
 | A member returned to service without a pack | A step reused the finished hash of an earlier one, and skipped the listings | directed test |
 | A stale member with a diverged head never returned to service | The comparison of the heads read their base only from that member | directed test |
-| A partial push stayed on one server | A step passed a killed healer's unsynced copy, which a power loss then removed | by reading two traces. The directed test passes without the fix |
+| A partial push stayed on one server | A step passed a killed healer's unsynced copy, which a power loss then removed | directed test |
 | A salvage's move linked to a lost slice | The check and the new move read `absent` at different times | directed test |
 | A `recovered/` branch lacked its root, and a second salvage moved it back | The salvage had rebuilt the lost node, but had cached its absence | directed test |
 | A tracked head behind a lost commit got a branch, on one server only | A healing move with the same head counted as one backwards | directed test |
@@ -28,10 +28,10 @@ The trace now has a line for each sent slice, with its links and objects. That e
 | A date gave a head before its push | A precise reading of a clock followed the slow one that had set the clock lead | directed test |
 | The first push of a new clone took 6 s | It yielded to a leader that had been killed long before | directed test |
 | `remote gc` reported an unreadable header | The only server with that slice had timed out | directed test |
-| A push ended with the bare error of one server | The other was stalled, and had been skipped | replay. The directed test passes without the fix |
+| A push ended with the bare error of one server | The other was stalled, and had been skipped | directed test, in `push` |
 | An admission panicked | A directory that only the other snapshot named took that server's vacancy | replay only |
-| A reader of one URL flagged an intact server | A witness pointed at a receipt behind torn appends | replay only |
-| A push that ran out of restarts reported corruption | `remote gc` had deleted an expired upload | neither: by reading the trace |
+| A reader of one URL flagged an intact server | A witness pointed at a receipt behind torn appends | directed test |
+| A push that ran out of restarts reported corruption | `remote gc` had deleted an expired upload | directed test, in `push` |
 
 Wrong guesses:
 

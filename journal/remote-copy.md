@@ -18,6 +18,8 @@ A third copy needed a full clone: 1.5 TB of local disk, and a push of 3,000 bran
 
 ## What was wrong at first
 
+- **Any destination was accepted.** One run with a wrong source left its branches and a permanent `copy-of-ID` on the offsite copy. Later dates were then refused, and `--replace` made that source's clones accept the
+  rebuilt pair. A used destination must now share an ID with the source. Replacing only the source's own IDs was rejected, since the offsite copy passes the wrong mark on. The cost is that a copy made by `push` cannot be continued.
 - **The catch-up drops the older moves behind any move of a repair,** since that may go backwards. After a rebuild every lab has one, so a new copy would have had no reflog. A foreign target now keeps the fast-forwards.
 - **I expected a `fetch` to push back after `set-url`.** It does so only at the old URLs, because a new one may hold an older copy on purpose. The guide has a row for each case.
 - **The command had the general memory limit of 400 MiB,** and reached 316 MiB. It now has that of `repair`.

@@ -102,6 +102,8 @@ After that, the three packages of `heal` ran five times, with 24 parallel tests 
 
 ## Not examined
 
+A [later review](../fault-test-review.md#the-rest-of-the-ports-to-format-3) has read the first three items, except the unchanged scripts, and the ports in `cli` and `branchsync`.
+
 - In simulation.md: the replacements about upgrades, the second original of a row that has two, and the list of unchanged scripts.
 - Of the other two pages: about 15 renamed tests, most of them former expected failures, and 13 of the 38 dropped ones, which concern earlier releases or deleted code. Those were judged by their rows.
 - Changes inside fixtures that several tests share, such as `createLostRace`, beyond those named here.

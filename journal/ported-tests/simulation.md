@@ -75,7 +75,7 @@ These of them have a further change:
 | `PushCompletesTheEpochOfAKilledRepair` | `PushIsSavedAfterARepairIsKilledAtAnyWrite` |  |
 | `RepairRestoresObjectsThatNoTableLists`, `RepairDoesNotCopyAnotherPartFromTheRangesOfALostOne` | `RepairRestoresPartsWithForeignContent` | Six kinds of damage that keep each file's size |
 | `HealingRestoresAPartWithoutAnEntryOrATable`, `HealingDoesNotTrustTheTableOfAnotherSlice` | `HealingRestoresPartsWithForeignContent` | The same six |
-| `ReplicationCopiesNoIncompleteUpload`, `HealingDoesNotIdentifyAPartByTheTableOfAnother` | `ReplicationCopiesNoDamagedUpload` | The same six. The quick repair may succeed if the second server then serves every value |
+| `ReplicationCopiesNoIncompleteUpload`, `HealingDoesNotIdentifyAPartByTheTableOfAnother` | `ReplicationCopiesNoDamagedUpload` | The same six. |
 | `RepairRestoresPartsWhoseEntriesAreLostBeforeTheBatch`, `HealingOfACorruptRecordEndsDespiteAPartWithoutATable` | `RepairOfACorruptRecordEndsDespiteAPartWithoutATable` | A part has no entry of its own |
 | `PushDetectsAnotherAppendWithTheSuffixOfItsLastAppend` | `PushDetectsAnotherSliceInTheRangeOfItsLastOne` |  |
 | `PartsAndTheirCopiesHaveDistinctHeaders` | `PartsHaveDistinctDigests` | A copy has the same address |
