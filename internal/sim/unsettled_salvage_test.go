@@ -111,6 +111,7 @@ func TestSecondHealerKeepsTheMergeOfTheFirstAtAnyRequest(t *testing.T) {
 			w.pauseProcess(p, 10*time.Second)
 			other := w.startCommand(healers[1], "maintain", runCompleteUpkeep)
 			if service := w.tryHoldRequest(other, func(r *request) bool { return isServiceAppend(r) && s.holdsHead(heads[0]) }); service != nil {
+				w.pauseProcess(other, 20*time.Second)
 				defer w.waitForExit(other)
 				defer w.deliverRequest(service, delivery{})
 			}
