@@ -186,6 +186,9 @@ func (a *app) printServerStatus(server bkv.ServerStatus) {
 	if len(server.BehindRefs) > 0 {
 		a.printf("  behind on %s; the clients copy that, or run `bkv maintain`\n", formatRefNames(server.BehindRefs))
 	}
+	if server.MissingBytes > 0 {
+		a.printf("  lacks %s that the other server has; the clients copy that, or run `bkv repair --quick`\n", formatBytes(server.MissingBytes))
+	}
 	if len(server.SplitRefs) > 0 {
 		a.printf("  diverged on %s; run `bkv sync` on each branch\n", formatRefNames(server.SplitRefs))
 	}

@@ -28,7 +28,7 @@ func (h *Healer) CollectGarbage(ctx context.Context, request backend.CollectRequ
 	var freedBytes atomic.Int64
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
 		// A copy cannot send its slices again under new addresses, so it relies on the files of an earlier attempt.
-		if _, isCopy := t.GetSnapshot().GetCopyTime(); isCopy {
+		if _, isCopy := t.session.GetSnapshot().GetCopyTime(); isCopy {
 			return failure.Errorf(failure.ErrInvalid, "the remote is a destination of `bkv remote copy`, whose next run needs the unsaved files; --replace ends that")
 		}
 		return (&collection{task: t}).run(ctx, request, &freedBytes)
@@ -42,22 +42,22 @@ func (h *Healer) CollectGarbage(ctx context.Context, request backend.CollectRequ
 // collectOnFullDisk is the `remote gc` of a step. After a loss on every server, a pack without a move may be the last copy of a saved
 // push, so only the operator deletes it.
 func (t *task) collectOnFullDisk(ctx context.Context) error {
-	snapshot := t.GetSnapshot()
+	snapshot := t.session.GetSnapshot()
 	_, isCopy := snapshot.GetCopyTime()
-	if isCopy || !t.IsEveryServerUsable() || slices.ContainsFunc(snapshot.Losses, func(loss commitlog.Loss) bool { return !loss.HadIntactPeer }) {
+	if isCopy || !t.session.IsEveryServerUsable() || slices.ContainsFunc(snapshot.Losses, func(loss commitlog.Loss) bool { return !loss.HadIntactPeer }) {
 		return nil
 	}
 	var isLarge atomic.Bool
-	if err := t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+	if err := t.runOn(ctx, t.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 		sizes, err := listRecordSizes(ctx, m)
-		if isLarge.CompareAndSwap(false, t.duration > 0 && !t.isWalkable(sizes)); err != nil {
+		if isLarge.CompareAndSwap(false, t.duration > 0 && !isWalkable(t.session, sizes)); err != nil {
 			return err
 		}
 		return checkWitnesses(ctx, m)
 	}); err != nil || isLarge.Load() {
 		return err
 	}
-	return (&collection{task: t}).run(ctx, backend.CollectRequest{MinAge: t.Config.Environment.LockTimeout}, &atomic.Int64{})
+	return (&collection{task: t}).run(ctx, backend.CollectRequest{MinAge: t.session.Config.Environment.LockTimeout}, &atomic.Int64{})
 }
 
 // run adds what it frees to freedBytes.
@@ -71,7 +71,7 @@ func (c *collection) run(ctx context.Context, request backend.CollectRequest, fr
 	}
 	// The second fenced pass finds a push that links to an entry which has vanished during the first.
 	for passCount := 0; passCount < 2 && !request.IsDryRun && c.hasGarbage(); passCount++ {
-		if err := c.raiseCollectionCount(ctx); err != nil {
+		if err := raiseCollectionCount(ctx, c.session); err != nil {
 			return err
 		} else if err := c.markMoves(ctx, true); err != nil {
 			return err
@@ -88,21 +88,21 @@ func (c *collection) run(ctx context.Context, request backend.CollectRequest, fr
 
 // runOnAll runs step on every member, and fails unless each is in service before and after it.
 func (c *collection) runOnAll(ctx context.Context, step replica.Step) (err error) {
-	if c.IsEveryServerUsable() {
-		err = c.runOn(ctx, c.ListUsable(), step)
+	if c.session.IsEveryServerUsable() {
+		err = c.runOn(ctx, c.session.ListUsable(), step)
 	}
-	if err != nil || c.IsEveryServerUsable() {
+	if err != nil || c.session.IsEveryServerUsable() {
 		return err
 	}
 	cause := failure.Errorf(failure.ErrInvalid, "the URL of the other server was not given")
-	if len(c.ListUsable()) < len(c.Members) {
-		cause = c.GetFailure(ctx)
+	if len(c.session.ListUsable()) < len(c.session.Members) {
+		cause = c.session.GetFailure(ctx)
 	}
 	return failure.Errorf(cause, "`remote gc` needs every server in service: %v", cause)
 }
 
 func (c *collection) listPacks(ctx context.Context, m *replica.Member, minAge time.Duration) error {
-	now, err := readServerTime(ctx, c.Session, m)
+	now, err := readServerTime(ctx, c.session, m)
 	if err != nil {
 		return err
 	}
@@ -130,8 +130,8 @@ func (c *collection) listPacks(ctx context.Context, m *replica.Member, minAge ti
 
 // raiseCollectionCount ends the evidence that clones remember. A push that takes its base after this checks its links again, and
 // sends its unsaved uploads again.
-func (t *task) raiseCollectionCount(ctx context.Context) error {
-	return t.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
+func raiseCollectionCount(ctx context.Context, session *replica.Session) error {
+	return session.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
 		next.CollectionCount++
 		return nil
 	})
@@ -159,7 +159,7 @@ func (c *collection) markMoves(ctx context.Context, isFenced bool) error {
 
 // getReachedEnd returns the end of the last slice of a pack that a move on either server reaches, or 0.
 func (c *collection) getReachedEnd(packID codec.ID) (end int64) {
-	for _, reached := range c.marks[:len(c.Members)] {
+	for _, reached := range c.marks[:len(c.session.Members)] {
 		end = max(end, reached.ends[packID])
 	}
 	return end

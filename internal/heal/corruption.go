@@ -21,8 +21,8 @@ func (h *Healer) CheckCorruptions(ctx context.Context, rewrites bool) {
 	// A failure leaves the list as it is, and must not change the result of the operation.
 	fork := New(h.session.Fork())
 	t := fork.newTask()
-	_ = t.ContinueOperation(ctx, func(ctx context.Context) error {
-		return t.RunAll(ctx, func(ctx context.Context, m *replica.Member) error { return t.checkCorruptions(ctx, m, rewrites) })
+	_ = t.session.ContinueOperation(ctx, func(ctx context.Context) error {
+		return t.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error { return t.checkCorruptions(ctx, m, rewrites) })
 	})
 }
 
@@ -38,7 +38,7 @@ func (h *Healer) RewriteCorruptions(ctx context.Context, m *replica.Member) erro
 }
 
 func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites bool) error {
-	list := slices.DeleteFunc(replica.ListCorruptions(t.Config), func(c replica.Corruption) bool { return c.URL != m.URL })
+	list := slices.DeleteFunc(replica.ListCorruptions(t.session.Config), func(c replica.Corruption) bool { return c.URL != m.URL })
 	if len(list) == 0 {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 		}
 		isCorrupt := slices.Contains(headers, nil)
 		if err == nil && isCorrupt && !rewrites {
-			headers, err = t.newHeaderVisitor(m)(ctx, addresses)
+			headers, err = newHeaderVisitor(t.session, m)(ctx, addresses)
 		}
 		if err == nil && slices.Contains(headers, nil) {
 			// m need not have a slice that none of its moves reaches, as after a restore, a salvage or a partial push to the other server.
@@ -67,7 +67,7 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 			err, isCorrupt = walkErr, reached == nil || slices.ContainsFunc(addresses, func(address slice.Address) bool { return reached.isQueued[getKey(address)] })
 		}
 		if err == nil && !isCorrupt {
-			t.UpdateCorruptions(nil, []replica.Corruption{corruption})
+			t.session.UpdateCorruptions(nil, []replica.Corruption{corruption})
 		}
 	}
 	return err

@@ -22,14 +22,14 @@ func (t *task) hashSlices(ctx context.Context, m *replica.Member, addresses []sl
 	for index, address := range addresses {
 		byteCount += address.Length
 		extents[index] = &download.Extent{Address: address, Length: address.Length, Consume: func(data []byte) (err error) {
-			t.RecordHashed(address.Length)
+			t.session.RecordHashed(address.Length)
 			if headers[index], err = catchup.VerifySlice(address, data); err == nil && consume != nil {
 				err = consume(address, data)
 			}
 			return err
 		}}
 	}
-	err := download.NewReader(t.Session, m).Read(ctx, extents)
+	err := download.NewReader(t.session, m).Read(ctx, extents)
 	if err == nil && slices.Contains(headers, nil) {
 		err = m.CheckDirectory(ctx)
 	}
@@ -78,7 +78,7 @@ func (t *task) reassemble(ctx context.Context, members []*replica.Member, addres
 	data = make([]byte, address.Length)
 	copy(data, slice.EncodeMarker(address))
 	copy(data[address.Length-slice.TrailerSize:], slice.EncodeTrailer(address))
-	reader := download.NewReader(t.Session, members...)
+	reader := download.NewReader(t.session, members...)
 	newExtent := func(offset, length int64, verify func([]byte) error) *download.Extent {
 		return &download.Extent{Address: address, Offset: offset, Length: length, Consume: func(read []byte) error {
 			copy(data[offset:], read)
@@ -130,7 +130,7 @@ func (t *task) reassemble(ctx context.Context, members []*replica.Member, addres
 		return nil, nil, err
 	}
 	for index, entry := range entries {
-		if !extents[index].IsRead && (!usesClone || !t.restoreRecord(ctx, entry, extents[index])) {
+		if !extents[index].IsRead && (!usesClone || !restoreRecord(ctx, t.session, entry, extents[index])) {
 			lost = append(lost, entry)
 		}
 	}
@@ -138,8 +138,8 @@ func (t *task) reassemble(ctx context.Context, members []*replica.Member, addres
 }
 
 // restoreRecord passes the clone's record of entry to extent, and reports whether that has accepted one. The table fixes its length.
-func (t *task) restoreRecord(ctx context.Context, entry pack.Entry, extent *download.Extent) bool {
-	store := t.Config.Local.Store
+func restoreRecord(ctx context.Context, session *replica.Session, entry pack.Entry, extent *download.Extent) bool {
+	store := session.Config.Local.Store
 	if store == nil {
 		return false
 	}

@@ -49,8 +49,8 @@ func New(session *replica.Session) *Healer { return &Healer{session: session} }
 
 // task is one attempt at an operation.
 type task struct {
-	*Healer
-	*replica.Session
+	healer  *Healer
+	session *replica.Session
 	// duration bounds each part of the work, unless it is 0. hasMore is set once that has left work.
 	duration time.Duration
 	hasMore  atomic.Bool
@@ -83,8 +83,8 @@ type task struct {
 }
 
 func (h *Healer) newTask() *task {
-	t := &task{Healer: h, Session: h.session, totals: map[*replica.Member]*backend.ServerRepair{}, broken: map[*replica.Member]map[slice.Address]bool{}}
-	for _, m := range t.Members {
+	t := &task{healer: h, session: h.session, totals: map[*replica.Member]*backend.ServerRepair{}, broken: map[*replica.Member]map[slice.Address]bool{}}
+	for _, m := range t.session.Members {
 		t.totals[m], t.broken[m] = &backend.ServerRepair{URL: m.URL}, map[slice.Address]bool{}
 	}
 	return t
@@ -101,14 +101,14 @@ func (h *Healer) runTask(ctx context.Context, work func(context.Context, *task) 
 		for _, c := range h.copiers {
 			c.Absent, c.HashesFound = nil, false
 		}
-		err := t.Refresh(ctx, nil)
+		err := t.session.Refresh(ctx, nil)
 		if err == nil {
-			err = t.CheckLosses(ctx)
+			err = t.session.CheckLosses(ctx)
 		}
-		if isFatal(ctx, err) || (err != nil && !slices.ContainsFunc(t.Members, func(m *replica.Member) bool { return !m.HasFailed() })) {
+		if isFatal(ctx, err) || (err != nil && !slices.ContainsFunc(t.session.Members, func(m *replica.Member) bool { return !m.HasFailed() })) {
 			return err
 		}
-		usable := t.ListUsable()
+		usable := t.session.ListUsable()
 		if err = work(ctx, t); errors.Is(err, failure.ErrServerLost) && slices.ContainsFunc(usable, isStale) {
 			return replica.ErrChanged // The work has found a loss, and the next attempt starts with that.
 		}
@@ -134,7 +134,7 @@ func isStale(m *replica.Member) bool {
 
 // listMembers returns the members that answer, in service or not, in commit order.
 func (t *task) listMembers() []*replica.Member {
-	members := slices.DeleteFunc(t.ListReachable(), func(m *replica.Member) bool { return m.GetIndex() < 0 })
+	members := slices.DeleteFunc(t.session.ListReachable(), func(m *replica.Member) bool { return m.GetIndex() < 0 })
 	slices.SortFunc(members, func(a, b *replica.Member) int { return a.GetIndex() - b.GetIndex() })
 	return members
 }
@@ -150,7 +150,7 @@ func getSource(m *replica.Member) *replica.Member {
 // runOn runs step on members at once. An error of step makes the server that has caused it fail, and the first one is returned.
 func (t *task) runOn(ctx context.Context, members []*replica.Member, step replica.Step) error {
 	errs := make([]error, len(members))
-	err := t.RunOn(ctx, members, func(ctx context.Context, m *replica.Member) error {
+	err := t.session.RunOn(ctx, members, func(ctx context.Context, m *replica.Member) error {
 		err := step(ctx, m)
 		if errors.Is(err, catchup.ErrSourceFailed) && errors.Is(err, fs.ErrNotExist) {
 			err = catchup.WrapSourceError(m.GetPeer().ExplainAbsence(ctx, err))
@@ -186,15 +186,15 @@ const maxBytesWithoutLease = 1 << 20
 // getCopier returns the Copier to m, whose Absent has been read.
 func (t *task) getCopier(ctx context.Context, m *replica.Member) (_ *catchup.Copier, err error) {
 	t.mutex.Lock()
-	id := t.GetSnapshot().ID
-	if t.snapshotID != id || t.copiers == nil {
-		t.snapshotID, t.copiers = id, map[*replica.Member]*catchup.Copier{}
+	id := t.session.GetSnapshot().ID
+	if t.healer.snapshotID != id || t.healer.copiers == nil {
+		t.healer.snapshotID, t.healer.copiers = id, map[*replica.Member]*catchup.Copier{}
 	}
-	c, source := t.copiers[m], getSource(m)
+	c, source := t.healer.copiers[m], getSource(m)
 	if c == nil || c.GetSource() != source {
-		c = catchup.New(t.Session, source, m)
+		c = catchup.New(t.session, source, m)
 		c.Rebuild, c.MaxBytesWithoutLease, c.MaxLeaseWait = t.rebuildSlice, maxBytesWithoutLease, 0
-		t.copiers[m] = c
+		t.healer.copiers[m] = c
 	}
 	t.mutex.Unlock()
 	if c.IgnoresLease, c.ReportsLoss, c.SyncsCopies = !t.respectsLease, t.duration == 0, true; c.Absent == nil {
@@ -268,22 +268,22 @@ func getDataPath(m *replica.Member, address slice.Address) string {
 // finish returns the problems in order, and the error of an operation that has them. action is a past participle.
 func (t *task) finish(ctx context.Context, err error, action string) ([]backend.Problem, error) {
 	slices.SortStableFunc(t.problems, func(a, b backend.Problem) int {
-		return cmp.Or(slices.Index(t.Config.URLs, a.URL)-slices.Index(t.Config.URLs, b.URL), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Message, b.Message))
+		return cmp.Or(slices.Index(t.session.Config.URLs, a.URL)-slices.Index(t.session.Config.URLs, b.URL), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Message, b.Message))
 	})
 	problems := slices.Compact(t.problems)
-	hasFailed := slices.ContainsFunc(t.Members, (*replica.Member).HasFailed)
-	switch usable := t.ListUsable(); {
+	hasFailed := slices.ContainsFunc(t.session.Members, (*replica.Member).HasFailed)
+	switch usable := t.session.ListUsable(); {
 	case isFatal(ctx, err) || (err != nil && !hasFailed):
 		return problems, err
 	case len(problems) > 0:
 		return problems, failure.Errorf(failure.ErrCorrupt, "the remote has problems, %d in all; the first is on %s: %s", len(problems), problems[0].URL, problems[0].Message)
 	case len(usable) == 0:
-		return nil, t.GetFailure(ctx)
-	case !t.IsEveryServerUsable():
+		return nil, t.session.GetFailure(ctx)
+	case !t.session.IsEveryServerUsable():
 		if peer := usable[0].GetPeer(); peer != nil && (errors.Is(peer.GetError(), transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected)) {
 			return nil, peer.GetError()
 		}
-		return nil, t.NewPartialError(usable[0], "%s only %s", action, usable[0].URL)
+		return nil, t.session.NewPartialError(usable[0], "%s only %s", action, usable[0].URL)
 	}
 	return nil, nil
 }

@@ -100,7 +100,7 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 		return result, err
 	}
 	result.missing = slices.DeleteFunc(slices.Compact(result.missing), c.Absent.HasSlice)
-	headers, err := catchup.FindWholeSlices(ctx, t.Session, target, result.missing, func(slice.Address) bool { return true })
+	headers, err := catchup.FindWholeSlices(ctx, t.session, target, result.missing, func(slice.Address) bool { return true })
 	candidates := result.missing
 	result.missing = nil
 	for index, header := range headers {
@@ -181,16 +181,16 @@ func (t *task) copyRanges(ctx context.Context, m *replica.Member, names []string
 
 // newDamageFilter returns the filter for m, which is in service. It omits a pack that a push may be writing. A pack of which m has no
 // slice has vanished, or is an abandoned upload, so it must fit within the setting push.MinFreeSetting. The hash pass has no such limit.
-func (t *task) newDamageFilter(ctx context.Context, m *replica.Member) (packFilter, error) {
-	sourceTime, err := readServerTime(ctx, t.Session, m.GetPeer())
+func newDamageFilter(ctx context.Context, session *replica.Session, m *replica.Member) (packFilter, error) {
+	sourceTime, err := readServerTime(ctx, session, m.GetPeer())
 	if err != nil {
 		return nil, catchup.WrapSourceError(err)
 	}
 	var available atomic.Int64
-	byteCount, err := push.ReadAvailableBytes(ctx, t.Session, m)
+	byteCount, err := push.ReadAvailableBytes(ctx, session, m)
 	available.Store(byteCount)
 	return func(source, target packstore.Pack) bool {
-		if sourceTime.Sub(source.ModTime) < t.Config.Environment.LockTimeout {
+		if sourceTime.Sub(source.ModTime) < session.Config.Environment.LockTimeout {
 			return false
 		}
 		return len(target.Files) > 0 || source.ByteCount <= available.Load() && available.Add(-source.ByteCount) >= 0
@@ -221,7 +221,7 @@ func (t *task) checkLastSlices(ctx context.Context, m *replica.Member) error {
 	addresses := sliceutil.Map(records, func(record replica.Record) slice.Address { return record.GetMove().Slice })
 	addresses = slices.DeleteFunc(addresses, absent.HasSlice)
 	addresses = slices.Compact(slices.SortedFunc(slices.Values(addresses), catchup.CompareLocations))
-	headers, err := catchup.FindWholeSlices(ctx, t.Session, m, addresses, func(slice.Address) bool { return true })
+	headers, err := catchup.FindWholeSlices(ctx, t.session, m, addresses, func(slice.Address) bool { return true })
 	for index, header := range headers {
 		if header == nil && err == nil {
 			t.addProblem(m, getDataPath(m, addresses[index]), object.Hash{}, "%s is missing; run `bkv repair`", addresses[index])

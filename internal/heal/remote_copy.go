@@ -112,9 +112,9 @@ func (c *remoteCopy) getName(ref commitlog.RefID) (name string) {
 }
 
 func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
-	if len(c.ListUsable()) == 0 {
+	if len(c.session.ListUsable()) == 0 {
 		return nil
-	} else if c.GetSnapshot().Repository == c.source.GetSnapshot().Repository {
+	} else if c.session.GetSnapshot().Repository == c.source.GetSnapshot().Repository {
 		return failure.Errorf(failure.ErrInvalid, "the source and the destination are the same remote; create the destination with `bkv remote init`")
 	} else if err := c.checkLineage(ctx); err != nil {
 		return err
@@ -122,7 +122,7 @@ func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
 	// 1. Read the time, and then which refs have moved since the last copy.
 	fileName := "copy-" + c.source.GetSnapshot().Repository.String()
 	var previous copyState
-	if err := c.RunFirst(ctx, func(ctx context.Context, m *replica.Member) (err error) {
+	if err := c.session.RunFirst(ctx, func(ctx context.Context, m *replica.Member) (err error) {
 		if previous, err = readDerivedFile[copyState](ctx, m, fileName); err == nil {
 			err = m.UseReserve(ctx, func() error { return m.MeasureClock(ctx) })
 		}
@@ -130,8 +130,8 @@ func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
 	}); err != nil {
 		return err
 	}
-	startTime, _ := c.GetTimeBounds()
-	next := copyState{Epochs: sliceutil.Map(c.GetSnapshot().Members, func(member commitlog.Membership) codec.ID { return member.Epoch })}
+	startTime, _ := c.session.GetTimeBounds()
+	next := copyState{Epochs: sliceutil.Map(c.session.GetSnapshot().Members, func(member commitlog.Membership) codec.ID { return member.Epoch })}
 	if slices.Equal(previous.Epochs, next.Epochs) && !replaces { // A replacement needs the order of every ref.
 		next.Cursors, c.refs = previous.Cursors, previous.Pending
 	}
@@ -143,7 +143,7 @@ func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
 		return err
 	}
 	// 3. Copy to the first server, and from there to the second.
-	if err := c.copyToMembers(ctx); err != nil || !c.IsEveryServerUsable() || len(c.problems) > 0 {
+	if err := c.copyToMembers(ctx); err != nil || !c.session.IsEveryServerUsable() || len(c.problems) > 0 {
 		return err
 	}
 	// 4. Record the progress.
@@ -165,8 +165,8 @@ func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
 		previous = next
 		return writeDerivedFile(ctx, m, fileName, next)
 	}
-	if err := c.runOn(ctx, c.ListUsable(), func(ctx context.Context, m *replica.Member) error {
-		if _, err := indexer.Update(ctx, c.Session, m, indexer.Options{}); err != nil { // No push to a copy starts its maintenance.
+	if err := c.runOn(ctx, c.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		if _, err := indexer.Update(ctx, c.session, m, indexer.Options{}); err != nil { // No push to a copy starts its maintenance.
 			return err
 		}
 		return writeState(ctx, m)
@@ -180,7 +180,7 @@ func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
 		return err
 	}
 	next.ScrubUsage = budget.getUsage()
-	return c.runOn(ctx, c.ListUsable(), writeState)
+	return c.runOn(ctx, c.session.ListUsable(), writeState)
 }
 
 // readFromSource returns the verified slice at address from one of members, or nil if none has an intact copy.
@@ -200,7 +200,7 @@ func (c *remoteCopy) readFromSource(ctx context.Context, address slice.Address, 
 
 // newSpaceCheck returns a catchup.Copier.ReserveSpace that keeps m within the setting push.MinFreeSetting.
 func (c *remoteCopy) newSpaceCheck(ctx context.Context, m *replica.Member) (func(int64) error, error) {
-	available, err := push.ReadAvailableBytes(ctx, c.Session, m)
+	available, err := push.ReadAvailableBytes(ctx, c.session, m)
 	var reserved atomic.Int64
 	return func(byteCount int64) error {
 		if reserved.Add(byteCount) <= available {
@@ -214,11 +214,11 @@ func (c *remoteCopy) newSpaceCheck(ctx context.Context, m *replica.Member) (func
 // checkLineage refuses a destination that is neither new nor related to the source. The mark of a copy is permanent, and a
 // replacement would make the clones of each marked repository accept the destination.
 func (c *remoteCopy) checkLineage(ctx context.Context) error {
-	isRelated, isUsed := c.GetSnapshot().CompareLineage(c.source.GetSnapshot())
+	isRelated, isUsed := c.session.GetSnapshot().CompareLineage(c.source.GetSnapshot())
 	if isRelated {
 		return nil
 	}
-	err := c.RunFirst(ctx, func(ctx context.Context, m *replica.Member) error {
+	err := c.session.RunFirst(ctx, func(ctx context.Context, m *replica.Member) error {
 		sizes, err := listRecordSizes(ctx, m)
 		isUsed = isUsed || len(sizes) > 0
 		return cmp.Or(err, m.CheckSnapshot(ctx)) // A concurrent copy may have written both the mark and those records.
@@ -258,8 +258,8 @@ func (c *remoteCopy) listChangedRefs(ctx context.Context, cursors *[2]replica.Cu
 
 // updateLineage records on the destination that it has every push of the source up to unixTime, and what the source has lost.
 func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces bool) error {
-	current, source := c.GetSnapshot(), c.source.GetSnapshot()
-	next := current.NewVersion(c.GenerateID())
+	current, source := c.session.GetSnapshot(), c.source.GetSnapshot()
+	next := current.NewVersion(c.session.GenerateID())
 	next.MarkAsCopy(source, unixTime)
 	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.
 	for _, loss := range source.Losses {
@@ -267,17 +267,17 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 			next.Losses = append(next.Losses, loss)
 		}
 	}
-	if _, now := c.GetTimeBounds(); replaces {
+	if _, now := c.session.GetTimeBounds(); replaces {
 		var order int64
 		for _, ref := range c.refs {
-			order = max(order, c.GetPrimary().GetCachedRecord(ref).GetMove().Order)
+			order = max(order, c.session.GetPrimary().GetCachedRecord(ref).GetMove().Order)
 		}
 		next.MarkAsReplacement(now, order)
 	}
 	if maps.Equal(next.Settings, current.Settings) && slices.Equal(next.Losses, current.Losses) && next.CollectionCount == current.CollectionCount {
 		return nil
 	}
-	return c.UpdateSnapshot(ctx, func(snapshot *commitlog.Snapshot) error {
+	return c.session.UpdateSnapshot(ctx, func(snapshot *commitlog.Snapshot) error {
 		*snapshot = next
 		return nil
 	})
@@ -286,7 +286,7 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 // copyToMembers saves c.refs on each usable member, in commit order. A member that fails leaves the others to continue.
 func (c *remoteCopy) copyToMembers(ctx context.Context) error {
 	var first *replica.Member
-	for _, m := range c.ListUsable() {
+	for _, m := range c.session.ListUsable() {
 		var sourceErr error
 		err := c.runOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) error {
 			copier, err := c.getCopier(ctx, m)
@@ -310,7 +310,7 @@ func (c *remoteCopy) copyToMembers(ctx context.Context) error {
 			return cmp.Or(sourceErr, err)
 		} else if err == nil {
 			first = cmp.Or(first, m)
-		} else if c.IsEveryServerUsable() {
+		} else if c.session.IsEveryServerUsable() {
 			return err
 		}
 	}
@@ -324,7 +324,7 @@ func (c *remoteCopy) copyFromSource(ctx context.Context, m *replica.Member) (sou
 	omitTags := func() {
 		refs = slices.DeleteFunc(slices.Clone(refs), func(ref commitlog.RefID) bool { return ref.IsTag })
 	}
-	if !c.IsEveryServerUsable() { // The other server of the destination may have another value.
+	if !c.session.IsEveryServerUsable() { // The other server of the destination may have another value.
 		omitTags()
 	}
 	var copiers []*catchup.Copier
@@ -369,8 +369,8 @@ func (c *remoteCopy) refuse(ref commitlog.RefID) {
 // newForeignCopier returns a Copier from source, a member of the other remote, to m. It gives m the losses that source lists, unless
 // m has those slices: it may be their only copy.
 func (c *remoteCopy) newForeignCopier(ctx context.Context, source, m *replica.Member) (copier *catchup.Copier, err error) {
-	copier = catchup.New(c.Session, source, m)
-	copier.IsForeign, copier.IgnoresLease, copier.MaxLeaseWait, copier.AfterWindow = true, true, 0, newProgressWriter(c.Session, m)
+	copier = catchup.New(c.session, source, m)
+	copier.IsForeign, copier.IgnoresLease, copier.MaxLeaseWait, copier.AfterWindow = true, true, 0, newProgressWriter(c.session, m)
 	copier.EditMoves = (&gapMarker{session: c.source, source: source}).markGaps
 	copier.MaxBytesWithoutLease, copier.Rebuild = maxBytesWithoutLease, func(ctx context.Context, address slice.Address) ([]byte, error) {
 		peer := source.GetPeer()
@@ -380,7 +380,7 @@ func (c *remoteCopy) newForeignCopier(ctx context.Context, source, m *replica.Me
 		data, err := c.readFromSource(ctx, address, peer)
 		return data, catchup.WrapSourceError(err)
 	}
-	copier.ReserveSpace = c.copiers[m].ReserveSpace
+	copier.ReserveSpace = c.healer.copiers[m].ReserveSpace
 	absent, err := catchup.ReadAbsent(ctx, source)
 	if err != nil {
 		return copier, catchup.WrapSourceError(err)
@@ -388,7 +388,7 @@ func (c *remoteCopy) newForeignCopier(ctx context.Context, source, m *replica.Me
 		return copier, err
 	}
 	replaced := slices.DeleteFunc(absent.ListAddresses(catchup.Replaced), copier.Absent.HasSlice)
-	headers, err := catchup.FindWholeSlices(ctx, c.Session, m, replaced, func(slice.Address) bool { return true })
+	headers, err := catchup.FindWholeSlices(ctx, c.session, m, replaced, func(slice.Address) bool { return true })
 	var lacking []slice.Address
 	for index, header := range headers {
 		if header == nil {

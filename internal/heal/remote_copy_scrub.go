@@ -24,7 +24,7 @@ const (
 // intact copy is a problem.
 func (c *remoteCopy) scrubMembers(ctx context.Context, budget *scrubBudget) error {
 	var sourceErr atomic.Pointer[error]
-	err := c.runOn(ctx, c.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+	err := c.runOn(ctx, c.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 		copier, err := c.getCopier(ctx, m)
 		if err != nil {
 			return err

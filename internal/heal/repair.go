@@ -31,56 +31,56 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 	hasAdmitted, isInPlace := false, request.Admits
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
 		t.request, t.isChecked = request, map[*replica.Member]bool{}
-		for _, m := range t.Members {
+		for _, m := range t.session.Members {
 			if err := m.GetError(); err != nil && !m.HasFailed() && losses[m] == "" {
 				losses[m] = errors.Unwrap(err).Error()
 			}
 		}
 		// The operator has not decided about a disk that is lost during the command, and may be the only intact one.
 		if request.Admits || request.Mode == backend.RepairStart {
-			if _, err := t.Admit(ctx, request.Admits && !hasAdmitted); err != nil {
+			if _, err := t.session.Admit(ctx, request.Admits && !hasAdmitted); err != nil {
 				return err
 			}
 			hasAdmitted = true
 		}
-		isInPlace = isInPlace && !slices.ContainsFunc(t.GetSnapshot().Members, func(member commitlog.Membership) bool {
+		isInPlace = isInPlace && !slices.ContainsFunc(t.session.GetSnapshot().Members, func(member commitlog.Membership) bool {
 			return member.StaleReasons&commitlog.StaleAdmission != 0
 		})
 		if request.Mode == backend.RepairStart {
 			return nil
 		}
-		if err := t.runOn(ctx, t.ListUsable(), checkWitnesses); err != nil && (isFatal(ctx, err) || errors.Is(err, failure.ErrServerLost)) {
+		if err := t.runOn(ctx, t.session.ListUsable(), checkWitnesses); err != nil && (isFatal(ctx, err) || errors.Is(err, failure.ErrServerLost)) {
 			return err
 		}
 		// An admission without a new directory follows a restore of every server in place. New epochs make the clones push back what that
 		// has lost, where they would otherwise take the remote out of service.
-		if t.isRestoredInPlace = isInPlace && (len(losses) == 0 || request.Mode == backend.RepairFull) && t.IsEveryServerUsable(); t.isRestoredInPlace {
-			if err := t.FinishRepair(ctx, t.GetSnapshot(), t.Members...); err != nil {
+		if t.isRestoredInPlace = isInPlace && (len(losses) == 0 || request.Mode == backend.RepairFull) && t.session.IsEveryServerUsable(); t.isRestoredInPlace {
+			if err := t.session.FinishRepair(ctx, t.session.GetSnapshot(), t.session.Members...); err != nil {
 				return err
 			}
 		}
 		// A repair that finds no loss starts no epoch. Its count ends a failed fsync that a clone could not record.
-		isCounted := request.Mode == backend.RepairFull && t.IsEveryServerUsable()
-		if isCounted && t.GetSnapshot().RepairCount%2 == 0 {
-			if err := t.raiseRepairCount(ctx); err != nil {
+		isCounted := request.Mode == backend.RepairFull && t.session.IsEveryServerUsable()
+		if isCounted && t.session.GetSnapshot().RepairCount%2 == 0 {
+			if err := raiseRepairCount(ctx, t.session); err != nil {
 				return err
 			}
 		}
-		repairCount := t.GetSnapshot().RepairCount
+		repairCount := t.session.GetSnapshot().RepairCount
 		// A restore that nobody has announced brings back the base of an entry in transit, and not its slice.
-		if err := t.runOn(ctx, t.ListUsable(), fenceAllRecords); err != nil && isFatal(ctx, err) {
+		if err := t.runOn(ctx, t.session.ListUsable(), fenceAllRecords); err != nil && isFatal(ctx, err) {
 			return err
 		}
-		hadIntactMember := len(t.ListUsable()) > 0
+		hadIntactMember := len(t.session.ListUsable()) > 0
 		if err := t.heal(ctx, t.listMembers()); err != nil {
 			return err
-		} else if isInPlace && hadIntactMember && !t.isRestoredInPlace && request.Mode == backend.RepairFull && t.IsEveryServerUsable() {
+		} else if isInPlace && hadIntactMember && !t.isRestoredInPlace && request.Mode == backend.RepairFull && t.session.IsEveryServerUsable() {
 			return replica.ErrChanged // Only one member has shown its loss, and the other has kept its epoch.
 		}
 		if err := t.startNeededEpochs(ctx); err != nil {
 			return err
 		}
-		err := t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		err := t.runOn(ctx, t.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 			if request.Mode == backend.RepairFull {
 				if err := t.settleUnreached(ctx, m); err != nil {
 					return err
@@ -88,9 +88,9 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 			}
 			return t.tidyUp(ctx, m, true, false)
 		})
-		if err == nil && isCounted && t.IsEveryServerUsable() && len(t.problems) == 0 && t.GetSnapshot().RepairCount == repairCount {
+		if err == nil && isCounted && t.session.IsEveryServerUsable() && len(t.problems) == 0 && t.session.GetSnapshot().RepairCount == repairCount {
 			// The new snapshot may record an fsync that has failed during this repair, which a restart would clear without a remount.
-			if err = t.raiseRepairCount(ctx); errors.Is(err, replica.ErrChanged) {
+			if err = raiseRepairCount(ctx, t.session); errors.Is(err, replica.ErrChanged) {
 				return nil
 			}
 		}
@@ -99,10 +99,10 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 	if request.Mode != backend.RepairStart {
 		t.reportUnusable(replica.ErrRetired, replica.ErrWiped)
 	}
-	if request.Mode != backend.RepairStart || err != nil || len(t.listMembers()) < len(t.Members) {
+	if request.Mode != backend.RepairStart || err != nil || len(t.listMembers()) < len(t.session.Members) {
 		result.Problems, err = t.finish(ctx, err, "repaired")
 	}
-	for _, m := range t.Members {
+	for _, m := range t.session.Members {
 		server := *t.totals[m]
 		server.Loss, server.IsInService = losses[m], m.GetError() == nil
 		result.Servers = append(result.Servers, server)
@@ -111,8 +111,8 @@ func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (res
 	return result, err
 }
 
-func (t *task) raiseRepairCount(ctx context.Context) error {
-	return t.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
+func raiseRepairCount(ctx context.Context, session *replica.Session) error {
+	return session.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
 		next.RepairCount++
 		return nil
 	})
@@ -121,12 +121,12 @@ func (t *task) raiseRepairCount(ctx context.Context) error {
 // reportUnusable adds a problem for each server that answers and is out of service, unless it has one. Beside a server in service,
 // one whose error matches any of tolerated only makes the result partial.
 func (t *task) reportUnusable(tolerated ...error) {
-	for _, m := range t.Members {
-		if len(t.ListUsable()) > 0 && slices.ContainsFunc(tolerated, func(target error) bool { return errors.Is(m.GetError(), target) }) {
+	for _, m := range t.session.Members {
+		if len(t.session.ListUsable()) > 0 && slices.ContainsFunc(tolerated, func(target error) bool { return errors.Is(m.GetError(), target) }) {
 			continue
 		}
 		hasProblem := slices.ContainsFunc(t.problems, func(problem backend.Problem) bool { return problem.URL == m.URL })
-		if err := m.GetError(); err != nil && !m.HasFailed() && !hasProblem && t.GetSnapshot().Generation > 0 {
+		if err := m.GetError(); err != nil && !m.HasFailed() && !hasProblem && t.session.GetSnapshot().Generation > 0 {
 			t.addProblem(m, "", object.Hash{}, "%v", errors.Unwrap(err))
 		}
 	}
@@ -137,8 +137,8 @@ func (t *task) heal(ctx context.Context, members []*replica.Member) error {
 	err := t.runHealing(ctx, slices.Clone(members))
 	// No scrub runs on a stale member, so the temporary files of interrupted copies can have filled its disk.
 	for _, m := range members {
-		if errors.Is(m.GetError(), transport.ErrNoSpace) && time.Since(t.cleanupTime) > t.Config.Environment.LockTimeout {
-			t.cleanupTime = time.Now()
+		if errors.Is(m.GetError(), transport.ErrNoSpace) && time.Since(t.healer.cleanupTime) > t.session.Config.Environment.LockTimeout {
+			t.healer.cleanupTime = time.Now()
 			if t.removeTemporaryFiles(ctx, m) == nil {
 				m.ClearError()
 				return replica.ErrChanged
@@ -151,18 +151,18 @@ func (t *task) heal(ctx context.Context, members []*replica.Member) error {
 // removeTemporaryFiles deletes those in the pack directories of m that have not grown for the lock timeout.
 func (t *task) removeTemporaryFiles(ctx context.Context, m *replica.Member) error {
 	names, err := m.GetPacks().ListDirectoryNames(ctx)
-	now, timeErr := readServerTime(ctx, t.Session, m)
+	now, timeErr := readServerTime(ctx, t.session, m)
 	if err != nil || timeErr != nil {
 		return cmp.Or(err, timeErr)
 	}
 	return replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
-		return m.GetPacks().RemoveTemporaryFiles(ctx, packstore.PackDirectory+"/"+name, now.Add(-t.Config.Environment.LockTimeout))
+		return m.GetPacks().RemoveTemporaryFiles(ctx, packstore.PackDirectory+"/"+name, now.Add(-t.session.Config.Environment.LockTimeout))
 	})
 }
 
 func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err error) {
 	// Only the other member knows what was saved, so a stale one waits for it.
-	if len(t.listMembers()) < len(t.GetSnapshot().Members) {
+	if len(t.listMembers()) < len(t.session.GetSnapshot().Members) {
 		members = slices.DeleteFunc(members, isStale)
 	}
 	stale := slices.DeleteFunc(slices.Clone(members), func(m *replica.Member) bool { return !isStale(m) })
@@ -170,7 +170,7 @@ func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err e
 	// 1. Record on both servers that the stale members are out of service. Every saved push precedes that snapshot.
 	var begun commitlog.Snapshot
 	if len(stale) > 0 {
-		if begun, err = t.BeginRepair(ctx, commitlog.StaleLoss, stale...); err != nil {
+		if begun, err = t.session.BeginRepair(ctx, commitlog.StaleLoss, stale...); err != nil {
 			return err
 		}
 	}
@@ -204,13 +204,13 @@ func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err e
 		}
 	}
 	if len(stale) > 0 && len(t.problems) == 0 {
-		err = t.FinishRepair(ctx, begun, stale...)
+		err = t.session.FinishRepair(ctx, begun, stale...)
 	}
 	if err == nil && t.hasVoidedEvidence { // A new epoch has the same effect on a member that was stale.
-		err = t.raiseCollectionCount(ctx)
+		err = raiseCollectionCount(ctx, t.session)
 		t.hasVoidedEvidence = err != nil
 		if err == nil && len(t.problems) == 0 {
-			err = t.runOn(ctx, t.ListUsable(), forgetLostSlices)
+			err = t.runOn(ctx, t.session.ListUsable(), forgetLostSlices)
 		}
 	}
 	return err
@@ -365,14 +365,14 @@ func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, 
 		return nil, err
 	}
 	c.HashesFound = true // A record that has lost its end leaves such slices.
-	if release := catchup.AcquireLease(ctx, t.Session, m, scrubLease, t.duration > 0); release != nil {
+	if release := catchup.AcquireLease(ctx, t.session, m, scrubLease, t.duration > 0); release != nil {
 		defer release()
 	}
 	pass, err := readScrubProgress(ctx, m)
-	id, isExpired := t.GetSnapshot().ID, t.startTimer()
+	id, isExpired := t.session.GetSnapshot().ID, t.startTimer()
 	// A stale member gets no push, so its finished pass stays valid while steps copy to it.
 	if isCurrent := pass.IsHashing || (isStale(m) && t.request.Mode != backend.RepairFull); pass.RepairID != id || !isCurrent {
-		pass.hashPass = newHashPass(t.Config.Environment.Now())
+		pass.hashPass = newHashPass(t.session.Config.Environment.Now())
 		pass.RepairID = id
 	}
 	if pass.retryLost(); err == nil {
@@ -394,7 +394,7 @@ func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, 
 	}
 	slices.SortFunc(pass.Lost, catchup.CompareLocations)
 	return t.findBroken(ctx, m, records, nil, func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
-		headers, err := t.newHeaderVisitor(m)(ctx, addresses)
+		headers, err := newHeaderVisitor(t.session, m)(ctx, addresses)
 		for index, address := range addresses {
 			if _, isLost := slices.BinarySearchFunc(pass.Lost, address, catchup.CompareLocations); isLost {
 				headers[index] = nil

@@ -30,7 +30,7 @@ func (t *task) catchUp(ctx context.Context, m *replica.Member, refs []commitlog.
 	isExpired, copiedBytes, movedCount := t.startTimer(), c.CopiedBytes.Load(), c.MovedRefCount.Load()
 	// A step that has only found earlier copies has made no progress.
 	c.ShouldStop = func() bool { return isExpired() && c.CopiedBytes.Load() > copiedBytes }
-	c.AfterWindow = newProgressWriter(t.Session, m)
+	c.AfterWindow = newProgressWriter(t.session, m)
 	if t.duration > 0 {
 		c.WindowSize = min(c.WindowSize, max(int(movesPerSecond*t.duration/time.Second), 256))
 	}
@@ -143,7 +143,7 @@ func (t *task) replicateAll(ctx context.Context, targets []*replica.Member) erro
 
 // reportBlocked adds a problem for each ref that m still lacks, and reports whether there is one.
 func (t *task) reportBlocked(m *replica.Member) bool {
-	c := t.copiers[m]
+	c := t.healer.copiers[m]
 	if c == nil {
 		return false
 	}

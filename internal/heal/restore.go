@@ -154,7 +154,7 @@ func (t *task) settleBroken(ctx context.Context, m *replica.Member, broken []bro
 		return err
 	}
 	// What is lost on every server needs the operator's command, and every server's answer.
-	if t.duration == 0 && len(t.listMembers()) == len(t.GetSnapshot().Members) {
+	if t.duration == 0 && len(t.listMembers()) == len(t.session.GetSnapshot().Members) {
 		return t.salvage(ctx, m, c, remaining)
 	}
 	for _, next := range remaining {
@@ -210,7 +210,7 @@ func (t *task) replaceUnsaved(ctx context.Context, m *replica.Member, c *catchup
 }
 
 func (t *task) newHealingMove(previous replica.Record, head object.Hash, generation int64, address slice.Address) commitlog.Move {
-	move := t.NewMove(backend.Head{Commit: head}, generation, previous)
+	move := t.session.NewMove(backend.Head{Commit: head}, generation, previous)
 	move.Kind, move.Slice = commitlog.MoveHealing, address
 	return move
 }
@@ -237,7 +237,7 @@ func (t *task) writeSlice(ctx context.Context, m *replica.Member, links []slice.
 func (t *task) uploadHead(ctx context.Context, m *replica.Member, c *catchup.Copier, local backend.Local, records []replica.Record, head backend.Head,
 ) (slice.Address, error) {
 	// By the accepted losses the plan tells a discarded commit from one that m has.
-	environment, err := t.Config.Environment, local.Graph.GetLosses().Add(c.Absent.ListEntries()...)
+	environment, err := t.session.Config.Environment, local.Graph.GetLosses().Add(c.Absent.ListEntries()...)
 	request := upload.PlanRequest{Heads: []backend.Head{head}}
 	for _, record := range records {
 		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {
@@ -266,8 +266,8 @@ func (t *task) uploadHead(ctx context.Context, m *replica.Member, c *catchup.Cop
 				Packs: m.GetPacks(), Prepare: m.ProbeStorage, UseReserve: m.UseReserve, OnAppend: m.ObserveClock,
 				ListUnreadable: func(_ context.Context, hashes []object.Hash) ([]object.Hash, error) { return hashes, nil },
 			}},
-			Local: local, Sizes: environment.Sizes, Now: environment.Now, GenerateID: t.GenerateID,
-			OnProgress: environment.OnProgress, OnSent: t.RecordSent, SaveState: func(*upload.State) {},
+			Local: local, Sizes: environment.Sizes, Now: environment.Now, GenerateID: t.session.GenerateID,
+			OnProgress: environment.OnProgress, OnSent: t.session.RecordSent, SaveState: func(*upload.State) {},
 		}, &state, upload.Verified{})
 		if err = uploader.Send(ctx, plan, 0); err == nil {
 			err = uploader.Wait(ctx, 0)
@@ -311,7 +311,7 @@ func readLostHeads(ctx context.Context, m *replica.Member) ([]backend.Head, erro
 
 // restoreTracked gives members the heads that this clone or an earlier repair has seen, and that no server has.
 func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) error {
-	if len(members) == 0 || len(members) < len(t.GetSnapshot().Members) {
+	if len(members) == 0 || len(members) < len(t.session.GetSnapshot().Members) {
 		return nil
 	}
 	var listed [2][]backend.Head
@@ -321,7 +321,7 @@ func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) er
 	}); err != nil {
 		return err
 	}
-	heads := slices.Concat(t.request.Tracked, t.request.SavedHeads, t.listSeenHeads(), listed[0], listed[1])
+	heads := slices.Concat(t.request.Tracked, t.request.SavedHeads, listSeenHeads(t.session), listed[0], listed[1])
 	heads = slices.DeleteFunc(heads, backend.Head.IsEmptiedTag)
 	lost, err := t.selectLost(ctx, members, slices.Compact(slices.SortedFunc(slices.Values(heads), backend.Head.Compare)))
 	if err != nil || len(lost)+len(listed[0])+len(listed[1]) == 0 {
@@ -337,7 +337,7 @@ func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) er
 				}
 			}
 			// A head that a member in service lacks was never saved.
-			if !isRestored && (len(t.ListUsable()) == 0 || len(members) == 1 || slices.Contains(t.request.SavedHeads, head) || t.WasDurable(head)) {
+			if !isRestored && (len(t.session.ListUsable()) == 0 || len(members) == 1 || slices.Contains(t.request.SavedHeads, head) || t.session.WasDurable(head)) {
 				remaining = append(remaining, head)
 			}
 		}
@@ -360,11 +360,11 @@ func (t *task) restoreTracked(ctx context.Context, members []*replica.Member) er
 // restoreUnsaved gives the first of members, which are in service, the unsaved heads that this clone has seen and that a loss has
 // removed. A member returns to service without those. It sends no request for a clone whose heads are all saved.
 func (t *task) restoreUnsaved(ctx context.Context, members []*replica.Member, step backend.Step) error {
-	if len(t.GetSnapshot().Losses) == 0 || step.ListTracked == nil {
+	if len(t.session.GetSnapshot().Losses) == 0 || step.ListTracked == nil {
 		return nil
 	}
 	heads, err := step.ListTracked()
-	if heads = slices.DeleteFunc(heads, t.State.WasCommon); err != nil || len(heads) == 0 {
+	if heads = slices.DeleteFunc(heads, t.session.State.WasCommon); err != nil || len(heads) == 0 {
 		return err
 	}
 	// The leader of other syncs tracks only its own commit, and not their merge.
@@ -391,7 +391,7 @@ func (t *task) restoreUnsaved(ctx context.Context, members []*replica.Member, st
 
 // restoreHead makes head the head of its ref on m if that is a fast-forward, and otherwise that of a recovered/ branch.
 func (t *task) restoreHead(ctx context.Context, m *replica.Member, head backend.Head) (isRestored bool, _ error) {
-	local := t.Config.Local
+	local := t.session.Config.Local
 	if local.Graph == nil || (!local.Graph.Contains(head.Commit) && (local.IsLazy || t.readGeneration(ctx, head.Commit) == 0)) {
 		return false, nil
 	}
@@ -403,7 +403,7 @@ func (t *task) restoreHead(ctx context.Context, m *replica.Member, head backend.
 	if !local.Graph.Contains(head.Commit) { // A leader stores its merge without the other clones' commits, which m may have.
 		cache := objectcache.NewOverlay(local.Store)
 		defer cache.Close()
-		d := download.NewDownloader(t.Session, cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
+		d := download.NewDownloader(t.session, cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
 		local.Reader, local.Graph = d, d.NewGraph()
 		if err := local.Graph.Add(ctx, head.Commit); failure.IsUnavailable(err) {
 			return false, context.Cause(ctx)
@@ -433,7 +433,7 @@ func (t *task) restoreHead(ctx context.Context, m *replica.Member, head backend.
 
 // readGeneration returns 0 unless the clone has commit.
 func (t *task) readGeneration(ctx context.Context, commit object.Hash) int64 {
-	if store := t.Config.Local.Store; store != nil {
+	if store := t.session.Config.Local.Store; store != nil {
 		if decoded, err := object.ReadCommit(ctx, store, commit); err == nil {
 			return decoded.Generation
 		}
@@ -491,7 +491,7 @@ func (t *task) containsHead(ctx context.Context, m *replica.Member, head backend
 	if err != nil || recovered.Name != "" || last.Head.IsZero() || ref.IsTag {
 		return recovered.Name != "", err
 	}
-	found, err := catchup.IsAncestor(ctx, t.Session, m, head.Commit, generation, last)
+	found, err := catchup.IsAncestor(ctx, t.session, m, head.Commit, generation, last)
 	if found || (err != nil && !errors.Is(err, catchup.ErrNoCopy)) {
 		return found, err
 	}

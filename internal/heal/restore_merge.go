@@ -25,9 +25,9 @@ func (t *task) mergeDiverged(ctx context.Context, m *replica.Member, c *catchup.
 	if own.Ref.IsTag || c.Absent.HasSlice(ownMove.Slice) || len(c.Absent.ListEntries()) > 0 || otherMove.Kind == commitlog.MoveRemoval {
 		return otherMove, nil
 	}
-	cache := objectcache.NewOverlay(t.Config.Local.Store)
+	cache := objectcache.NewOverlay(t.session.Config.Local.Store)
 	defer cache.Close()
-	d := download.NewDownloader(t.Session, cache, download.Options{Members: t.listMembers(), Heads: listTargets([]replica.Record{own, other}), IsQuiet: true})
+	d := download.NewDownloader(t.session, cache, download.Options{Members: t.listMembers(), Heads: listTargets([]replica.Record{own, other}), IsQuiet: true})
 	result, err := merge.Merge(ctx, treeEditor{d, cache}, d.NewGraph(), otherMove.Head, []merge.Head{{Commit: ownMove.Head}}, merge.Options{IsLazy: true})
 	if err == nil && result.Status == merge.StatusFastForward {
 		return ownMove, nil // Another healer has merged the heads since they were compared.

@@ -38,7 +38,7 @@ type returnHash struct {
 }
 
 func (t *task) getReturnHashSize() int64 {
-	return cmp.Or(t.Config.Environment.Sizes.ReturnHash, defaultReturnHashSize)
+	return cmp.Or(t.session.Config.Environment.Sizes.ReturnHash, defaultReturnHashSize)
 }
 
 // hashShortPacks hashes on m the slices that precede the first of missing in each pack, and reports whether one has no intact copy.

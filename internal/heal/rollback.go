@@ -40,7 +40,7 @@ func (t *task) newMarks(ctx context.Context, m *replica.Member) (*marks, error) 
 	if peer := getSource(m); peer != nil {
 		members = append(members, peer)
 	}
-	reached, readHeaders := &marks{ends: map[codec.ID]int64{}}, t.newHeaderVisitor(members...)
+	reached, readHeaders := &marks{ends: map[codec.ID]int64{}}, newHeaderVisitor(t.session, members...)
 	mark := func(addresses []slice.Address) {
 		for _, address := range addresses {
 			reached.ends[address.Pack] = max(reached.ends[address.Pack], address.GetEnd())
@@ -56,18 +56,18 @@ func (t *task) newMarks(ctx context.Context, m *replica.Member) (*marks, error) 
 }
 
 // isWalkable reports whether a bounded step may walk all moves of the records with sizes.
-func (t *task) isWalkable(sizes map[commitlog.RefID]int64) bool {
+func isWalkable(session *replica.Session, sizes map[commitlog.RefID]int64) bool {
 	var totalSize int64
 	for _, size := range sizes {
 		totalSize += size
 	}
-	return totalSize <= cmp.Or(t.Config.Environment.Sizes.RollbackReplay, defaultRollbackReplay)
+	return totalSize <= cmp.Or(session.Config.Environment.Sizes.RollbackReplay, defaultRollbackReplay)
 }
 
 // markReached returns the marks of all moves on m. With isBounded, it returns nil for a large remote.
 func (t *task) markReached(ctx context.Context, m *replica.Member, isBounded bool) (*marks, error) {
 	sizes, err := listRecordSizes(ctx, m)
-	if err != nil || (isBounded && !t.isWalkable(sizes)) {
+	if err != nil || (isBounded && !isWalkable(t.session, sizes)) {
 		return nil, err
 	}
 	records, err := readRecords(ctx, m, sortRefs(sizes))
@@ -84,10 +84,10 @@ func (t *task) markReached(ctx context.Context, m *replica.Member, isBounded boo
 // sweepLocks rolls back the abandoned pushes on m, and closes the idle packs. It skips a pack that was idle at the sweep at
 // previous, and returns the time of this one, on the server's clock, and the number of locks.
 func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.Time, mayWait bool) (now time.Time, lockCount int, _ error) {
-	packs, timeout := m.GetPacks(), t.Config.Environment.LockTimeout
+	packs, timeout := m.GetPacks(), t.session.Config.Environment.LockTimeout
 	locks, err := packs.ListLocks(ctx)
 	if err == nil && len(locks) > 0 {
-		now, err = readServerTime(ctx, t.Session, m)
+		now, err = readServerTime(ctx, t.session, m)
 	}
 	if err != nil {
 		return now, 0, err
@@ -102,7 +102,7 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 	tornOffsets, recentSizes := map[codec.ID]int64{}, map[codec.ID]int64{}
 	// A server whose time is far behind the client's may have file times that never advance.
 	// No pack there ever seems idle for a day, so `maintain` closes them all.
-	lag := t.Config.Environment.Now().Sub(now)
+	lag := t.session.Config.Environment.Now().Sub(now)
 	mayHaveStopped, closesAll := mayWait && lag >= timeout, mayWait && t.duration == 0 && lag >= maxIdleDuration
 	err = replica.RunParallel(ctx, locks, func(ctx context.Context, packID codec.ID) error {
 		info, err := m.Client.Stat(ctx, packs.GetPackPath(packID, packstore.DataSuffix))
@@ -195,7 +195,7 @@ func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount i
 	if err != nil {
 		return 0, err
 	}
-	next := noteSweep{Epoch: m.GetMembership().Epoch, Generation: t.GetSnapshot().FeedGeneration}
+	next := noteSweep{Epoch: m.GetMembership().Epoch, Generation: t.session.GetSnapshot().FeedGeneration}
 	if previous.Epoch != next.Epoch || previous.Generation != next.Generation || len(previous.Refs) != len(previous.Sizes) || slices.Min(previous.FeedSizes[:]) < 0 {
 		previous = noteSweep{}
 	}

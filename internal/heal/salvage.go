@@ -115,21 +115,21 @@ func (t *task) copySalvagedHeads(ctx context.Context, m *replica.Member, c *catc
 
 // requestClosureCheck stores whether this clone's next repair must check the closure of m although all of its slices are intact.
 func (t *task) requestClosureCheck(m *replica.Member, isRequested bool) {
-	if t.Config.Files != nil && isRequested != t.isClosureCheckRequested(m) {
-		_ = t.Config.Files.WriteFile(t.getClosureFileName(m), strconv.AppendBool(nil, isRequested), false) // The next verification repeats that.
+	if t.session.Config.Files != nil && isRequested != t.isClosureCheckRequested(m) {
+		_ = t.session.Config.Files.WriteFile(t.getClosureFileName(m), strconv.AppendBool(nil, isRequested), false) // The next verification repeats that.
 	}
 }
 
 func (t *task) isClosureCheckRequested(m *replica.Member) bool {
-	if t.Config.Files == nil {
+	if t.session.Config.Files == nil {
 		return false
 	}
-	data, _ := t.Config.Files.ReadFile(t.getClosureFileName(m))
+	data, _ := t.session.Config.Files.ReadFile(t.getClosureFileName(m))
 	return string(data) == "true"
 }
 
 func (t *task) getClosureFileName(m *replica.Member) string {
-	return t.getLocalFileName(fmt.Sprint("closure", m.GetIndex()))
+	return t.healer.getLocalFileName(fmt.Sprint("closure", m.GetIndex()))
 }
 
 // needsClosureCheck reports whether m, whose slices are intact, may gain from one: the operator or a verification expects a missing object,
@@ -139,7 +139,7 @@ func (t *task) needsClosureCheck(ctx context.Context, m *replica.Member, c *catc
 		return true, nil
 	}
 	for _, entry := range c.Absent.ListEntries() {
-		if store := t.Config.Local.Store; store != nil {
+		if store := t.session.Config.Local.Store; store != nil {
 			if found, err := store.Has(entry.Object); err != nil || found {
 				return found, err
 			}
@@ -154,7 +154,7 @@ func (t *task) needsClosureCheck(ctx context.Context, m *replica.Member, c *catc
 	}
 	errDangling := errors.New("a head is dangling")
 	err = replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
-		found, err := catchup.HasHead(ctx, t.Session, m, record.GetMove())
+		found, err := catchup.HasHead(ctx, t.session, m, record.GetMove())
 		if errors.Is(err, catchup.ErrNoCopy) || (err == nil && !found) {
 			return errDangling
 		}
@@ -173,13 +173,13 @@ func (t *task) runSalvage(ctx context.Context, m *replica.Member, broken []broke
 		return nil, err
 	}
 	s := &salvage{
-		task: t, member: m, cache: objectcache.NewOverlay(t.Config.Local.Store), commits: map[object.Hash]*object.Commit{},
+		task: t, member: m, cache: objectcache.NewOverlay(t.session.Config.Local.Store), commits: map[object.Hash]*object.Commit{},
 		uploads: map[object.Hash][]slice.Address{}, links: map[slice.Address]slice.Link{}, parts: map[slice.Address][]slice.Address{},
 		damaged: map[slice.Address]*damagedSlice{}, unreached: map[object.Hash][]slice.Address{},
 		isRestored: map[object.Hash]bool{}, isDelta: map[object.Hash]bool{}, roots: map[slice.Address]slice.Link{},
 	}
 	defer s.cache.Close()
-	s.downloader = download.NewDownloader(t.Session, s.cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
+	s.downloader = download.NewDownloader(t.session, s.cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
 	if s.copier, err = t.getCopier(ctx, m); err != nil {
 		return nil, err
 	} else if s.check, err = t.checkServer(ctx, m, t.request.TemporaryDirectory, s); err != nil {
@@ -327,7 +327,7 @@ func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.
 		move.Generation = commit.Generation
 	}
 	if ref.isMovedBack {
-		move.Author, s.needsNewEpochs = backend.LossAuthor, true
+		move.Author, s.healer.needsNewEpochs = backend.LossAuthor, true
 		m.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", ref.name, last.Head, ref.head)
 	}
 	if move.Slice, err = s.writeSlice(ctx, m, links, nil); err != nil {
@@ -377,15 +377,15 @@ func requestHeads(ctx context.Context, m *replica.Member, heads ...backend.Head)
 // startNeededEpochs starts new epochs if needsNewEpochs is set. Each clone then compares all of its heads, and pushes back a
 // discarded one whose objects it has. No push is missing from the records, so the snapshot gets no loss.
 func (t *task) startNeededEpochs(ctx context.Context) error {
-	if !t.needsNewEpochs || !t.IsEveryServerUsable() {
+	if !t.healer.needsNewEpochs || !t.session.IsEveryServerUsable() {
 		return nil
 	}
-	err := t.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
+	err := t.session.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
 		for index := range next.Members {
-			next.Members[index].Epoch, next.Members[index].EpochCount = t.GenerateID(), next.Members[index].EpochCount+1
+			next.Members[index].Epoch, next.Members[index].EpochCount = t.session.GenerateID(), next.Members[index].EpochCount+1
 		}
 		return nil
 	})
-	t.needsNewEpochs = err != nil
+	t.healer.needsNewEpochs = err != nil
 	return err
 }

@@ -108,7 +108,7 @@ func (s *salvage) cacheSlice(ctx context.Context, address slice.Address) (*damag
 		result.header, result.hasTable = header, true
 		return result, addEntries(records, entries, true)
 	}
-	headers, err := s.newHeaderVisitor(s.listMembers()...)(ctx, []slice.Address{address})
+	headers, err := newHeaderVisitor(s.session, s.listMembers()...)(ctx, []slice.Address{address})
 	result.header = headers[0]
 	for _, m := range s.listMembers() {
 		for path, start := range map[string]int64{getDataPath(m, address): address.Offset, m.GetPacks().GetSidePath(address): 0} {
@@ -135,7 +135,7 @@ func (s *salvage) indexUnreached(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		reader := download.NewReader(s.Session, m)
+		reader := download.NewReader(s.session, m)
 		tables, err := reader.ReadHeaders(ctx, addresses)
 		if err = cmp.Or(err, reader.ReadEntries(ctx, tables)); err != nil {
 			return err
@@ -216,7 +216,7 @@ func (s *salvage) restoreObject(ctx context.Context, hash object.Hash) ([]byte, 
 		s.isRestored[hash], s.pendingSize = true, s.pendingSize+len(record)
 		s.pending = append(s.pending, slice.Record{Hash: hash, Kind: kind, Data: record})
 	}
-	if s.pendingSize >= cmp.Or(s.Config.Environment.Sizes.Part, upload.DefaultPartSize) {
+	if s.pendingSize >= cmp.Or(s.session.Config.Environment.Sizes.Part, upload.DefaultPartSize) {
 		err = s.flushSubstitute(ctx)
 	}
 	return record, err
@@ -227,7 +227,7 @@ func (s *salvage) flushSubstitute(ctx context.Context) error {
 		return nil
 	}
 	address, err := s.writeSlice(ctx, s.member, nil, s.pending)
-	s.RecordSent(len(s.pending), address.Length)
+	s.session.RecordSent(len(s.pending), address.Length)
 	s.task.mutex.Lock()
 	defer s.task.mutex.Unlock()
 	s.totals[s.member].ReplacedCount++

@@ -127,11 +127,11 @@ type scrubBudget struct {
 
 // newScrubBudget continues usage if that is today's. defaultLimit applies without ScrubLimitSetting.
 func (t *task) newScrubBudget(usage scrubUsage, defaultLimit int64) *scrubBudget {
-	budget := &scrubBudget{day: t.Config.Environment.Now().Unix() / (24 * 60 * 60), limit: defaultLimit}
+	budget := &scrubBudget{day: t.session.Config.Environment.Now().Unix() / (24 * 60 * 60), limit: defaultLimit}
 	if usage.Day == budget.day {
 		budget.byteCount.Store(max(usage.ByteCount, 0))
 	}
-	if limit, err := units.RAMInBytes(t.GetSnapshot().Settings[ScrubLimitSetting]); t.duration == 0 {
+	if limit, err := units.RAMInBytes(t.session.GetSnapshot().Settings[ScrubLimitSetting]); t.duration == 0 {
 		budget.limit = math.MaxInt64
 	} else if err == nil {
 		budget.limit = limit
@@ -144,7 +144,7 @@ func (b *scrubBudget) getUsage() scrubUsage { return scrubUsage{b.day, b.byteCou
 
 // openScrubBudget returns the clone's budget, and the function that stores its usage. A failure of that file only permits more reads.
 func (t *task) openScrubBudget() (_ *scrubBudget, store func()) {
-	files, name := t.Config.Files, t.getLocalFileName("scrub")
+	files, name := t.session.Config.Files, t.healer.getLocalFileName("scrub")
 	var usage scrubUsage
 	if files != nil {
 		data, _ := files.ReadFile(name)
@@ -165,7 +165,7 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 	if err != nil || budget.getRemaining() <= 0 {
 		return err
 	}
-	now, isExpired := t.Config.Environment.Now(), t.startTimer()
+	now, isExpired := t.session.Config.Environment.Now(), t.startTimer()
 	usesCost := !t.runsOnlyDuePasses // `maintain` has no byte limit, so in a large remote it keeps to the intervals.
 	if progress.NextDirectory == "" && t.runsEveryPass() || progress.isListingDue(now, usesCost) {
 		progress.ListingStart, progress.NextDirectory, progress.ListedByteCount, progress.HashedSinceListing = now, "000", 0, 0
@@ -194,10 +194,10 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 		lostCount := progress.LostCount
 		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); progress.LostCount > lostCount {
 			m.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
-			addCorruptions(t.Session, m, progress.Lost)
+			addCorruptions(t.session, m, progress.Lost)
 		}
 	}
-	if err == nil && wasHashing && !progress.IsHashing && t.IsEveryServerUsable() && budget.getRemaining() > 0 {
+	if err == nil && wasHashing && !progress.IsHashing && t.session.IsEveryServerUsable() && budget.getRemaining() > 0 {
 		var byteCount int64
 		if byteCount, err = t.settleUnreachedWithin(ctx, m, budget.getRemaining()); err == nil && byteCount > 0 {
 			progress.ByteCount += byteCount
@@ -222,14 +222,14 @@ func (t *task) compareListings(ctx context.Context, m *replica.Member, progress 
 	}
 	var ownTime time.Time
 	if err == nil {
-		ownTime, err = readServerTime(ctx, t.Session, m)
+		ownTime, err = readServerTime(ctx, t.session, m)
 	}
 	if err == nil {
 		err = m.GetPacks().RemoveTemporaryFiles(ctx, replica.BucketDirectory, ownTime.Add(-maxTemporaryFileAge))
 	}
 	var selectPack packFilter
 	if peer := m.GetPeer(); err == nil && peer != nil && peer.GetError() == nil {
-		selectPack, err = t.newDamageFilter(ctx, m)
+		selectPack, err = newDamageFilter(ctx, t.session, m)
 	}
 	start, _ := slices.BinarySearch(names, progress.NextDirectory)
 	byteCount := int64(len(names)) * listedFileSize

@@ -27,16 +27,16 @@ func (h *Healer) Configure(ctx context.Context, name, value string) (settings ma
 		return nil, failure.Errorf(failure.ErrInvalid, "%s is %.40q; expected a number of bytes, such as 500M", name, value)
 	}
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) error {
-		if value == "" || len(t.ListUsable()) == 0 || t.GetSnapshot().Settings[name] == value {
+		if value == "" || len(t.session.ListUsable()) == 0 || t.session.GetSnapshot().Settings[name] == value {
 			return nil
 		}
-		return t.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
+		return t.session.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
 			next.Settings[name] = value
 			return nil
 		})
 	})
 	settings = maps.Clone(defaultSettings)
-	maps.Copy(settings, t.GetSnapshot().Settings)
+	maps.Copy(settings, t.session.GetSnapshot().Settings)
 	_, err = t.finish(ctx, err, "reached")
 	return settings, err
 }

@@ -123,7 +123,7 @@ func (h *Healer) canReturnBoth() bool {
 // transfer can succeed meanwhile, so it has no time limit.
 func (t *task) returnBoth(ctx context.Context, step backend.Step) (err error) {
 	members := t.listMembers()
-	if release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, members[0], stepLease, false); release != nil {
+	if release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.session, members[0], stepLease, false); release != nil {
 		defer release()
 	} else if t.respectsLease {
 		return nil
@@ -177,7 +177,7 @@ func (t *task) listUnsavedLosses(ctx context.Context, m *replica.Member) error {
 	} else if len(addresses) == 0 {
 		return writeDerivedFile(ctx, m, checkedLossesFileName, progress.Lost)
 	}
-	t.hasVoidedEvidence, progress.hashPass = true, newHashPass(t.Config.Environment.Now())
+	t.hasVoidedEvidence, progress.hashPass = true, newHashPass(t.session.Config.Environment.Now())
 	t.hasMore.Store(true)
 	return cmp.Or(c.Absent.Append(ctx, m, nil, catchup.Broken, addresses), progress.write(ctx, m))
 }
@@ -212,7 +212,7 @@ func (h *Healer) RunStep(ctx context.Context, step backend.Step) (hasMore bool, 
 		}
 		return t.runStep(ctx, step)
 	})
-	isRejected := slices.ContainsFunc(t.Members, func(m *replica.Member) bool {
+	isRejected := slices.ContainsFunc(t.session.Members, func(m *replica.Member) bool {
 		return errors.Is(m.GetError(), transport.ErrRejected) && !errors.Is(m.GetError(), errHashRejected) && m.GetIndex() >= 0
 	})
 	if (isRejected || isDeferred(err)) && ctx.Err() == nil {
@@ -221,7 +221,7 @@ func (h *Healer) RunStep(ctx context.Context, step backend.Step) (hasMore bool, 
 	if step.Kind == backend.StepComplete {
 		t.reportUnusable(replica.ErrRetired, replica.ErrEmpty)
 	}
-	if _, err = t.finish(ctx, err, "maintained"); step.Kind != backend.StepComplete && (errors.Is(err, failure.ErrPartial) || errors.Is(err, failure.ErrServerLost) && t.canReturnBoth()) {
+	if _, err = t.finish(ctx, err, "maintained"); step.Kind != backend.StepComplete && (errors.Is(err, failure.ErrPartial) || errors.Is(err, failure.ErrServerLost) && t.healer.canReturnBoth()) {
 		err = nil
 	}
 	return t.hasMore.Load() && err == nil, err
@@ -229,13 +229,13 @@ func (h *Healer) RunStep(ctx context.Context, step backend.Step) (hasMore bool, 
 
 // runStep does the work in the order of its urgency. With nothing to do, it reads a constant number of small files.
 func (t *task) runStep(ctx context.Context, step backend.Step) error {
-	usable := t.ListUsable()
-	if t.canReturnBoth() {
+	usable := t.session.ListUsable()
+	if t.healer.canReturnBoth() {
 		return t.returnBoth(ctx, step)
 	} else if len(usable) == 0 {
 		return nil
 	}
-	release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, usable[0], stepLease, t.duration > 0)
+	release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.session, usable[0], stepLease, t.duration > 0)
 	if release == nil && t.respectsLease {
 		return nil
 	} else if release == nil {
@@ -260,7 +260,7 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 	}
 	// The work on one server does not depend on the other.
 	if !isFatal(ctx, err) && step.Kind != backend.StepHealing {
-		err = errors.Join(err, t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		err = errors.Join(err, t.runOn(ctx, t.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 			return t.tidyUp(ctx, m, t.runsEveryPass(), step.MayWait)
 		}))
 	}
@@ -278,8 +278,8 @@ func (t *task) runStep(ctx context.Context, step backend.Step) error {
 func (t *task) scrubAll(ctx context.Context, step backend.Step) error {
 	budget, storeUsage := t.openScrubBudget()
 	defer storeUsage()
-	err := t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
-		release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.Session, m, scrubLease, t.duration > 0)
+	err := t.runOn(ctx, t.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		release := catchup.AcquireLease(cmp.Or(step.LeaseContext, ctx), t.session, m, scrubLease, t.duration > 0)
 		if release == nil && t.respectsLease {
 			return nil
 		} else if release != nil {
@@ -287,13 +287,13 @@ func (t *task) scrubAll(ctx context.Context, step backend.Step) error {
 		}
 		return t.scrub(ctx, m, budget, t.duration == 0)
 	})
-	for _, m := range t.Members {
-		if err == nil && len(t.ListUsable()) == 2 {
+	for _, m := range t.session.Members {
+		if err == nil && len(t.session.ListUsable()) == 2 {
 			err = t.runOn(ctx, []*replica.Member{m}, t.listUnsavedLosses)
 		}
 	}
 	if err == nil && t.hasVoidedEvidence {
-		err = t.raiseCollectionCount(ctx)
+		err = raiseCollectionCount(ctx, t.session)
 		t.hasVoidedEvidence = err != nil
 	}
 	if err != nil {
@@ -356,7 +356,7 @@ func (t *task) replicateChanges(ctx context.Context, members []*replica.Member) 
 		for index, m := range members {
 			// Only the other server has that head, so it was never saved. A return to service removes it, and its author pushes it again.
 			if len(blocked[index]) > 0 && len(blocked[1-index]) == 0 {
-				return m.GetPeer().ReportLoss(commitlog.StaleLoss, "%v", t.copiers[m].Blocked[blocked[index][0]])
+				return m.GetPeer().ReportLoss(commitlog.StaleLoss, "%v", t.healer.copiers[m].Blocked[blocked[index][0]])
 			}
 			t.reportBlocked(m)
 		}
@@ -396,10 +396,10 @@ func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete, mayWai
 	if isComplete {
 		previous = sweepTimes{}
 	}
-	next, now, count := previous, t.Config.Environment.Now().UTC().Round(0), 0
+	next, now, count := previous, t.session.Config.Environment.Now().UTC().Round(0), 0
 	next.WitnessCount = m.GetWitnessCount()
 	getPause := func() time.Duration {
-		return t.Config.Environment.LockTimeout * time.Duration(1+count/sweptItemsPerTimeout)
+		return t.session.Config.Environment.LockTimeout * time.Duration(1+count/sweptItemsPerTimeout)
 	}
 	if err == nil && now.Sub(previous.Locks).Abs() >= previous.LocksPause {
 		next.LocksServerTime, count, err = t.sweepLocks(ctx, m, previous.LocksServerTime, mayWait)
@@ -419,7 +419,7 @@ func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete, mayWai
 	if t.hasFullDisk.CompareAndSwap(false, isFull); err != nil || isFull { // The index would take the space of the reserve, which `remote gc` needs.
 		return err
 	}
-	hasMore, err := indexer.Update(ctx, t.Session, m, indexer.Options{Duration: t.duration, ListsRecords: isComplete, Verifies: t.request.Mode == backend.RepairFull})
+	hasMore, err := indexer.Update(ctx, t.session, m, indexer.Options{Duration: t.duration, ListsRecords: isComplete, Verifies: t.request.Mode == backend.RepairFull})
 	t.hasMore.CompareAndSwap(false, hasMore)
 	return err
 }

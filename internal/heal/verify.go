@@ -30,7 +30,7 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 	defer h.session.ForbidFlags()()
 	t, err := h.runTask(ctx, func(ctx context.Context, t *task) (err error) {
 		result = backend.VerifyResult{}
-		if err = t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		if err = t.runOn(ctx, t.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 			return t.verifyMetadata(ctx, m, request.IsQuick)
 		}); isFatal(ctx, err) {
 			return err
@@ -39,11 +39,11 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 		} else {
 			err = t.verifyObjects(ctx, request, &result)
 		}
-		if err == nil && t.IsEveryServerUsable() {
+		if err == nil && t.session.IsEveryServerUsable() {
 			err = t.verifyExpectedHeads(ctx, request.ExpectedHeads)
 		}
 		if err == nil && len(t.problems) > 0 { // `remote gc` may have deleted the upload of a provisional head that has vanished.
-			err = t.runOn(ctx, t.ListUsable(), func(ctx context.Context, m *replica.Member) error { return m.CheckSnapshot(ctx) })
+			err = t.runOn(ctx, t.session.ListUsable(), func(ctx context.Context, m *replica.Member) error { return m.CheckSnapshot(ctx) })
 			if errors.Is(err, transport.ErrRejected) { // a new required feature explains undecodable records
 				t.problems = nil
 			}
@@ -56,8 +56,8 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 	if count := len(result.Problems); count > 0 && count == t.acceptedCount && errors.Is(err, failure.ErrCorrupt) {
 		err = fmt.Errorf("%w, %d in all; `bkv repair` in a clone that has those objects restores them", ErrOnlyAcceptedLosses, count)
 	}
-	if len(t.Members) == 1 && errors.Is(err, failure.ErrPartial) {
-		err = t.CheckReadComplete()
+	if len(t.session.Members) == 1 && errors.Is(err, failure.ErrPartial) {
+		err = t.session.CheckReadComplete()
 	}
 	return result, err
 }
@@ -77,7 +77,7 @@ func (t *task) verifyMetadata(ctx context.Context, m *replica.Member, isQuick bo
 }
 
 func (t *task) verifyObjects(ctx context.Context, request backend.VerifyRequest, result *backend.VerifyResult) error {
-	usable := t.ListUsable()
+	usable := t.session.ListUsable()
 	checks := make([]*serverCheck, len(usable))
 	err := t.runOn(ctx, usable, func(ctx context.Context, m *replica.Member) (err error) {
 		checks[slices.Index(usable, m)], err = t.checkServer(ctx, m, request.TemporaryDirectory, nil)
@@ -95,10 +95,10 @@ func (t *task) verifyObjects(ctx context.Context, request backend.VerifyRequest,
 			sets = append(sets, iterateHashes(ctx, check.objects.Store))
 		}
 	}
-	if err == nil && len(sets) == len(t.GetSnapshot().Members) {
+	if err == nil && len(sets) == len(t.session.GetSnapshot().Members) {
 		result.LostValues, err = listLostValues(ctx, checks...)
 	}
-	if err != nil || !t.IsEveryServerUsable() || (len(sets) == 1 && request.LocalHashes == nil) {
+	if err != nil || !t.session.IsEveryServerUsable() || (len(sets) == 1 && request.LocalHashes == nil) {
 		return err
 	}
 	result.Comparison = &backend.Comparison{First: usable[0].URL}
@@ -154,8 +154,8 @@ func iterateHashes(ctx context.Context, objects *store.Store) iter.Seq2[object.H
 
 // listSeenHeads returns the heads that the clone's pushes and fetches have last seen on every server. A verification expects them, so a
 // repair must restore them.
-func (t *task) listSeenHeads() (heads []backend.Head) {
-	for _, seen := range []map[string]object.Hash{t.State.SavedHeads, t.State.CommonHeads, t.State.MissingHeads} {
+func listSeenHeads(session *replica.Session) (heads []backend.Head) {
+	for _, seen := range []map[string]object.Hash{session.State.SavedHeads, session.State.CommonHeads, session.State.MissingHeads} {
 		for name, commit := range seen {
 			heads = append(heads, backend.Head{Name: name, Commit: commit})
 		}
@@ -165,13 +165,13 @@ func (t *task) listSeenHeads() (heads []backend.Head) {
 
 // verifyExpectedHeads adds a problem for each saved head that no server has, and warns of any other of expected.
 func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head) error {
-	usable := t.ListUsable()
-	heads := append(t.listSeenHeads(), expected...)
+	usable := t.session.ListUsable()
+	heads := append(listSeenHeads(t.session), expected...)
 	slices.SortFunc(heads, backend.Head.Compare)
 	lost, err := t.selectLost(ctx, usable, slices.Compact(heads))
 	for _, head := range lost {
-		if t.WasDurable(head) {
-			t.addProblem(t.GetPrimary(), t.GetPrimary().GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit,
+		if t.session.WasDurable(head) {
+			t.addProblem(t.session.GetPrimary(), t.session.GetPrimary().GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit,
 				"no server has commit %.12s, which was saved on %s; `bkv sync` in this clone pushes it back", head.Commit, head.Name)
 		} else {
 			usable[0].Warnf("no server has commit %.12s, which this clone has seen on %s", head.Commit, head.Name)
@@ -209,7 +209,7 @@ func (c *serverCheck) report() {
 		c.addProblem(c.member, path, hash, "%s", message)
 	}
 	var corruptions []replica.Corruption
-	defer func() { c.UpdateCorruptions(corruptions, nil) }()
+	defer func() { c.session.UpdateCorruptions(corruptions, nil) }()
 	for _, damage := range c.damage {
 		corruptions = append(corruptions, replica.Corruption{URL: c.member.URL, Address: damage.address})
 		path := getDataPath(c.member, damage.address)
@@ -234,7 +234,7 @@ const maxListedDirectoryCount = 256
 
 // compareQuickly counts the objects in the slices that only one server has. It lists the directories whose bucket digests differ.
 func (t *task) compareQuickly(ctx context.Context) (*backend.Comparison, error) {
-	usable := t.ListUsable()
+	usable := t.session.ListUsable()
 	if len(usable) < 2 {
 		return nil, t.runOn(ctx, usable, t.checkLastSlices)
 	}
@@ -258,7 +258,7 @@ func (t *task) compareQuickly(ctx context.Context) (*backend.Comparison, error) 
 		if err != nil || len(result.missing) == 0 {
 			return err
 		}
-		reader := download.NewReader(t.Session, peer)
+		reader := download.NewReader(t.session, peer)
 		tables, err := reader.ReadHeaders(ctx, result.missing)
 		if err = cmp.Or(err, reader.ReadEntries(ctx, tables)); err != nil {
 			return catchup.WrapSourceError(err)

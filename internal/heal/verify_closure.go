@@ -173,7 +173,7 @@ func (c *serverCheck) resolveDeltas(ctx context.Context, records []replica.Recor
 	}
 	var undecodable []object.Hash
 	if err == nil {
-		undecodable, err = download.ListUnreadable(ctx, c.Session, c.member, listTargets(records), targets)
+		undecodable, err = download.ListUnreadable(ctx, c.session, c.member, listTargets(records), targets)
 	}
 	for _, hash := range undecodable {
 		isResolved[hash] = false

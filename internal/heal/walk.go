@@ -122,7 +122,7 @@ func (w *storeWalk) forEachBatch(ctx context.Context, records []replica.Record, 
 }
 
 // newHeaderVisitor returns a visitor that only reads the headers, from any of members.
-func (t *task) newHeaderVisitor(members ...*replica.Member) visitor {
+func newHeaderVisitor(session *replica.Session, members ...*replica.Member) visitor {
 	return func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 		headers, extents := make([]*slice.Header, len(addresses)), make([]*download.Extent, len(addresses))
 		for index, address := range addresses {
@@ -134,7 +134,7 @@ func (t *task) newHeaderVisitor(members ...*replica.Member) visitor {
 				return err
 			}}
 		}
-		reader := download.NewReader(t.Session, members...)
+		reader := download.NewReader(session, members...)
 		err := reader.Read(ctx, extents)
 		if err == nil && slices.Contains(headers, nil) {
 			err = reader.GetFailure() // A server that has not answered may have the header.
@@ -177,7 +177,7 @@ func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.
 		return nil, false, err
 	}
 	isFirstLevel := true
-	_, err = catchup.Walk{Visit: New(session).newTask().newHeaderVisitor(m), SelectLinks: func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
+	_, err = catchup.Walk{Visit: newHeaderVisitor(session, m), SelectLinks: func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
 		links = slices.DeleteFunc(links, func(link slice.Link) bool {
 			return (!isFirstLevel && link.Address.CommitLength > 0) || absent.HasSlice(link.Address)
 		})

@@ -73,7 +73,7 @@ func (t *task) scrubEarlierEntries(ctx context.Context, m *replica.Member) error
 	return checkEveryWitness(ctx, m, maxSize, func(context.Context, commitlog.RefID, commitlog.Position) error {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.needsNewEpochs = true
+		t.healer.needsNewEpochs = true
 		return nil
 	})
 }
