@@ -1,0 +1,164 @@
+# The promises of format 3, and their checks
+
+The author wrote none of the product, and read only the brief, the manuals of 0.4 and of 70e87758, and the command line's help. The list and the
+comparison are model-labelled. The ids are those of the list that was made for release 0.3.
+
+**No run lost a saved push, dropped a commit, or returned a wrong value or a wrong head for a date.** Two transfers have become
+[slower than in 0.4](#finds), and several promises have become [weaker](#against-release-04).
+
+## What is promised
+
+A name in `code` is a verdict of `bkv-bench history`. "Scripts" are the [reproduction scripts](#regression-scripts) of earlier bugs, which run the real programs.
+
+| ids | promise | check |
+|---|---|---|
+| B1, B2, P1, P2, F1 | A push or sync that exits 0 is durable on every server, and every later read sees it | `saved`, also for patterns and from each server alone, and after power losses |
+| B3, B4, B10, F2, L5, Z1 | A served head is complete and has exactly the committed values, in lazy clones too | `readable`, against a model of every write |
+| B5, P4, P5 | A branch only gains commits, and a tag never moves | `fast-forward` |
+| B6, P10, P15 | A push that would drop a commit is refused, only such a push is, and it is not published | `refusal` |
+| B7, P6 to P8, P11 | Killed and paused writers, and late requests, are harmless | `late-writes`. Wrong clocks only in the simulation |
+| B8, B9, M1 to M4 | A merge depends only on its heads, and a conflict changes nothing | `merge` |
+| B12, P16, K17 | After the faults everything succeeds, and torn uploads are rolled back | `recovery` |
+| P9, P18, F3, F4, K4 | One server of a pair gives exit 5, a partial push is on one server, and a split keeps both heads | `pair`, now also with partitions |
+| L1, L2, P12, L9, L10 | A local branch loses nothing under a kill; exit codes are as documented | `local`, `exit-code`. A client's power loss only in Go tests and one script |
+| K1 to K3, K5, K7 to K10 | A pair heals, an admitted server is filled, and neither serves an old head as current | all verdicts, with `--disk-loss`, `--bit-rot` and `--self-heal` |
+| F5, F6, K11, K12 | After a loss on every server, clones push back what they have | scripts only |
+| M18 | `BRANCH@{DATE}` is right within 2 s, or refuses | `date` (new) |
+| new | `remote copy` that exits 0 has every push that was saved before it | `copy` (new); each head of the copy is exported at the end |
+| new | `gc` frees nothing unsaved, and `remote gc` nothing saved | all verdicts, `--with gc` (new) |
+| W1 to W3, W7, new | The watcher commits each file, `saved` is true only on every server, and an export ends equal to its branch | `saved`, `readable`, `--with services` (new) |
+| W8 | A killed or paused agent changes no result | all verdicts, with `--agents` |
+| U2, U5, new | The upgrade keeps every push of 0.4 that exited 0, and its date; it survives kills; the old files can go | all verdicts, with `--upgrade` |
+| B15, B16, T1 to T7 | Costs, and termination | scripts, and the benchmarks |
+| M5 to M17, M19 to M21, R, I, E, L3, L4, L6 to L8, F8 to F10, P13, P17, K6, K13 to K15, Z2 to Z4, W4 to W6, W9, S1 to S3 | Rules, resolutions, files, URLs, full disks and failed fsyncs | scripts, where a bug has touched them |
+| B11, B13, B14, S4 to S10, V, G, the rest | The server's operations, hundreds of writers, credentials, the Go API | not checked here |
+
+## Against release 0.4
+
+The brief's five promises are stated as before. Three changes were decided, and each has an upgrade step.
+
+| id | in 0.4 | now |
+|---|---|---|
+| P3, P10, F5 | A push of several refs moves all or none on a server. Exit 3 moves nothing | Refs move separately, and exit 3 concerns one of them |
+| R10, R11 | `union` infers the records of a text | It conflicts, unless the text is declared |
+| K2, K9 | A restored server heals without an operator | The documented restore needs `repair --admit` |
+
+These are weaker too. The known issues list the first group, and only the changelog or the upgrade page the second.
+
+| id | in 0.4 | now |
+|---|---|---|
+| K1, K15 | A missing pack is noticed by the next clients, and by `remote status` | By the weekly scrub; the status checks recent pushes |
+| K3 | Every file is hashed before a return to service | Sizes are compared, and the hash follows |
+| K18, B12 | `maintain` removes abandoned uploads | Complete ones need `remote gc` |
+| F5 | Any clone pushes back an unsaved head that it has seen | Only its author |
+| M18 | A killed push refuses dates until any next push | Until a push to that branch or maintenance. The manual now also says that a pattern can omit that push |
+| U1, U3, U4 | Releases work together; an upgrade takes seconds; an interrupted one leaves the remote usable | All machines switch together; all data is copied; nobody can push from the fence until a run completes |
+| I1, I2 | `import` never writes to the directory, and needs no flag | It writes a marker. In a read-only directory, or after `rsync -X`, each edit conflicts until `--exclusive` |
+| P1 | A push has no size limit | It is refused above 5 GiB, or with under 5% of free space |
+| V1 | ProFTPD works | Writes are refused without a variable |
+| L6 | `put` replaces a staged import | It exits 2 |
+| M8, M15 | `--exclude` and `revert A..B` decide by author when in doubt | They exit 2 |
+
+The manual no longer makes these statements.
+
+| id | statement of 0.4 | does it hold? |
+|---|---|---|
+| K6 | `repair` refuses a directory with another remote or other files | Yes, by a new script |
+| Z3 | A fetch needs no write access and no free space on the servers | Yes, by a script |
+| Z7 | A clone starts from the other server if an unsaved head is corrupt | `TestCloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt` exists |
+| K2 | A bad sector of a record is healed like corruption | [Not in a short record](#finds) |
+| P5 | A fetch without write access warns of a tag that is not durable | Not checked |
+| W1 | A watcher pauses while the pair is overloaded | Not checked |
+
+Stronger: a refused tag no longer has two values, a replaced server is marked, and `export` retains the files that it displaces.
+
+## The audit of the checker
+
+It had kills, pauses, connection faults, restores with admission and the upgrade. It had no partition in which both servers stay in use, no power loss on
+one machine, and none of `gc`, the watcher, `remote copy`, dates and patterns. Each now has a control that must fail.
+
+| addition | how | control |
+|---|---|---|
+| partitions | Half of the clients reach the same directories through a second pair of sshd. Each half loses a different server | none: it adds no verdict |
+| power loss | The servers' directories are on an in-memory FUSE disk. It delays fsyncs, and then drops, zeroes or randomly keeps what is unsynced, also directory entries | A disk that ignores fsync gave 38 violations |
+| dates | A date is checked like a read that ran from 2 s before it to 2 s after it | A program that ignores the date |
+| copy | The copy's listing is checked like a read | A program that copies nothing |
+| watcher | One file gives one commit, so the model of values applies. The time until `status` says `saved` is a sync | A watcher that saves to another remote |
+| `gc`, patterns | Only further commands | A `remote gc` that deletes packs; a fetch that does nothing |
+
+The last four rows are `TestHistoryDetectsADefectOfEachFeature`. The FUSE disk needs root, and is not in the repository; `--power-command` takes any such program.
+
+It still does not check that a conflicted `sync` stays unpublished, the `reflog`, the other refs of a copy that exits 3, or a loss on both servers.
+A date may always be refused; in the one run that I counted, 4 of 429 were. The verdict `atomic` applies to no push of format 3.
+
+| what I had wrong | correction |
+|---|---|
+| Exit 7 for a date means that the branch did not exist | It can also mean that the commit is not fetched, and says so |
+| The clients' extra remotes of one server are harmless | Nothing counts as saved on them, so `gc --max-size` evicted nothing. Evicting clients have none now, and each run prints what was freed |
+| `gc` works after a `sync` that exits 0 | Such an extra remote remembers a loss, and `gc` exits 8. In all 16 clones that I examined, `origin` knew of none |
+| `remote upgrade` never exits 5; a lazy clone of 0.4 works locally after the fence | The recorder repeats the one, and upgrades the other |
+
+Two older assertions were stricter than the manual, and were relaxed after they had failed. A new branch may be refused because another ref of its push has
+diverged. A lazy clone may list a `recovered/` branch that is merged; I did not confirm that the history was deferred in that run.
+
+## Histories
+
+All ran over OpenSSH with 12 clients, 60 s of load and real sensor data, on one overloaded machine. Every run is counted.
+
+| profile | flags besides `--sftp --retry-timeout 1500ms` |
+|---|---|
+| process | `--agents --with gc,copy,dates,patterns,services,partitions` |
+| power, single | the same with power losses; single has one server and no partitions |
+| restore, heal | process with `--disk-loss --bit-rot`; heal adds `--self-heal`, has two loads of 30 s, and no partitions |
+| collect | `--agents --with gc,services --kill-rate 0.25 --pause-rate 0.1 --connection-fault-rate 0.001` |
+| upgrade | `--upgrade --old-release 0.4 --with gc,copy,dates,patterns,partitions` |
+
+| commit | seeds | runs | pass | the others |
+|---|---|---|---|---|
+| 70e87758 | 1 (8 clients, 40 s), 2 | 8 | 4 | mistakes of the recorder. One also listed a merged `recovered/` branch, on a server that had been healed; not diagnosed |
+| 5008eba6 | 3, 4 | 6 | 3 | mistakes of the recorder |
+| c2f72c2e | 11 to 13 | 21 | 14 | 5 by `gc` with an extra remote, and 2 by the assertions above |
+FINAL_ROWS
+
+## Regression scripts
+
+On e166851e, 202 of 209 pass. A port changes paths and request patterns to format 3, and adds `--admit` or a declared rule. The scripts are not in the repository.
+
+| written for | unchanged, pass | ported, pass | fail | not run |
+|---|---|---|---|---|
+| 0.1: protocol, stress | 20 | 5 | 4 | 1 |
+| 0.2 | 17 | 7 | 1 | 2 |
+| 0.3 | 90 | 29 | 0 | 4 |
+| 0.4 | 6 | 3 | 2 | 3 |
+| this release, mostly compared with a reviewed transcript | | 25 | 0 | |
+
+"Unchanged" includes the scripts whose shared fixture was ported. `repro_slice_overwritten` now also accepts exit 0 for a push to another branch after a pack has
+lost its end (K1 above), and `repro_full_disk_blocks_rollback` counts abandoned bytes instead of locks.
+
+| fails | on 0.4 | why |
+|---|---|---|
+| `fetch_from_slow_server`, `transfer_with_resets` | pass | [finds](#finds) |
+| `gr1-analyst-branches` | not run | Day 14 took 324 ms against a limit of 312, under load. The time is flat from day 3, and it passed on 70e87758 with the same table |
+| `reproduce.sh` | 14 of 14 cases fail | 6 remain: three stated limits (KB6 by position, KB7, KB17), and three conflicts that need a declaration (XN3, XT2, KB36) |
+| `cost_grows_with_age` | fails | A lazy `log -n 1 --key` reads 43 MB after 30,000 pushes. Its other three cases now pass |
+| `resend_stored_values` | fails | A push reads back the values of renamed keys, by design |
+| `watcher-sigpipe` | fails | A watcher whose log pipe is closed ends with SIGPIPE |
+
+| not run | why |
+|---|---|
+| two on half of a push | P3 was dropped |
+| `repro_ignored_fsync_failure`, `repro_healing_before_remount`, `n_copied_clone_lock`, `hole09` | They need the bytes of `lengths`. The first three have `TestFailedFsyncTakesTheServerOutOfService`, `TestOnlyRepairReturnsAServerToServiceAfterAFailedSync` and `TestCopiedClonesShareAnOpenPack` |
+| `repro_old_part_overwritten` | It needs release 0.1 on the same remote |
+| ProFTPD, gesftpserver, Wine | not installed |
+
+## Finds
+
+None loses data or gives a wrong answer.
+
+| case | 0.4 | now |
+|---|---|---|
+| A clone of 3 MB from a pair with links of 1 and 100 Mbit/s | 0.8 s, ten times | 40 to 42 s, in the first or second clone of 4 runs. The slow server alone needs 24 s |
+| A push of 20 MB at 10 Mbit/s, over connections that last 1.5 to 4.5 s | 62 and 60 s | 207 and 268 s, with the same bytes on the link |
+| The first sector of a short record is unreadable on one server | `repair` exits 6 | It exits 5 after over a minute, and blames "other writers". A zeroed sector is healed. The fault lets appends to that sector succeed, which a real disk may not |
+
+`remote copy` also exits 3 while a partition has split a branch, until a `sync` has merged it. Its page names only other causes.
