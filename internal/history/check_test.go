@@ -144,6 +144,12 @@ func (r *record) refuseMainOfPush() {
 	r.addAudit(onMain("c"), []Head{{"twin", "d"}, {"main", "c"}})
 }
 
+// publishMergeWithoutSync makes the servers hold the merge of a and b, although clients have sent only its parents.
+func (r *record) publishMergeWithoutSync() {
+	sync := r.get("sync merge")
+	sync.Kind, sync.Sent, sync.ExitCode = KindPush, onMain("b"), exitUnreachable
+}
+
 func onMain(commit string) []Head { return []Head{{"main", commit}} }
 
 // newValidRecord returns a correct history of this graph, in which x and c conflict with each other:
@@ -303,6 +309,7 @@ func TestCheckDetectsViolations(t *testing.T) {
 			r.get("push b").Sent = []Head{{"other", "b"}}
 			r.get("push b").ExitCode, r.get("push b").Status = exitUnreachable, "unknown"
 		}},
+		{"merge published without a sync or a loss", PromiseRefusal, (*record).publishMergeWithoutSync},
 		{"refused head published", PromiseRefusal, func(r *record) { r.get("list a").Received = []Head{{"main", "a"}, {"side", "b"}} }},
 		{"head published before it was sent", PromiseRefusal, func(r *record) { r.get("list c again").Received = onMain("d") }},
 		{"head recovered without a loss", PromiseRefusal, func(r *record) { r.listRecoveredHead("c", false) }},
@@ -410,6 +417,10 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 		{"lazy clone lists a merged recovered head", Options{}, func(r *record) {
 			r.listRecoveredHead("a", true)
 			r.get("list recovered").Lazy, r.get("list recovered").Servers = true, pair
+		}},
+		{"healing publishes a merge", Options{}, func(r *record) {
+			r.publishMergeWithoutSync()
+			r.addDiskLoss(KindOldDisk, "sync merge")
 		}},
 		{"lost tag is recovered", Options{}, func(r *record) { r.listRecoveredTag("a") }},
 		{"split after an unnoticed restore", Options{}, (*record).splitAfterRestore},

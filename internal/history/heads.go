@@ -130,14 +130,16 @@ func (c *checker) findFirstReads() map[Head]*Operation {
 // merge of such commits.
 func (c *checker) wasSent(head Head, read *Operation) bool {
 	unexplained := new(big.Int).AndNot(c.graph.getAncestors(head.Commit), &c.graph.merges)
+	// After a loss, healing can merge the heads of the two servers.
+	mayHeal := slices.ContainsFunc(c.diskLosses, func(loss *Operation) bool { return !c.precedes(read, loss) })
 	hasSender := false
 	for _, submission := range c.submissions[head.Branch] {
 		if c.precedes(read, submission.Operation) || submission.isRefusedPush() {
 			continue
 		}
 		unexplained.AndNot(unexplained, c.graph.getAncestors(submission.commit))
-		isMergedBySync := submission.Kind == KindSync && c.graph.merges.Bit(c.graph.indexes[head.Commit]) == 1
-		hasSender = hasSender || submission.commit == head.Commit || isMergedBySync
+		isMerged := (submission.Kind == KindSync || mayHeal) && c.graph.merges.Bit(c.graph.indexes[head.Commit]) == 1
+		hasSender = hasSender || submission.commit == head.Commit || isMerged
 	}
 	return hasSender && unexplained.BitLen() == 0
 }
