@@ -43,7 +43,8 @@ The brief's five promises are stated as before. Three changes were decided, and 
 | R10, R11 | `union` infers the records of a text | It conflicts, unless the text is declared |
 | K2, K9 | A restored server heals without an operator | The documented restore needs `repair --admit` |
 
-These are weaker too. The known issues list the first group, and only the changelog or the upgrade page the second.
+These are weaker too. The known issues list the first five, and only the changelog or the upgrade page the others. Fixes after 70e87758 have narrowed the first five;
+[known-issues.md](../docs/known-issues.md#weaker-than-release-04) has what remains.
 
 | id | in 0.4 | now |
 |---|---|---|
@@ -98,8 +99,8 @@ A date may always be refused; in the one run that I counted, 4 of 429 were. The 
 | `gc` works after a `sync` that exits 0 | Such an extra remote remembers a loss, and `gc` exits 8. In all 16 clones that I examined, `origin` knew of none |
 | `remote upgrade` never exits 5; a lazy clone of 0.4 works locally after the fence | The recorder repeats the one, and upgrades the other |
 
-Two older assertions were stricter than the manual, and were relaxed after they had failed. A new branch may be refused because another ref of its push has
-diverged. A lazy clone may list a `recovered/` branch that is merged; I did not confirm that the history was deferred in that run.
+Two older assertions were relaxed to match the manual. A new branch may be refused because another ref of its push has diverged, which had failed a run. After a
+loss, healing may publish a merge of two heads that were sent. I also excused a lazy clone's listing of a merged `recovered/` branch, and undid that when full clones showed it too.
 
 ## Histories
 
@@ -115,30 +116,31 @@ All ran over OpenSSH with 12 clients, 60 s of load and real sensor data, on one 
 
 | commit | seeds | runs | pass | the others |
 |---|---|---|---|---|
-| 70e87758 | 1 (8 clients, 40 s), 2 | 8 | 4 | mistakes of the recorder. One also listed a merged `recovered/` branch, on a server that had been healed; not diagnosed |
+| 70e87758 | 1 (8 clients, 40 s), 2 | 8 | 4 | mistakes of the recorder. One also listed a merged `recovered/` branch |
 | 5008eba6 | 3, 4 | 6 | 3 | mistakes of the recorder |
-| c2f72c2e | 11 to 13 | 21 | 14 | 5 by `gc` with an extra remote, and 2 by the assertions above |
-FINAL_ROWS
+| c2f72c2e | 11 to 13 | 21 | 14 | 5 by `gc` with an extra remote, 1 by the refusal above, and 1 listed a merged `recovered/` branch |
+| 18d36ea0 | 21, 22, and 23 with 24 clients | 16 | 15 | 1 listed a merged `recovered/` branch |
+| 9212f1e6 | 31, 32 | 9 | 7 | 2 did |
 
 ## Regression scripts
 
-On e166851e, 202 of 209 pass. A port changes paths and request patterns to format 3, and adds `--admit` or a declared rule. The scripts are not in the repository.
+On 9212f1e6, 203 of 209 pass. Two of those differ from their earlier transcripts, because `remote copy` now heals the copy. A port changes paths and request patterns to format 3, and adds `--admit` or a declared rule. The scripts are not in the repository.
 
 | written for | unchanged, pass | ported, pass | fail | not run |
 |---|---|---|---|---|
 | 0.1: protocol, stress | 20 | 5 | 4 | 1 |
 | 0.2 | 17 | 7 | 1 | 2 |
 | 0.3 | 90 | 29 | 0 | 4 |
-| 0.4 | 6 | 3 | 2 | 3 |
+| 0.4 | 7 | 3 | 1 | 3 |
 | this release, mostly compared with a reviewed transcript | | 25 | 0 | |
 
 "Unchanged" includes the scripts whose shared fixture was ported. `repro_slice_overwritten` now also accepts exit 0 for a push to another branch after a pack has
-lost its end (K1 above), and `repro_full_disk_blocks_rollback` counts abandoned bytes instead of locks.
+lost its end (K1 above), and `repro_full_disk_blocks_rollback` counts abandoned bytes instead of locks. `gr1-analyst-branches` failed in one of three runs, on
+e166851e: day 14 took 324 ms against a limit of 312, although the time was flat from day 3.
 
 | fails | on 0.4 | why |
 |---|---|---|
 | `fetch_from_slow_server`, `transfer_with_resets` | pass | [finds](#finds) |
-| `gr1-analyst-branches` | not run | Day 14 took 324 ms against a limit of 312, under load. The time is flat from day 3, and it passed on 70e87758 with the same table |
 | `reproduce.sh` | 14 of 14 cases fail | 6 remain: three stated limits (KB6 by position, KB7, KB17), and three conflicts that need a declaration (XN3, XT2, KB36) |
 | `cost_grows_with_age` | fails | A lazy `log -n 1 --key` reads 43 MB after 30,000 pushes. Its other three cases now pass |
 | `resend_stored_values` | fails | A push reads back the values of renamed keys, by design |
@@ -157,8 +159,9 @@ None loses data or gives a wrong answer.
 
 | case | 0.4 | now |
 |---|---|---|
-| A clone of 3 MB from a pair with links of 1 and 100 Mbit/s | 0.8 s, ten times | 40 to 42 s, in the first or second clone of 4 runs. The slow server alone needs 24 s |
+| A clone of 3 MB from a pair with links of 1 and 100 Mbit/s | 0.8 s, ten times | 40 to 43 s, in the first or second clone of every run. The slow server alone needs 24 s |
 | A push of 20 MB at 10 Mbit/s, over connections that last 1.5 to 4.5 s | 62 and 60 s | 207 and 268 s, with the same bytes on the link |
 | The first sector of a short record is unreadable on one server | `repair` exits 6 | It exits 5 after over a minute, and blames "other writers". A zeroed sector is healed. The fault lets appends to that sector succeed, which a real disk may not |
+| `ls-remote` lists a `recovered/` branch that its branch contains | not compared | In 5 of 60 histories, with 15 to 154 commits between the two, and also without a connection fault. The manual allows that only above 1 MiB of commits. Two directed scripts did not reproduce it, and the checker still reports it |
 
 `remote copy` also exits 3 while a partition has split a branch, until a `sync` has merged it. Its page names only other causes.

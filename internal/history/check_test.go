@@ -414,10 +414,6 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 			r.listRecoveredHead("a", true)
 			r.get("list recovered").OldRelease = SecondRelease
 		}},
-		{"lazy clone lists a merged recovered head", Options{}, func(r *record) {
-			r.listRecoveredHead("a", true)
-			r.get("list recovered").Lazy, r.get("list recovered").Servers = true, pair
-		}},
 		{"healing publishes a merge", Options{}, func(r *record) {
 			r.publishMergeWithoutSync()
 			r.addDiskLoss(KindOldDisk, "sync merge")

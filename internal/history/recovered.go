@@ -46,8 +46,7 @@ func (c *checker) mayHaveSplit(head Head, read *Operation) bool {
 // checkRecoveredListings requires that a listing omits a recovered head once its branch contains it.
 func (c *checker) checkRecoveredListings() {
 	for _, read := range c.reads {
-		// A listing in a lazy clone downloads no deferred history. That of one server uses no clone.
-		if read.Kind != KindList || read.OldRelease != "" || read.Lazy && len(read.Servers) > 1 {
+		if read.Kind != KindList || read.OldRelease != "" {
 			continue
 		}
 		for _, head := range read.Received {
