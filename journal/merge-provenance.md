@@ -42,6 +42,15 @@ For more, counted over all steps, the descendants are listed if they are at most
 - I skipped a key if the own runs lead from the other side's whole value to the own side's. Under a rule the base can have a third value, and 1 of about 400 histories of fields lost a write.
 - A failed check first went to step 5. The choice of the reference could then have changed a hash, so only a resolution settles it.
 
+## Evidence
+
+The oracle of last writes has no exception. A case is one element in one merge. After the last change, 11 million cases in 1,200 new histories lost no write: two values, three values,
+deletions, JSON fields and table cells in equal parts, half with every run grouped. Those five use `-two-value-histories N -first-seed S` of `TestLastWriteIsNeverLostInIrregularHistories`. The code also equalled
+the model, which has no reference and checks every key, in 3,000 new histories.
+
+The invariant says nothing about heads that agree. If both labs revert and each revert is merged with the other's write, the merge of those two is clean and has the withdrawn value, as in git.
+And it holds only from merges that had the check: a value that a release up to 0.4 has chosen against it counts as a change.
+
 ## Costs
 
 With half of all writes equal, conflicts rose from 12.8 to about 19 for each history. Heads that differ only by the order of merges now conflict even if nobody has written the key since.
