@@ -51,6 +51,21 @@ the model, which has no reference and checks every key, in 3,000 new histories.
 The invariant says nothing about heads that agree. If both labs revert and each revert is merged with the other's write, the merge of those two is clean and has the withdrawn value, as in git.
 And it holds only from merges that had the check: a value that a release up to 0.4 has chosen against it counts as a change.
 
+## An independent review
+
+Model-labelled. The reviewer had written none of this, and checked it by reading, by mutations, and by 150 new irregular histories (`-first-seed 910000`), in which no write was lost.
+
+| question | finding | change |
+|---|---|---|
+| Is the induction sound? | Yes. A run at the time of an earlier merge only splits further in a later one, so a net change of the old run is one of a new run. | |
+| Do full and lazy clones agree? | Yes. The reference and the runs are functions of the graph, and each candidate is then decided exactly. | |
+| Does the invariant exclude every lost decision? | **No.** One analyst resolves a conflict with a side's value, and another with a new value. In version 2 their merge was clean and took the new one, since that write has the other value as a parent's. Version 1 conflicts. No generator resolves with a new value, and the oracle says nothing of concurrent decisions. | Step 5 keeps the conflict: `TestResolutionWithANewValueConflictsWithAConcurrentOne`. No clean merge gets another hash. |
+| The oracle of last writes | Stricter than before: no exception, and the same bound on conflicts for the old workloads. | |
+| `TestLastWriteOfAKeyWithTwoValuesSurvivesRegularBases` | As strict. It requires one conflict with its reason, and that loses no write. | |
+| `TestMergeMatchesBruteForce` | **Weaker:** it accepted the unchecked result for any key, so it could not notice a missing check. | It accepts that only if a merge of the history violates the invariant for the key, which 3 of 5,000 need. Without the check it now fails. |
+| `TestVersion2MatchesItsModel` | **Weaker:** a tolerated conflict ended the comparison of all other keys, and an older tolerance also excused a missed provenance conflict under a rule. | Both are closed. |
+| `TestMergeNeedsNoHistoryAndSurvivesAnyIndex` | Stricter: each case still requires the hash, and two now forbid the download. | |
+
 ## Costs
 
 With half of all writes equal, conflicts rose from 12.8 to about 19 for each history. Heads that differ only by the order of merges now conflict even if nobody has written the key since.

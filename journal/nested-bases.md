@@ -138,7 +138,7 @@ Two directed tests need histories with wrong merges of earlier releases, which t
 ## An independent review
 
 Model-labelled. The reviewer had not written version 2, and compared the specification, the model in the tests and the code by reading, by new seeds, and by mutations.
-The reviewer did write [the provenance check](merge-provenance.md) and its model, so those have had no independent review.
+The reviewer did write [the provenance check](merge-provenance.md) and its model, which [another reviewer has checked](merge-provenance.md#an-independent-review).
 
 | question | finding | change |
 |---|---|---|
@@ -155,8 +155,8 @@ Of 26 mutations of the code, the tests at first missed 7:
 | A replay does not count as a use of the rule; the first head ignores the number of parents | These change hashes. The model test now checks the record and the order, and has heads that are merges. |
 | Step 5 settles a failed provenance check; that check skips a key for which earlier heads contend | Directed tests now fail. |
 | The provenance check skips steps with one base | It is equivalent, so that case is deleted. |
-| The writes of an own merge with too many keys to index are ignored | Still missed. An own run nearly always makes such a key irregular as well. |
-| A write stays current although a later one replaces it | Still missed. It differs only if a resolution has restored the earlier value, and then gives that value instead of a conflict. |
+| The writes of an own merge with too many keys to index are ignored | An own run nearly always makes such a key irregular as well. A directed test now fails. |
+| A write stays current although a later one replaces it | It differs only if a resolution has restored the earlier value, and then gives that value instead of a conflict. A directed test now fails. |
 
 ## Left to do
 

@@ -394,9 +394,9 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 		result, err := f.runMerge(options, heads[0], heads[1:]...)
 		f.check(err)
 		counts[result.Status]++
-		// The merges of these histories had no provenance check and have no record, so the check may miss a value that they chose.
+		// The check relies on its invariant, which the merges of these histories can violate. Only then may it miss a value.
 		for key, text := range expected {
-			if isConflict(text) && !slices.Contains(listKeys(result.Conflicts), key) {
+			if isConflict(text) && !slices.Contains(listKeys(result.Conflicts), key) && f.hasUnwrittenValue(heads, key, options.Rules) {
 				if expected[key] = unchecked[key]; expected[key] == "" {
 					delete(expected, key)
 				}
@@ -425,6 +425,22 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 	if counts[StatusMerged] < 1000 || counts[StatusConflict] < 500 {
 		t.Errorf("the histories cover too little: %v", counts)
 	}
+}
+
+// hasUnwrittenValue reports whether a merge in the history of heads replaces a parent's content of an element of key with one that no
+// commit which that parent lacks has written.
+func (f *fixture) hasUnwrittenValue(heads []object.Hash, key string, set rules.Set) bool {
+	for commit := range f.getAncestors(heads) {
+		for _, parent := range f.readCommit(commit).Parents {
+			for _, getPart := range listParts(set.Find(key) != nil) {
+				content := getPart(f.contents[commit][key])
+				if content != getPart(f.contents[parent][key]) && !f.hasWrite(f.listOwn([]object.Hash{commit}, []object.Hash{parent}), set, key, getPart, content) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func listKeys(conflicts []Conflict) (keys []string) {

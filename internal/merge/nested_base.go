@@ -128,7 +128,9 @@ func (m *merger) settleBaseConflict(ctx context.Context, d *divergence, entry *c
 		return err
 	} else if contents == nil {
 		entry.result, err = m.findCurrentValue(ctx, d, entry.key, values)
-		entry.isSettled = err == nil && !isSentinel(entry.result)
+		if err == nil && !isSentinel(entry.result) {
+			entry.isSettled, err = m.keepsConcurrentResolutions(ctx, d, entry.key, values, entry.result)
+		}
 	} else if entry.result, err = contents.replayEdits(ctx, d, values); err == nil && !isSentinel(entry.result) {
 		entry.isSettled, err = contents.isWrittenForAll(ctx, d, values, entry.result)
 	}
@@ -136,4 +138,27 @@ func (m *merger) settleBaseConflict(ctx context.Context, d *divergence, entry *c
 		entry.result = value.Ref{}
 	}
 	return err
+}
+
+// keepsConcurrentResolutions reports whether current, the current value of key, overrides no member's resolution. A merge that writes a new
+// value replaces those of all its parents, but contradicts a concurrent resolution that has chosen one of them.
+func (m *merger) keepsConcurrentResolutions(ctx context.Context, d *divergence, key string, values []value.Ref, current value.Ref) (bool, error) {
+	writes, err := m.listWrites(ctx, d, key)
+	for member, ref := range values {
+		if ref == current || slices.ContainsFunc(writes, func(write keyWrite) bool {
+			return d.isLacking[write.commit][member] && slices.Equal(write.replaced, []value.Ref{ref})
+		}) {
+			continue
+		}
+		for commit, isLacking := range d.isLacking {
+			isConcurrent := !isLacking[member] && len(m.commits[commit].Parents) > 1
+			for other := range values {
+				isConcurrent = isConcurrent && (isLacking[other] || values[other] != current)
+			}
+			if resolvedKeys, _, isComplete := decodeRecord(m.commits[commit].MergeRecord); isConcurrent && (!isComplete || slices.Contains(resolvedKeys, key)) {
+				return false, err
+			}
+		}
+	}
+	return err == nil, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // This file is a model of version 2. It follows docs/format/merge.md on whole maps and the whole history. It reads no
@@ -275,7 +276,21 @@ func (f *fixture) failsProvenanceCheck(ordered []object.Hash, bases []contents, 
 // settleByBruteForce is step 5 for a key whose base is a conflict.
 func (f *fixture) settleByBruteForce(heads []object.Hash, key string, hasRule bool) string {
 	if !hasRule {
-		return f.findCurrentText(heads, key)
+		current := f.findCurrentText(heads, key)
+		winners := slices.DeleteFunc(slices.Clone(heads), func(head object.Hash) bool { return f.contents[head][key] != current })
+		for _, head := range heads {
+			isEdited := slices.ContainsFunc(f.listAllWrites(heads, key), func(write object.Hash) bool {
+				parents := append(f.readCommit(write).Parents, object.Hash{})
+				return !f.ancestors[head][write] && len(parents) <= 2 && f.contents[parents[0]][key] == f.contents[head][key]
+			})
+			if !isEdited && slices.ContainsFunc(f.listOwn([]object.Hash{head}, winners), func(commit object.Hash) bool {
+				resolvedKeys, hasRecord := f.resolvedKeys[commit]
+				return len(f.readCommit(commit).Parents) > 1 && (!hasRecord || slices.Contains(resolvedKeys, key))
+			}) {
+				return "!resolved otherwise"
+			}
+		}
+		return current
 	}
 	merged := f.replayByBruteForce(heads, key)
 	for _, getPart := range listParts(hasRule) {
@@ -423,12 +438,16 @@ func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, options Option
 	// The model of the check of replaced fields also refuses some right merges, under one in 1,000. The check is no part of version 2.
 	if isConflict(expected["json0"]) && !slices.Contains(listKeys(result.Conflicts), "json0") {
 		f.isVersion2 = true
-		expected["json0"], f.isVersion2 = f.mergeByBruteForce(heads, options.Rules)["json0"], false
+		if ordered := f.orderHeads(heads); !f.failsProvenanceCheck(ordered, f.listStepBases(ordered, options.Rules), "json0", options.Rules) {
+			expected["json0"] = f.mergeByBruteForce(heads, options.Rules)["json0"]
+		}
+		f.isVersion2 = false
 	}
 	// In the other direction, it misses a conflict of that check in about one of 30,000 merges.
 	if index := slices.Index(listKeys(result.Conflicts), "json0"); index >= 0 && !isConflict(expected["json0"]) &&
 		strings.HasPrefix(result.Conflicts[index].Reason, replacedChangeReason+";") {
-		return result, "not modelled"
+		expected["json0"] = "!not modelled"
+		defer func() { kind = "not modelled" }()
 	}
 	expectedConflicts := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !isConflict(expected[key]) })
 	if conflicts := listKeys(result.Conflicts); !slices.Equal(conflicts, expectedConflicts) {
@@ -493,5 +512,64 @@ func TestOppositeResolutionsConflictInVersion2(t *testing.T) {
 		f.expectConflict(options, "k", "common ancestors conflict", left, right)
 		edited := f.addCommit(contents{"k": `{"a":1,"b":5}`}, left)
 		f.expectConflict(options, "k", "common ancestors conflict", edited, right)
+	}
+}
+
+// addCrissCross returns two heads that descend from root, and whose descendants' merges of each other have nested bases.
+func (f *fixture) addCrissCross(root object.Hash) (left, right object.Hash) {
+	left, right = root, root
+	for range 2 {
+		left, right = f.addCommit(nil, left), f.addCommit(nil, right)
+		left, right = f.mustMerge(Options{}, f.addCommit(nil, left), right), f.mustMerge(Options{}, f.addCommit(nil, right), left)
+	}
+	return left, right
+}
+
+// One analyst resolves a conflict with a side's value, and another with a new one.
+func TestResolutionWithANewValueConflictsWithAConcurrentOne(t *testing.T) {
+	for _, editCount := range []int{0, 1} {
+		f := newFixture(t)
+		left, right := f.addCrissCross(f.addCommit(contents{"k": "0"}))
+		left, right = f.addCommit(contents{"k": "1"}, left), f.addCommit(contents{"k": "2"}, right)
+		taken := f.mustMerge(Options{Resolutions: map[string]Resolution{"k": {Take: TakeOurs}}}, left, right)
+		written := f.mustMerge(Options{Resolutions: map[string]Resolution{"k": {Value: f.writeValue("3")}}}, left, right)
+		for range editCount {
+			written = f.addCommit(contents{"k": "4"}, written)
+		}
+		f.expectConflict(Options{}, "k", "common ancestors conflict", taken, written)
+		if _, kind := f.checkVersion2(0, []object.Hash{taken, written, left}, Options{}); kind != "conflict" {
+			t.Errorf("the comparison with the model gives %q, expected a conflict in both versions", kind)
+		}
+	}
+}
+
+// No run of the own side changes the keys, so only the writes of its merge show that it disagrees with the other side.
+func TestWritesOfAnOwnMergeCountIfTheyAreNotIndexed(t *testing.T) {
+	defer func(count int) { maxIndexedWriteCount = count }(maxIndexedWriteCount)
+	for _, maxIndexedWriteCount = range []int{100, 0} {
+		f := newFixture(t)
+		left, right := f.addCrissCross(f.addCommit(contents{"json": `{"a":0,"b":0}`, "k": "0"}))
+		left, right = f.addCommit(contents{"json": `{"a":1,"b":0}`, "k": "1"}, left), f.addCommit(contents{"json": `{"a":0,"b":1}`, "k": "2"}, right)
+		own := f.mustMerge(Options{Rules: rules.Set{{Pattern: "json", Strategy: rules.JSON}}, Resolutions: map[string]Resolution{"k": {Take: TakeOurs}}}, left, right)
+		other := f.addEmptyCommits(f.mustMerge(Options{Resolutions: map[string]Resolution{"json": {Take: TakeOurs}, "k": {Take: TakeOurs}}}, right, left), 2)
+		f.expectConflict(Options{}, "k", "", own, other)
+		f.expectConflict(Options{}, "json", "", own, other)
+	}
+}
+
+// A resolution that restores the value of a replaced write is no write, and does not make that one current again.
+func TestReplacedWriteIsNotCurrentAfterAResolutionRestoresItsValue(t *testing.T) {
+	f := newFixture(t)
+	root := f.addCommit(contents{"k": "0"})
+	write := f.addCommit(contents{"k": "1"}, root)
+	restored := f.addCommit(contents{"k": "1"}, f.addCommit(nil, write), f.addCommit(contents{"k": "2"}, write))
+	members, m := []object.Hash{restored, f.addCommit(nil, root)}, newMerger(f.objects, object.Hash{}, nil, Options{})
+	m.graph = f.graph
+	f.check(m.readCommits(t.Context(), members))
+	d, err := m.findDivergence(t.Context(), members)
+	f.check(err)
+	current, err := m.findCurrentValue(t.Context(), d, "k", []value.Ref{f.writeValue("1"), f.writeValue("0")})
+	if err != nil || current != m.nested.conflict || !isConflict(f.findCurrentText(members, "k")) {
+		t.Errorf("the current value is %v, %v; expected a conflict", current, err)
 	}
 }
