@@ -29,18 +29,18 @@ func (r *Repository) RunAgent(ctx context.Context, options AgentOptions) error {
 		return err
 	}
 	defer unlock()
-	config := agent.Config{ListURLs: r.listServerURLs, OnConnection: options.OnConnection, OnReady: options.OnReady}
+	config := agent.Config{ListURLs: r.remotes.listServerURLs, OnConnection: options.OnConnection, OnReady: options.OnReady}
 	if config.OnConnection == nil {
 		config.OnConnection = func(string, error) {}
 	}
 	if config.OnReady == nil {
 		config.OnReady = func() {}
 	}
-	return r.connections.RunAgent(ctx, config)
+	return r.remotes.connections.RunAgent(ctx, config)
 }
 
 func (r *remoteAccess) listServerURLs() (urls []string, _ error) {
-	remotes, err := r.ListRemotes()
+	remotes, err := r.listRemotes()
 	for _, target := range remotes {
 		urls = append(urls, target.URLs...)
 	}

@@ -80,7 +80,7 @@ func (r *Repository) LogCell(ctx context.Context, query CellQuery, filter LogFil
 // findRule returns the rule that divides the key's value. root is the tree that has the stored rules.
 func (q CellQuery) findRule(ctx context.Context, r *Repository, root Hash) (_ *rules.Rule, err error) {
 	if q.Rules == nil {
-		if q.Rules, err = r.readStoredRules(ctx, root); err != nil {
+		if q.Rules, err = r.local.readStoredRules(ctx, root); err != nil {
 			return nil, err
 		}
 	}

@@ -43,7 +43,7 @@ func collectCommits(refs []Ref) []Hash {
 }
 
 // ListBranches returns the local branches that have a commit, in byte order.
-func (r *Repository) ListBranches() ([]Ref, error) { return r.listRefs(branchNamespace) }
+func (r *Repository) ListBranches() ([]Ref, error) { return r.local.listRefs(branchNamespace) }
 
 // ListRemoteBranches returns the branches of remotes as last seen, named REMOTE/BRANCH, in byte order. It
 // omits REMOTE/recovered/BRANCH-HASH once REMOTE/BRANCH contains it.
@@ -52,7 +52,7 @@ func (r *Repository) ListRemoteBranches() ([]Ref, error) {
 }
 
 // ListTags returns the tags in byte order.
-func (r *Repository) ListTags() ([]Ref, error) { return r.listRefs(tagNamespace) }
+func (r *Repository) ListTags() ([]Ref, error) { return r.local.listRefs(tagNamespace) }
 
 // GetCurrentBranch returns the branch that commits are added to. Its Commit is zero if it has none yet.
 func (r *Repository) GetCurrentBranch() (Ref, error) {
@@ -68,14 +68,14 @@ func (r *Repository) CreateBranch(ctx context.Context, name, revision string) (R
 		return Ref{}, err
 	}
 	defer unlock()
-	branch, err := r.prepareRef(ctx, branchNamespace, name, revision)
+	branch, err := r.local.prepareRef(ctx, branchNamespace, name, revision)
 	if err != nil {
 		return Ref{}, err
 	}
 	if name == head.Branch { // the current branch has no commit yet, but may have staged changes
 		return branch, r.core.MoveHead(ctx, head, name, branch.Commit)
 	}
-	return branch, r.createRef(ctx, branchNamespace+name, branch.Commit)
+	return branch, r.local.createRef(ctx, branchNamespace+name, branch.Commit)
 }
 
 // CreateTag creates a tag at revision. A tag never moves: if it exists, CreateTag returns ErrExists.
@@ -85,11 +85,11 @@ func (r *Repository) CreateTag(ctx context.Context, name, revision string) (Ref,
 		return Ref{}, err
 	}
 	defer unlock()
-	tag, err := r.prepareRef(ctx, tagNamespace, name, revision)
+	tag, err := r.local.prepareRef(ctx, tagNamespace, name, revision)
 	if err != nil {
 		return Ref{}, err
 	}
-	return tag, r.createRef(ctx, tagNamespace+name, tag.Commit, tracking.MarkUnpublished(tagNamespace+name))
+	return tag, r.local.createRef(ctx, tagNamespace+name, tag.Commit, tracking.MarkUnpublished(tagNamespace+name))
 }
 
 // createRef creates the ref fullName at commit. The caller holds the write lock.
@@ -137,7 +137,7 @@ func (r *Repository) Switch(ctx context.Context, name string) (Ref, error) {
 	}
 	commit, found, err := r.store.GetRef(branchNamespace + name)
 	if err == nil && !found {
-		commit, err = r.findRemoteBranch(name)
+		commit, err = r.local.findRemoteBranch(name)
 	}
 	if err == nil && !found && !commit.IsZero() { // the second head of a split branch has no valid name
 		if err = refname.Validate(name); err != nil {
@@ -178,9 +178,9 @@ func (r *Repository) SwitchToNewBranch(ctx context.Context, name, revision strin
 	defer unlock()
 	branch := Ref{Name: name, Commit: head.Commit}
 	if revision == "HEAD" {
-		err = r.checkNameUnused(branchNamespace, name)
+		err = r.local.checkNameUnused(branchNamespace, name)
 	} else {
-		branch, err = r.prepareRef(ctx, branchNamespace, name, revision)
+		branch, err = r.local.prepareRef(ctx, branchNamespace, name, revision)
 	}
 	if err != nil {
 		return Ref{}, err
@@ -209,7 +209,7 @@ func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) 
 	}
 	commit, canDelete := refs[index].Hash, force
 	if !force {
-		if canDelete, err = r.isInAnyHead(ctx, commit, sliceutil.Map(slices.Delete(refs, index, index+1), func(ref store.Ref) Hash { return ref.Hash })); err != nil {
+		if canDelete, err = r.local.isInAnyHead(ctx, commit, sliceutil.Map(slices.Delete(refs, index, index+1), func(ref store.Ref) Hash { return ref.Hash })); err != nil {
 			return Ref{}, err
 		}
 	}

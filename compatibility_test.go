@@ -123,7 +123,7 @@ func checkFixture(t *testing.T, path string) {
 
 	// The merge of the old clone is still the one that this version computes.
 	merged := mustReturn(r.ReadCommit(ctx, "main"))
-	again := mustReturn(r.computeMerge(ctx, merged.Parents[0], []Ref{{Commit: merged.Parents[1]}}, MergeOptions{}))
+	again := mustReturn(r.local.computeMerge(ctx, merged.Parents[0], []Ref{{Commit: merged.Parents[1]}}, MergeOptions{}))
 	if again.Commit != mustReturn(r.Resolve(ctx, "main")) {
 		t.Errorf("merging the same parents now gives %s", again.Commit)
 	}

@@ -37,7 +37,7 @@ func (r *Repository) Diff(ctx context.Context, oldRevision, newRevision, prefix 
 		if err != nil {
 			return pipeline.Fail[Change](err)
 		}
-		return r.diffTrees(ctx, roots[0], roots[1], prefix)
+		return r.local.diffTrees(ctx, roots[0], roots[1], prefix)
 	})
 }
 
@@ -51,7 +51,7 @@ func (r *Repository) DiffCommit(ctx context.Context, commit Commit, prefix strin
 	if err != nil {
 		return pipeline.Fail[Change](err)
 	}
-	return r.diffTrees(ctx, parentTree, commit.Tree, prefix)
+	return r.local.diffTrees(ctx, parentTree, commit.Tree, prefix)
 }
 
 // DiffStaged is Diff from the current branch's newest commit, if it has one, to the staged state.
@@ -60,7 +60,7 @@ func (r *Repository) DiffStaged(ctx context.Context, prefix string) iter.Seq2[Ch
 	if err != nil {
 		return pipeline.Fail[Change](err)
 	}
-	return r.diffTrees(ctx, head.Tree, head.StagedTree, prefix)
+	return r.local.diffTrees(ctx, head.Tree, head.StagedTree, prefix)
 }
 
 func (r *localRepository) diffTrees(ctx context.Context, oldRoot, newRoot Hash, prefix string) iter.Seq2[Change, error] {

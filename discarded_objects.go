@@ -30,7 +30,7 @@ func (r *localRepository) readDiscardedObjects() (map[Hash]bool, error) {
 
 // discardUnreferencedObjects discards those objects of problems to which nothing refers, and returns the result of Verify.
 func (r *Repository) discardUnreferencedObjects(ctx context.Context, problems []Problem) (VerifyResult, error) {
-	isDiscarded, err := r.readDiscardedObjects()
+	isDiscarded, err := r.local.readDiscardedObjects()
 	if err != nil {
 		return VerifyResult{}, err
 	}

@@ -41,13 +41,13 @@ type GCResult struct {
 // It waits for the writes in progress, so it must not be called from Update.
 func (r *Repository) CollectGarbage(ctx context.Context, options GCOptions) (GCResult, error) {
 	result, err := gc.Collector{
-		Repository: r.core, ReadRoots: r.readGCRoots, LockRemotes: r.lockEveryRemote, ListUnreadable: r.listUnreadable, ConvertToLazy: r.storeLazyFlag,
+		Repository: r.core, ReadRoots: r.readGCRoots, LockRemotes: r.remotes.lockEveryRemote, ListUnreadable: r.remotes.listUnreadable, ConvertToLazy: r.remotes.storeLazyFlag,
 	}.Run(ctx, gc.Options(options))
 	return GCResult(result), err
 }
 
 // MeasureSize returns the total size of the repository's files, which GCOptions.MaxSize limits.
-func (r *Repository) MeasureSize() int64 { return r.store.MeasureSize() }
+func (r *Repository) MeasureSize() int64 { return r.store.Files.MeasureSize() }
 
 func (r *remoteAccess) storeLazyFlag(ctx context.Context) error {
 	return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
@@ -61,11 +61,11 @@ func (r *Repository) readGCRoots(ctx context.Context) (roots gc.Roots, err error
 	remotes, remotesErr := r.ListRemotes()
 	var baselineErr error
 	roots.Baseline, baselineErr = r.worktree.ReadBaselineRoot()
-	if _, roots.Commits, err = r.listOwnAndPublishedHeads(); cmp.Or(remotesErr, baselineErr, err) != nil {
+	if _, roots.Commits, err = r.remotes.listOwnAndPublishedHeads(); cmp.Or(remotesErr, baselineErr, err) != nil {
 		return roots, cmp.Or(remotesErr, baselineErr, err)
 	}
 	for _, target := range remotes {
-		config := r.getBackendConfig(target)
+		config := r.remotes.getBackendConfig(target)
 		saved, savedErr := upgrade.ReadSavedState(ctx, config)
 		incomplete, err := tracking.ListIncompleteHeads(r.store, target.Name)
 		if err = errors.Join(savedErr, err); err != nil {
@@ -96,7 +96,7 @@ func (r *remoteAccess) lockEveryRemote(ctx context.Context) (unlock func(), _ er
 		return nil, err
 	}
 	unlocks = append(unlocks, release)
-	remotes, err := r.ListRemotes()
+	remotes, err := r.listRemotes()
 	for index := 0; err == nil && index < len(remotes); index++ {
 		if release, err = r.lockRemote(ctx, remotes[index].Name); err == nil {
 			unlocks = append(unlocks, release)
@@ -110,7 +110,7 @@ func (r *remoteAccess) lockEveryRemote(ctx context.Context) (unlock func(), _ er
 }
 
 func (r *remoteAccess) listUnreadable(ctx context.Context, batches [][]Hash) (unreadable []Hash, _ error) {
-	remotes, err := r.ListRemotes()
+	remotes, err := r.listRemotes()
 	for index := 0; err == nil && index < len(remotes); index++ {
 		err = r.runSession(ctx, remotes[index].Name, agent.Background, func(ctx context.Context, remote backend.Session) error {
 			expected, err := tracking.ListHeads(r.store, remotes[index].Name)
@@ -127,7 +127,7 @@ func (r *remoteAccess) listUnreadable(ctx context.Context, batches [][]Hash) (un
 
 // refreshGraph loads the commits that other processes have indexed, and forgets those that they have removed.
 func (r *Repository) refreshGraph() {
-	if state, err := r.store.GetState(); err == nil && r.removalCount.Swap(state.GetRemovalCount()) != state.GetRemovalCount() {
+	if state, err := r.store.GetState(); err == nil && r.remotes.removalCount.Swap(state.GetRemovalCount()) != state.GetRemovalCount() {
 		r.graph.Reload()
 	}
 	r.graph.Refresh()

@@ -43,11 +43,11 @@ type MaintenanceOptions struct {
 func (r *Repository) PerformMaintenance(ctx context.Context, options MaintenanceOptions) (TransferCounters, error) {
 	switch options.Mode {
 	case MaintenanceFull:
-		return r.runFullMaintenance(ctx, options.Remote)
+		return r.remotes.runFullMaintenance(ctx, options.Remote)
 	case MaintenanceStep:
-		return TransferCounters{}, r.runMaintenanceSteps(ctx, options.Remote)
+		return TransferCounters{}, r.remotes.runMaintenanceSteps(ctx, options.Remote)
 	case MaintenanceLoop:
-		return TransferCounters{}, r.runMaintenanceLoop(ctx, options.Remote, options.OnFailure)
+		return TransferCounters{}, r.remotes.runMaintenanceLoop(ctx, options.Remote, options.OnFailure)
 	}
 	return TransferCounters{}, failure.Errorf(ErrInvalid,
 		"MaintenanceOptions.Mode is %d; expected MaintenanceFull, MaintenanceStep or MaintenanceLoop", options.Mode)
@@ -57,21 +57,21 @@ func (r *Repository) PerformMaintenance(ctx context.Context, options Maintenance
 //
 // Deprecated: Use [Repository.PerformMaintenance].
 func (r *Repository) Maintain(ctx context.Context, remoteName string) (TransferCounters, error) {
-	return r.runFullMaintenance(ctx, remoteName)
+	return r.remotes.runFullMaintenance(ctx, remoteName)
 }
 
 // MaintainStep runs the maintenance steps that are due.
 //
 // Deprecated: Use [Repository.PerformMaintenance] with [MaintenanceStep].
 func (r *Repository) MaintainStep(ctx context.Context, remoteName string) error {
-	return r.runMaintenanceSteps(ctx, remoteName)
+	return r.remotes.runMaintenanceSteps(ctx, remoteName)
 }
 
 // RunMaintenance runs maintenance steps until ctx is done.
 //
 // Deprecated: Use [Repository.PerformMaintenance] with [MaintenanceLoop].
 func (r *Repository) RunMaintenance(ctx context.Context, remoteName string, onFailure func(error)) error {
-	return r.runMaintenanceLoop(ctx, remoteName, onFailure)
+	return r.remotes.runMaintenanceLoop(ctx, remoteName, onFailure)
 }
 
 func (r *remoteAccess) newMaintenanceRunner(remoteName string) *maintenance.Runner {
@@ -87,7 +87,7 @@ func (r *remoteAccess) newMaintenanceRunner(remoteName string) *maintenance.Runn
 				return nil, err
 			}
 			// A step holds no transfer lock, and must not restore heads of the new URLs at the earlier ones.
-			target, err := r.GetRemote(remoteName)
+			target, err := r.getRemote(remoteName)
 			if err == nil && !slices.Equal(target.URLs, urls) {
 				err = failure.Errorf(ErrUnreachable, "the URLs of %s have changed during its maintenance", remoteName)
 			}
@@ -123,7 +123,7 @@ func (r *remoteAccess) scheduleMaintenance(ctx context.Context, remoteName strin
 }
 
 func (r *remoteAccess) runMaintenanceSteps(ctx context.Context, remoteName string) error {
-	target, err := r.GetRemote(remoteName)
+	target, err := r.getRemote(remoteName)
 	if err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (r *remoteAccess) runMaintenanceSteps(ctx context.Context, remoteName strin
 }
 
 func (r *remoteAccess) runMaintenanceLoop(ctx context.Context, remoteName string, onFailure func(error)) error {
-	target, err := r.GetRemote(remoteName)
+	target, err := r.getRemote(remoteName)
 	if err != nil {
 		return err
 	}
@@ -152,10 +152,10 @@ func (r *remoteAccess) runMaintenanceLoop(ctx context.Context, remoteName string
 }
 
 func (r *remoteAccess) runFullMaintenance(ctx context.Context, remoteName string) (counters TransferCounters, err error) {
-	remotes, err := r.ListRemotes()
+	remotes, err := r.listRemotes()
 	if remoteName != "" {
 		remotes = make([]Remote, 1)
-		remotes[0], err = r.GetRemote(remoteName)
+		remotes[0], err = r.getRemote(remoteName)
 	}
 	if err != nil {
 		return counters, err

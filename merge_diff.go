@@ -75,7 +75,7 @@ func (r *Repository) diffContents(ctx context.Context, oldRevision, newRevision,
 	if options.ListsKeysOnly || options.AvoidDownloads && r.objects.IsLazy() {
 		options.Rules = nil
 	} else if err == nil && options.Rules == nil {
-		options.Rules, err = r.readStoredRules(ctx, roots[1])
+		options.Rules, err = r.local.readStoredRules(ctx, roots[1])
 	}
 	if err != nil {
 		return pipeline.Fail[ContentChange](err)

@@ -24,7 +24,7 @@ type PickOptions struct {
 // has them, the status is MergeUpToDate. Conflicts and staged changes are treated as in Merge.
 // The revision "A..B" stands for all that B changed since its merge base with A.
 func (r *Repository) CherryPick(ctx context.Context, revision string, options PickOptions) (MergeResult, error) {
-	return r.runPick(ctx, options, func(converted mergecommand.PickOptions) (mergecommand.Result, error) {
+	return r.local.runPick(ctx, options, func(converted mergecommand.PickOptions) (mergecommand.Result, error) {
 		return r.merger.CherryPick(ctx, revision, converted)
 	})
 }
@@ -33,7 +33,7 @@ func (r *Repository) CherryPick(ctx context.Context, revision string, options Pi
 // already undone, the status is MergeUpToDate. It returns ErrInvalid for a range "A..B" with commits that B's
 // branch may have pulled from another, unless that is the current branch. In all else it is like CherryPick.
 func (r *Repository) Revert(ctx context.Context, revision string, options PickOptions) (MergeResult, error) {
-	return r.runPick(ctx, options, func(converted mergecommand.PickOptions) (mergecommand.Result, error) {
+	return r.local.runPick(ctx, options, func(converted mergecommand.PickOptions) (mergecommand.Result, error) {
 		return r.merger.Revert(ctx, revision, converted)
 	})
 }
@@ -51,7 +51,7 @@ type CommitSelection struct {
 // RevertSelection is Revert for the selected changes, in one commit. It changes no key that the selected commits have not changed. If
 // there is no such key, it returns ErrNotFound. options.Mainline must be empty.
 func (r *Repository) RevertSelection(ctx context.Context, selection CommitSelection, options PickOptions) (MergeResult, error) {
-	return r.runPick(ctx, options, func(converted mergecommand.PickOptions) (mergecommand.Result, error) {
+	return r.local.runPick(ctx, options, func(converted mergecommand.PickOptions) (mergecommand.Result, error) {
 		return r.merger.RevertSelection(ctx, mergecommand.CommitSelection(selection), converted)
 	})
 }

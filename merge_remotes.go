@@ -32,7 +32,7 @@ func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOlde
 	} else if err != nil {
 		return nil, err
 	}
-	seen, err := r.readSeenState(target)
+	seen, err := r.remotes.readSeenState(target)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOlde
 	}
 	var reflogs []backend.ServerMoves
 	var partialErr error
-	err = r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
+	err = r.remotes.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
 		if reflogs, err = session.ListServerMoves(ctx, func(head backend.Head, generation int64, hasLoss bool) bool {
 			return isOldest(convertMove(backend.OrderedMove{Head: head}), generation, hasLoss)
 		}); err == nil {

@@ -62,7 +62,7 @@ func (s *Snapshot) summarizeBranch(ctx context.Context, summary *BranchSummary, 
 	}
 	var objects object.Reader = r.objects
 	if len(bases) > 1 { // the difference from one base has the changes of the others, so the effect of merging only this head is used
-		merged, err := r.computeMerge(ctx, s.core.Commit, []Ref{summary.Ref}, MergeOptions{Rules: options.Rules, DryRun: true})
+		merged, err := r.local.computeMerge(ctx, s.core.Commit, []Ref{summary.Ref}, MergeOptions{Rules: options.Rules, DryRun: true})
 		if err != nil {
 			return err
 		} else if merged.Status == merge.StatusMerged {
@@ -70,7 +70,7 @@ func (s *Snapshot) summarizeBranch(ctx context.Context, summary *BranchSummary, 
 		}
 	}
 	if options.Rules == nil {
-		if options.Rules, err = r.readStoredRules(ctx, s.core.Root); err != nil {
+		if options.Rules, err = r.local.readStoredRules(ctx, s.core.Root); err != nil {
 			return err
 		}
 	}

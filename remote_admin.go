@@ -28,7 +28,7 @@ func (r *Repository) CollectRemoteGarbage(ctx context.Context, options RemoteGCO
 	if options.OlderThan < 0 {
 		return 0, failure.Errorf(ErrInvalid, "OlderThan is %s; it must not be negative", options.OlderThan)
 	}
-	err = r.runSession(ctx, options.Remote, agent.Background, func(ctx context.Context, remote backend.Session) (err error) {
+	err = r.remotes.runSession(ctx, options.Remote, agent.Background, func(ctx context.Context, remote backend.Session) (err error) {
 		freedBytes, err = remote.CollectGarbage(ctx, backend.CollectRequest{IsDryRun: options.DryRun, MinAge: options.OlderThan})
 		return err
 	})
@@ -37,7 +37,7 @@ func (r *Repository) CollectRemoteGarbage(ctx context.Context, options RemoteGCO
 
 // ConfigureRemote returns the settings that a remote stores for all of its clients. Unless value is empty, it first sets the one with name.
 func (r *Repository) ConfigureRemote(ctx context.Context, remoteName, name, value string) (settings map[string]string, err error) {
-	err = r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, remote backend.Session) (err error) {
+	err = r.remotes.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, remote backend.Session) (err error) {
 		settings, err = remote.Configure(ctx, name, value)
 		return err
 	})
@@ -62,7 +62,7 @@ type BranchStatus struct {
 // the statuses with ErrPartial.
 func (r *Repository) ListBranchStatuses(ctx context.Context, remoteName string) (converted []BranchStatus, _ error) {
 	var partialErr error
-	err := r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, remote backend.Session) error {
+	err := r.remotes.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, remote backend.Session) error {
 		statuses, err := remote.ListBranchStatuses(ctx)
 		converted, partialErr = sliceutil.Map(statuses, func(status backend.BranchStatus) BranchStatus {
 			return BranchStatus{
@@ -78,7 +78,7 @@ func (r *Repository) ListBranchStatuses(ctx context.Context, remoteName string) 
 // ReadBranchVersion returns an opaque text that changes when a remote's branch moves, at the cost of two requests to each server. It
 // only tells a poller when to fetch, and shows neither that a commit is saved nor that a server is intact.
 func (r *Repository) ReadBranchVersion(ctx context.Context, remoteName, branch string) (version string, err error) {
-	err = r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, remote backend.Session) (err error) {
+	err = r.remotes.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, remote backend.Session) (err error) {
 		version, err = remote.ReadRefVersion(ctx, branchNamespace+branch)
 		return err
 	})
@@ -87,11 +87,11 @@ func (r *Repository) ReadBranchVersion(ctx context.Context, remoteName, branch s
 
 // SendHeartbeat tells the remote that a watcher of branch is running, and the error of its last sync, which may be nil.
 func (r *Repository) SendHeartbeat(ctx context.Context, remoteName, branch string, syncErr error) error {
-	heartbeat := backend.Heartbeat{Author: r.getAuthor(), Release: build.Describe()}
+	heartbeat := backend.Heartbeat{Author: r.local.getAuthor(), Release: build.Describe()}
 	if syncErr != nil {
 		heartbeat.Error = syncErr.Error()
 	}
-	return r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, session backend.Session) error {
+	return r.remotes.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, session backend.Session) error {
 		return session.SendHeartbeat(ctx, branchNamespace+branch, heartbeat)
 	})
 }

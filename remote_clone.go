@@ -45,7 +45,7 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 	}
 	var unlock func()
 	if !isResumed && result.ObjectCount == 0 {
-		unlock = r.lockIfUnused()
+		unlock = r.local.lockIfUnused()
 	}
 	err = errors.Join(err, r.Close())
 	if unlock == nil && errors.Is(err, ErrInvalid) {
@@ -102,8 +102,8 @@ func openForClone(directory string, urls []string, options Options) (r *Reposito
 	if r, err = Open(directory, options); err != nil {
 		return nil, false, initErr
 	}
-	config, configErr := r.readConfig()
-	isEmpty, stateErr := r.isEmpty()
+	config, configErr := r.remotes.readConfig()
+	isEmpty, stateErr := r.local.isEmpty()
 	isUnused := len(config.Remotes) == 0 && isEmpty
 	branches, branchesErr := r.store.ListRefs(branchNamespace)
 	head, headErr := r.core.ReadHeadRef()
@@ -118,10 +118,10 @@ func openForClone(directory string, urls []string, options Options) (r *Reposito
 func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (result FetchResult, err error) {
 	// The branch is set before the remote, so that an interrupted clone cannot push to another branch.
 	branch := getCloneBranch(origin)
-	if err := r.renameUnbornBranch(ctx, branch); err != nil {
+	if err := r.local.renameUnbornBranch(ctx, branch); err != nil {
 		return result, err
 	}
-	err = r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+	err = r.remotes.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
 		if config.IsLazy && !isLazy {
 			return nil, failure.Errorf(ErrInvalid, "%s holds an interrupted lazy clone, which cannot become a full one; "+
 				"continue it with --lazy, or choose another directory", r.directory)
@@ -132,7 +132,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 			config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		}
 		*config = remoteConfig{Remotes: append([]Remote{origin}, config.Remotes...), IsLazy: isLazy, IsCloning: true}
-		return r.changeURLs(ctx, origin.Name, previousURLs, origin.URLs)
+		return r.remotes.changeURLs(ctx, origin.Name, previousURLs, origin.URLs)
 	})
 	if err != nil {
 		return result, err
@@ -147,7 +147,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 		if err := t.checkOutClone(ctx, branch, listing.Branches); err != nil {
 			return err
 		}
-		return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+		return r.remotes.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
 			config.IsCloning = false
 			return nil, nil
 		})

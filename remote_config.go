@@ -84,7 +84,9 @@ func (r *remoteAccess) updateConfig(ctx context.Context, change func(*remoteConf
 }
 
 // ListRemotes returns the remotes in the order in which they were added.
-func (r *remoteAccess) ListRemotes() ([]Remote, error) {
+func (r *Repository) ListRemotes() ([]Remote, error) { return r.remotes.listRemotes() }
+
+func (r *remoteAccess) listRemotes() ([]Remote, error) {
 	config, err := r.readConfig()
 	return config.Remotes, err
 }
@@ -97,7 +99,7 @@ func (r *remoteAccess) newLazyStore() *lazy.Store {
 			return config.IsLazy
 		},
 		ListRemotes: func() (sources []lazy.Remote, err error) {
-			remotes, err := r.ListRemotes()
+			remotes, err := r.listRemotes()
 			for _, source := range remotes {
 				sources = append(sources, lazy.Remote{Name: source.Name, URLs: source.URLs})
 			}
@@ -112,7 +114,9 @@ func (r *remoteAccess) newLazyStore() *lazy.Store {
 }
 
 // GetRemote returns the named remote. The empty name stands for DefaultRemote, or for the only remote.
-func (r *remoteAccess) GetRemote(name string) (Remote, error) {
+func (r *Repository) GetRemote(name string) (Remote, error) { return r.remotes.getRemote(name) }
+
+func (r *remoteAccess) getRemote(name string) (Remote, error) {
 	config, err := r.readConfig()
 	if err != nil {
 		return Remote{}, err
@@ -166,12 +170,12 @@ func (r *Repository) AddRemote(ctx context.Context, name string, urls ...string)
 		return err
 	}
 	defer unlock()
-	return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+	return r.remotes.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
 		if config.findIndex(name) >= 0 {
 			return nil, failure.Errorf(ErrExists, "remote %q already exists; change its URLs with `bkv remote set-url`", name)
 		}
 		config.Remotes = append(config.Remotes, Remote{Name: name, URLs: urls})
-		return r.changeURLs(ctx, name, nil, urls)
+		return r.remotes.changeURLs(ctx, name, nil, urls)
 	})
 }
 
@@ -182,17 +186,17 @@ func (r *Repository) SetRemoteURLs(ctx context.Context, name string, urls ...str
 	if err != nil {
 		return err
 	}
-	return r.changeRemote(ctx, name, func(config *remoteConfig, index int) ([]store.RefUpdate, error) {
+	return r.remotes.changeRemote(ctx, name, func(config *remoteConfig, index int) ([]store.RefUpdate, error) {
 		previous := config.Remotes[index].URLs
 		config.Remotes[index].URLs = urls
-		return r.changeURLs(ctx, name, previous, urls)
+		return r.remotes.changeURLs(ctx, name, previous, urls)
 	})
 }
 
 // RemoveRemote forgets a remote and its remote branches. It changes nothing on the servers. A head that no local branch or
 // tag includes stays as the revision kept/REMOTE/heads/BRANCH-HASH.
 func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
-	return r.changeRemote(ctx, name, func(config *remoteConfig, index int) (updates []store.RefUpdate, err error) {
+	return r.remotes.changeRemote(ctx, name, func(config *remoteConfig, index int) (updates []store.RefUpdate, err error) {
 		if config.IsLazy && len(config.Remotes) == 1 {
 			return nil, failure.Errorf(ErrInvalid, "this lazy clone reads its values from %q; add another remote first, or use `bkv remote set-url`", name)
 		}
@@ -203,12 +207,12 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 		if keptCount > 0 {
 			r.options.Remote.warn(fmt.Sprintf("%d heads of %s are on no local branch, and stay as revisions that begin with kept/%[2]s/", keptCount, name))
 		}
-		if err := r.storePublishedHeads(); errors.Is(err, ErrCorrupt) { // a remote with a corrupt state must remain removable
+		if err := r.remotes.storePublishedHeads(); errors.Is(err, ErrCorrupt) { // a remote with a corrupt state must remain removable
 			r.options.Remote.warn(fmt.Sprintf("`bkv reset` cannot tell which commits were pushed to %s: %v", name, err))
 		} else if err != nil {
 			return nil, err
 		}
-		removed := r.getBackendConfig(config.Remotes[index])
+		removed := r.remotes.getBackendConfig(config.Remotes[index])
 		_, err = upgrade.ChangeURLs(ctx, removed, nil)
 		config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		return updates, err

@@ -51,7 +51,7 @@ func ListRemote(ctx context.Context, urls []string, options RemoteOptions) (list
 // ListRemote lists the named remote, and changes nothing locally. If it reads only one server of a pair,
 // it returns the listing with ErrPartial.
 func (r *Repository) ListRemote(ctx context.Context, remoteName string) (listing RemoteListing, err error) {
-	err = r.runSession(ctx, remoteName, agent.Foreground, listing.readRefs)
+	err = r.remotes.runSession(ctx, remoteName, agent.Foreground, listing.readRefs)
 	return listing, err
 }
 
@@ -149,7 +149,7 @@ func (r *Repository) convertToLazy(ctx context.Context, options FetchOptions) (T
 		if err := t.requireMatches(options.Branches, slices.Concat(listing.Branches, listing.Tags)); err != nil {
 			return errors.Join(err, t.CheckReadComplete())
 		}
-		return r.storeLazyFlag(ctx)
+		return r.remotes.storeLazyFlag(ctx)
 	})
 }
 

@@ -18,7 +18,7 @@ func (t *transfer) downloadPrefixes(ctx context.Context, refs []RemoteRef, optio
 		return nil
 	}
 	if len(options.Branches) == 0 {
-		tracked, err := r.listRefs(tracking.GetPrefix(t.remote.Name))
+		tracked, err := r.local.listRefs(tracking.GetPrefix(t.remote.Name))
 		if err != nil {
 			return err
 		}

@@ -150,7 +150,7 @@ func (r *remoteAccess) getBackendConfig(target Remote) backend.Config {
 // getSessionConfig returns the configuration of a session with the named remote that waits for no other. The class
 // agent.Background keeps bulk work off the connections of a push.
 func (r *remoteAccess) getSessionConfig(remoteName string, class agent.Class) (backend.Config, error) {
-	target, err := r.GetRemote(remoteName)
+	target, err := r.getRemote(remoteName)
 	if err != nil {
 		return backend.Config{}, err
 	}
@@ -180,7 +180,7 @@ func (r *remoteAccess) runSession(ctx context.Context, remoteName string, class 
 // listExpectedHeads is tracking.ListHeads and ListIncompleteHeads for the named remote, or the default one if remoteName is
 // empty.
 func (r *remoteAccess) listExpectedHeads(remoteName string) ([]backend.Head, error) {
-	target, err := r.GetRemote(remoteName)
+	target, err := r.getRemote(remoteName)
 	if err != nil {
 		return nil, err
 	}
@@ -234,8 +234,8 @@ func (r *Repository) runTransferOnce(ctx context.Context, remoteName string, run
 		return TransferCounters{}, err
 	}
 	var need backend.MaintenanceNeed
-	defer func(name string) { r.scheduleMaintenance(ctx, name, need) }(target.Name) // after unlock
-	unlock, err := r.lockRemote(ctx, target.Name)
+	defer func(name string) { r.remotes.scheduleMaintenance(ctx, name, need) }(target.Name) // after unlock
+	unlock, err := r.remotes.lockRemote(ctx, target.Name)
 	if err != nil {
 		return TransferCounters{}, err
 	}
@@ -244,14 +244,14 @@ func (r *Repository) runTransferOnce(ctx context.Context, remoteName string, run
 		return TransferCounters{}, err
 	}
 	r.refreshGraph() // A push reads the history of an unindexed head from the servers.
-	config, err := r.getSessionConfig(target.Name, agent.Foreground)
+	config, err := r.remotes.getSessionConfig(target.Name, agent.Foreground)
 	if err != nil {
 		return TransferCounters{}, err
 	}
 	config.IsExclusive = true
 	before := r.objects.GetCounters()
 	counters, err := runInSession(ctx, config, func(ctx context.Context, session backend.Session) error {
-		err := run(ctx, &transfer{Session: session, repository: r, remote: target, tracker: r.newTracker(session, target.Name)})
+		err := run(ctx, &transfer{Session: session, repository: r, remote: target, tracker: r.remotes.newTracker(session, target.Name)})
 		need = session.FinishTransfer(ctx)
 		return err
 	})

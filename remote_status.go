@@ -98,11 +98,11 @@ func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) 
 // GetRemoteStatus describes the servers of the named remote. Each is ServerLost if none has a saved head that this clone
 // has seen. Locally it stores only the evidence of a data loss.
 func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) (statuses []ServerStatus, err error) {
-	expected, err := r.listExpectedHeads(remoteName)
+	expected, err := r.remotes.listExpectedHeads(remoteName)
 	if err != nil {
 		return nil, err
 	}
-	err = r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
+	err = r.remotes.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
 		statuses, err = readServerStatuses(ctx, session, expected)
 		return err
 	})
@@ -151,7 +151,7 @@ func (r *Repository) ReadRecentReflog(ctx context.Context, remoteName string, ma
 	}
 	var moves []backend.Move
 	var partialErr error
-	err := r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
+	err := r.remotes.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
 		if moves, err = session.ListMoves(ctx, (&transfer{}).getPatterns(branches), max(maxCount, 0)); err == nil {
 			partialErr = session.CheckReadComplete()
 		}

@@ -65,7 +65,7 @@ func (s *syncMerger) mergeListing(ctx context.Context, listing RemoteListing) er
 	if err != nil {
 		return err
 	}
-	merged, err := s.repository.mergeIntoBranch(ctx, s.branch, heads, options)
+	merged, err := s.repository.local.mergeIntoBranch(ctx, s.branch, heads, options)
 	if merged.Status != MergeUpToDate || s.result.Merge.Status == "" {
 		s.result.Merge = merged
 	}

@@ -44,8 +44,8 @@ func (r *Repository) ConvertRemote(ctx context.Context, request ConvertOptions) 
 	}
 	// The agent's connections cannot report free space.
 	options := upgrade.Options{
-		URLs: target.URLs, Environment: r.options.Remote.getEnvironment(r.getAuthor(), dial.Open), IsSurvivor: request.SurvivorURL != "", StopsBeforeFence: request.Prepare,
-		OnPhase: request.OnPhase, TemporaryDirectory: r.getTemporaryDirectory(),
+		URLs: target.URLs, Environment: r.options.Remote.getEnvironment(r.local.getAuthor(), dial.Open), IsSurvivor: request.SurvivorURL != "", StopsBeforeFence: request.Prepare,
+		OnPhase: request.OnPhase, TemporaryDirectory: r.local.getTemporaryDirectory(),
 	}
 	if request.DeleteOldFiles {
 		return upgrade.DeleteOldFiles(ctx, options)

@@ -73,12 +73,12 @@ var errWalkStopped = errors.New("the walk was stopped")
 // VerifyRemote is the function VerifyRemote for the named remote. It also checks that the servers still
 // have what this clone has seen on them.
 func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, options VerifyRemoteOptions) (RemoteVerifyResult, error) {
-	expected, err := r.listExpectedHeads(remoteName)
+	expected, err := r.remotes.listExpectedHeads(remoteName)
 	result := RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}
 	if err != nil {
 		return result, err
 	}
-	request := backend.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory(), ExpectedHeads: expected}
+	request := backend.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: r.local.getTemporaryDirectory(), ExpectedHeads: expected}
 	request.LocalHashes = func(yield func(Hash, error) bool) {
 		err := r.store.WalkHashes(ctx, func(hash Hash) error {
 			if !yield(hash, nil) {
@@ -90,7 +90,7 @@ func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, option
 			yield(Hash{}, err)
 		}
 	}
-	err = r.runSession(ctx, remoteName, agent.Background, newVerification(request, &result))
+	err = r.remotes.runSession(ctx, remoteName, agent.Background, newVerification(request, &result))
 	return result, err
 }
 

@@ -56,10 +56,14 @@ type Options struct {
 func (o Options) getFileSystem() vfs.FS { return cmp.Or[vfs.FS](o.fileSystem, vfs.OS) }
 
 // Repository is an open local repository. It is safe for concurrent use.
-type Repository struct{ remoteAccess }
+type Repository struct {
+	components
+	local   localRepository
+	remotes remoteAccess
+}
 
-// localRepository has the objects, refs and staged changes of a Repository. It does not know the remotes.
-type localRepository struct {
+// components are the objects, refs and staged changes of a Repository.
+type components struct {
 	directory string
 	store     *store.Store
 	graph     *graph.Graph
@@ -71,6 +75,9 @@ type localRepository struct {
 	worktree  *worktree.Worktree
 	merger    *mergecommand.Merger
 }
+
+// localRepository has the steps of a Repository's operations that do not know the remotes.
+type localRepository struct{ *components }
 
 // remoteAccess has the remotes of a Repository: their configuration, sessions and maintenance.
 type remoteAccess struct {
@@ -112,17 +119,19 @@ func Open(directory string, options Options) (*Repository, error) {
 		options.GetTime = time.Now
 	}
 	r := &Repository{}
-	r.directory, r.store, r.options, r.scheduler = directory, localStore, options, maintenance.NewScheduler()
+	r.directory, r.store, r.options = directory, localStore, options
+	r.local = localRepository{&r.components}
+	r.remotes = remoteAccess{localRepository: r.local, scheduler: maintenance.NewScheduler()}
 	lock := tracking.Lock{Store: localStore, Directory: directory, RetryTimeout: options.Remote.RetryTimeout}
 	localStore.SetWaitOptions(lock.GetWaitOptions("a write"))
-	r.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))
-	r.objects = r.newLazyStore()
+	r.remotes.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))
+	r.objects = r.remotes.newLazyStore()
 	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)
-	r.graph.WithLosses(loss.OpenSet(localStore, r.graph.Contains)).WithOwnChanges(r.selectUnpublished)
+	r.graph.WithLosses(loss.OpenSet(localStore, r.graph.Contains)).WithOwnChanges(r.remotes.selectUnpublished)
 	r.objects.Graph = r.graph
 	r.core = &repo.Repository{
 		Directory: directory, Store: localStore, Graph: r.graph, Objects: r.objects, Lock: lock,
-		GetAuthor: r.getAuthor, GetTime: options.GetTime, Warn: options.Remote.warn,
+		GetAuthor: r.local.getAuthor, GetTime: options.GetTime, Warn: options.Remote.warn,
 	}
 	r.revisions = &rev.Resolver{Repository: r.core, ResolveDate: r.resolveDate, CheckComplete: r.checkComplete}
 	r.worktree = &worktree.Worktree{Resolver: r.revisions}
@@ -152,9 +161,9 @@ func (r *Repository) Directory() string { return r.directory }
 // Close cancels background maintenance, and releases the repository's files and connections.
 // No other call may be in progress.
 func (r *Repository) Close() error {
-	r.scheduler.Close()
+	r.remotes.scheduler.Close()
 	err := r.objects.Disconnect()
-	r.connections.Close()
+	r.remotes.connections.Close()
 	r.graph.Close()
 	return errors.Join(err, r.store.Close())
 }

@@ -31,15 +31,15 @@ type ResetResult struct {
 // those, or if one may have reached a server, also by a push that failed or was refused. It waits for running transfers. On a
 // branch of N commits, "HEAD~N" drops them all.
 func (r *Repository) ResetTo(ctx context.Context, revision string, options ResetOptions) (result ResetResult, err error) {
-	unlock, err := r.lockEveryRemote(ctx) // a running push has read the head, and may not have recorded that yet
+	unlock, err := r.remotes.lockEveryRemote(ctx) // a running push has read the head, and may not have recorded that yet
 	if err != nil {
 		return ResetResult{}, err
 	}
 	defer unlock()
 	err = r.worktree.ResetTo(ctx, options.KeepChanges, func(head repo.Head) (_ Hash, err error) {
 		result.Previous = head.Commit
-		if result.Commit, err = r.resolveResetTarget(ctx, head.Commit, revision); err == nil {
-			result.DroppedCount, err = r.checkDroppedCommits(ctx, head.Commit, result.Commit, options)
+		if result.Commit, err = r.local.resolveResetTarget(ctx, head.Commit, revision); err == nil {
+			result.DroppedCount, err = r.remotes.checkDroppedCommits(ctx, head.Commit, result.Commit, options)
 		}
 		return result.Commit, err
 	})

@@ -95,12 +95,12 @@ func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Ha
 		return resolved
 	}}
 	var head Hash
-	err = r.runSession(ctx, source.Name, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
+	err = r.remotes.runSession(ctx, source.Name, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
 		if head, err = session.FindHeadAtDate(ctx, branchNamespace+branch, date); err != nil {
 			return err
 		}
 		if err := session.CheckReadComplete(); err != nil {
-			return r.reportPartialRevision(ctx, err)
+			return r.local.reportPartialRevision(ctx, err)
 		}
 		return nil
 	})

@@ -43,7 +43,7 @@ func (r *Repository) OpenSnapshot(ctx context.Context, revision string) (*Snapsh
 		if revision == Staged {
 			head, err := r.core.ReadHead(ctx)
 			if err == nil && head.Commit.IsZero() && !head.HasStagedChanges() {
-				err = r.checkCloneIsFinished()
+				err = r.remotes.checkCloneIsFinished()
 			}
 			if err != nil {
 				return nil, err
@@ -86,7 +86,7 @@ func (s *Snapshot) Stat(ctx context.Context, key string) (Entry, error) {
 	if err != nil {
 		return Entry{Key: key}, err
 	}
-	return s.repository.describeContent(ctx, s.core.Root, key, ref)
+	return s.repository.local.describeContent(ctx, s.core.Root, key, ref)
 }
 
 // Get returns the value of key, in memory that the caller owns. If key does not exist, it returns ErrKeyNotFound.
@@ -128,7 +128,7 @@ func (s *Snapshot) ListMatching(ctx context.Context, prefix string, patterns ...
 		for stored, err := range entries {
 			var entry Entry
 			if err == nil {
-				entry, err = s.repository.describeContent(ctx, s.core.Root, string(stored.Key), stored.Value)
+				entry, err = s.repository.local.describeContent(ctx, s.core.Root, string(stored.Key), stored.Value)
 			}
 			if !yield(entry, err) || err != nil {
 				return

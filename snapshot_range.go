@@ -46,7 +46,7 @@ func (s *Snapshot) describeKeys(ctx context.Context, keys []string) ([]Entry, er
 	for next, err := range s.core.NewValueReader().PrefetchManifests(ctx, stored) {
 		var entry Entry
 		if err == nil {
-			entry, err = s.repository.describeContent(ctx, s.core.Root, string(next.Key), next.Value)
+			entry, err = s.repository.local.describeContent(ctx, s.core.Root, string(next.Key), next.Value)
 		}
 		if err != nil {
 			return nil, err
@@ -117,7 +117,7 @@ func (r *Repository) StatVersions(ctx context.Context, key string, commits []Com
 	refs, err := tree.GetInTrees(ctx, r.objects, roots, []byte(key))
 	entries := make([]Entry, len(refs))
 	for index := 0; err == nil && index < len(refs); index++ {
-		entries[index], err = r.describeContent(ctx, roots[index], key, refs[index])
+		entries[index], err = r.local.describeContent(ctx, roots[index], key, refs[index])
 	}
 	return entries, err
 }

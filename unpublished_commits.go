@@ -64,7 +64,7 @@ func (r *remoteAccess) listOwnAndPublishedHeads() (own, published []Hash, err er
 			published = append(published, ref.Hash)
 		}
 	}
-	remotes, err := r.ListRemotes()
+	remotes, err := r.listRemotes()
 	for _, source := range remotes {
 		seen, err := r.readSeenState(source)
 		if err != nil {

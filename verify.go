@@ -54,7 +54,7 @@ func (v *VerifyResult) addProblem(problem Problem) {
 // discarded, while nothing refers to it.
 // If it finds problems, it returns them along with ErrCorrupt.
 func (r *Repository) Verify(ctx context.Context) (VerifyResult, error) {
-	discarded, err := r.readDiscardedObjects()
+	discarded, err := r.local.readDiscardedObjects()
 	if err != nil {
 		return VerifyResult{Problems: []Problem{}}, err
 	}
@@ -112,7 +112,7 @@ type version struct {
 func (c *referenceChecker) listVersions(ctx context.Context, commitCount *int64) iter.Seq2[version, error] {
 	return func(yield func(version, error) bool) {
 		head, headErr := c.repository.core.ReadHeadRef()
-		refs, err := c.repository.listRefs("")
+		refs, err := c.repository.local.listRefs("")
 		if err = errors.Join(headErr, err); err != nil {
 			yield(version{}, err)
 			return

@@ -88,7 +88,7 @@ func (c Collector) Run(ctx context.Context, options Options) (result Result, err
 			return result, err
 		}
 	}
-	initialSize := c.Store.MeasureSize()
+	initialSize := c.Store.Files.MeasureSize()
 	isOverLimit := initialSize > maxSize
 	var verified verifiedSet
 	var serverErr error
@@ -97,13 +97,13 @@ func (c Collector) Run(ctx context.Context, options Options) (result Result, err
 		if err != nil {
 			return result, err
 		}
-		batches := marked.selectEvicted(c.Store.MeasureOverhead(), maxSize)
+		batches := marked.selectEvicted(c.Store.Files.MeasureOverhead(), maxSize)
 		if options.DryRun {
 			if len(batches) > 0 {
 				_, serverErr = c.ListUnreadable(ctx, nil)
 			}
 			result = marked.summarize(serverErr == nil)
-			result.Size = min(result.Size+c.Store.MeasureOverhead(), initialSize)
+			result.Size = min(result.Size+c.Store.Files.MeasureOverhead(), initialSize)
 			result.FreedBytes = initialSize - result.Size
 			return result, serverErr
 		}
@@ -112,9 +112,9 @@ func (c Collector) Run(ctx context.Context, options Options) (result Result, err
 	if result, err = c.removeObjects(ctx, isOverLimit, verified); err != nil {
 		return Result{}, err
 	}
-	sizeBefore := c.Store.MeasureSize()
+	sizeBefore := c.Store.Files.MeasureSize()
 	err = c.Store.CompactPacks(ctx, options.MaxSize)
-	result.Size = c.Store.MeasureSize()
+	result.Size = c.Store.Files.MeasureSize()
 	result.FreedBytes = max(max(initialSize, sizeBefore)-result.Size, 0)
 	return result, cmp.Or(err, serverErr)
 }

@@ -67,7 +67,7 @@ func (s *Store) PinObjects(ctx context.Context) (unpin func(), _ error) {
 		return nil, err
 	} else if err == nil {
 		defer unlock()
-		if acquired, err := s.LockShared(pinLock); err == nil {
+		if acquired, err := s.Files.LockShared(pinLock); err == nil {
 			unlockShared = acquired
 		}
 	}
@@ -85,7 +85,7 @@ func (s *Store) PinObjects(ctx context.Context) (unpin func(), _ error) {
 
 // ExcludePins makes PinObjects wait until unlock is called. It returns vfs.ErrLocked if there is a pin.
 func (s *Store) ExcludePins(ctx context.Context) (unlock func(), err error) {
-	if unlock, err = s.lockInternal(ctx, pinLock); err == nil && s.IsLockedShared(pinLock) {
+	if unlock, err = s.lockInternal(ctx, pinLock); err == nil && s.Files.IsLockedShared(pinLock) {
 		unlock()
 		return nil, vfs.ErrLocked
 	}
@@ -114,7 +114,7 @@ func (v Inventory) findPrefix(prefix []byte) (index int, found bool) {
 
 // visitEntries calls visit for the newest index entry of each flushed object and delta, in key order.
 func (s *Store) visitEntries(ctx context.Context, visit func(entry []byte) error) error {
-	current, err := s.loadManifest(nil)
+	current, err := s.Files.loadManifest(nil)
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func (s *Store) RemoveObjects(ctx context.Context, inventory Inventory, isRemove
 		return err
 	}
 	descriptors := describeRuns(current.runs)
-	entryCount, err := s.writeMergeOutput(ctx, descriptors, func(key object.Hash) bool {
+	entryCount, err := s.Files.writeMergeOutput(ctx, descriptors, func(key object.Hash) bool {
 		if isDeltaKey(key) {
 			index, found := inventory.findPrefix(key[:deltaKeyOffset])
 			return !found || isRemoved(inventory[index])
@@ -188,10 +188,10 @@ func (s *Store) RemoveObjects(ctx context.Context, inventory Inventory, isRemove
 }
 
 // MeasureSize returns the total size of the files of the store.
-func (s *storeFiles) MeasureSize() int64 { return s.measurePath(s.directory) }
+func (s *Files) MeasureSize() int64 { return s.measurePath(s.directory) }
 
 // measurePath counts a file that cannot be examined, such as one that has just been deleted, as empty.
-func (s *storeFiles) measurePath(path string) (size int64) {
+func (s *Files) measurePath(path string) (size int64) {
 	info, _ := s.fsys.Stat(path)
 	if !info.IsDirectory {
 		return info.Size
@@ -204,6 +204,6 @@ func (s *storeFiles) measurePath(path string) (size int64) {
 }
 
 // MeasureOverhead returns the size of the files other than the packs and the index runs.
-func (s *storeFiles) MeasureOverhead() int64 {
+func (s *Files) MeasureOverhead() int64 {
 	return s.MeasureSize() - s.measurePath(s.getPath(packDirectory)) - s.measurePath(s.getPath(indexDirectory)) + s.measurePath(s.getManifestCopyPath())
 }

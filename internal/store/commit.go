@@ -83,7 +83,7 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 		return false, nil
 	}
 	if frame := s.encodeAppendableFrame(current, t); frame != nil {
-		err = s.appendEdit(current, frame, !t.skipSync)
+		err = s.Files.appendEdit(current, frame, !t.skipSync)
 		// The edit cannot be withdrawn, so it is completed in new files, which a failed sync has not affected.
 		if errors.Is(err, errVisible) && s.rewriteManifest(current, t) == nil {
 			rewritten, err = true, nil
@@ -131,12 +131,12 @@ func (s *Store) encodeAppendableFrame(current *manifest, t *transaction) []byte 
 // rewriteManifest replaces the manifest with a snapshot of current and t. The index entries of both
 // move to a new run. This is also the only recovery that a store ever needs.
 func (s *Store) rewriteManifest(current *manifest, t *transaction) error {
-	packLengths, err := s.getRetainedPackLengths(current)
+	packLengths, err := s.Files.getRetainedPackLengths(current)
 	if err != nil {
 		return err
 	}
 	// A user may have deleted the directory, since the index can be rebuilt.
-	if err := vfs.MkdirAll(s.fsys, s.getPath(indexDirectory), false); err != nil {
+	if err := vfs.MkdirAll(s.Files.fsys, s.Files.getPath(indexDirectory), false); err != nil {
 		return err
 	}
 	next := snapshot{
@@ -146,14 +146,14 @@ func (s *Store) rewriteManifest(current *manifest, t *transaction) error {
 		table:         current.state.applyPairs(t.pairs).buildTable(),
 	}
 	if t.replacement != nil {
-		if err := s.applyReplacement(&next, t.replacement); err != nil {
+		if err := s.Files.applyReplacement(&next, t.replacement); err != nil {
 			return err
 		}
 	}
 	if recent := s.listRecentEntries(current); len(recent)+len(t.entries) > 0 {
 		sources := []bucket.Source{bucket.NewSource(t.entries), bucket.NewSource(recent)}
-		path := s.getNumberedPath(indexDirectory, next.nextRunNumber)
-		entryCount, err := s.writeRun(context.Background(), path, sources, int64((len(recent)+len(t.entries))/entrySize), nil)
+		path := s.Files.getNumberedPath(indexDirectory, next.nextRunNumber)
+		entryCount, err := s.Files.writeRun(context.Background(), path, sources, int64((len(recent)+len(t.entries))/entrySize), nil)
 		if err != nil {
 			return err
 		}
@@ -161,19 +161,19 @@ func (s *Store) rewriteManifest(current *manifest, t *transaction) error {
 	}
 	if next.nextRunNumber == current.nextRunNumber {
 		next.nextRunNumber++ // The number also orders the snapshots of the two files.
-	} else if err := s.fsys.SyncDirectory(s.getPath(indexDirectory)); err != nil {
+	} else if err := s.Files.fsys.SyncDirectory(s.Files.getPath(indexDirectory)); err != nil {
 		return err
 	}
-	if err := s.writeSnapshot(next); err != nil {
+	if err := s.Files.writeSnapshot(next); err != nil {
 		return err
 	}
-	s.removeObsoleteRuns(next.runs)
+	s.Files.removeObsoleteRuns(next.runs)
 	return nil
 }
 
 // getRetainedPackLengths returns the pack lengths for the snapshot that follows current. Unless current
 // is mirrored, it may lack edits, so the lengths include every byte that those could refer to.
-func (s *storeFiles) getRetainedPackLengths(current *manifest) ([]int64, error) {
+func (s *Files) getRetainedPackLengths(current *manifest) ([]int64, error) {
 	if current.isMirrored {
 		return current.packLengths, nil
 	}

@@ -18,13 +18,13 @@ type commitMarker struct {
 }
 
 // writeCommitMarker is called with manifestLock held. After an error, only the loss of this commit would go unnoticed.
-func (s *storeFiles) writeCommitMarker(marker commitMarker) {
+func (s *Files) writeCommitMarker(marker commitMarker) {
 	data, _ := binary.Append(nil, binary.LittleEndian, marker) // its size is fixed
 	_ = s.writeLockedFile(commitMarkerName, data, false)
 }
 
 // readCommitMarker returns zero if the file is missing or corrupt. Without manifestLock, call it before the manifest is read.
-func (s *storeFiles) readCommitMarker() (marker commitMarker) {
+func (s *Files) readCommitMarker() (marker commitMarker) {
 	if data, err := s.ReadFile(commitMarkerName); err == nil {
 		_, _ = binary.Decode(data, binary.LittleEndian, &marker) // leaves it zero after an error
 	}
@@ -32,7 +32,7 @@ func (s *storeFiles) readCommitMarker() (marker commitMarker) {
 }
 
 // checkCommitMarker returns an error if current lacks the commit of marker.
-func (s *storeFiles) checkCommitMarker(current *manifest, marker commitMarker) error {
+func (s *Files) checkCommitMarker(current *manifest, marker commitMarker) error {
 	if cmp.Or(cmp.Compare(current.nextRunNumber, marker.NextRunNumber), cmp.Compare(current.end, marker.End)) >= 0 {
 		return nil
 	}
@@ -47,5 +47,5 @@ func (s *Store) revalidateLockedManifest() (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return current, s.checkCommitMarker(current, s.readCommitMarker())
+	return current, s.Files.checkCommitMarker(current, s.Files.readCommitMarker())
 }

@@ -60,9 +60,9 @@ func (s *Store) CompactPacks(ctx context.Context, maxSize int64) error {
 	}
 	slices.SortFunc(numbers, func(a, b uint32) int { return cmp.Or(cmp.Compare(getUsedPart(a), getUsedPart(b)), cmp.Compare(a, b)) })
 	var corruptErr error
-	canReachMaxSize := s.MeasureSize()-unusedSize <= maxSize
+	canReachMaxSize := s.Files.MeasureSize()-unusedSize <= maxSize
 	for _, number := range numbers {
-		isNeeded := (maxSize == 0 && usedSizes[number] <= smallPackSize) || (canReachMaxSize && s.MeasureSize() > maxSize)
+		isNeeded := (maxSize == 0 && usedSizes[number] <= smallPackSize) || (canReachMaxSize && s.Files.MeasureSize() > maxSize)
 		if !isNeeded && getUsedPart(number) > 1-1.0/minFreedRatio {
 			continue
 		}
@@ -73,7 +73,7 @@ func (s *Store) CompactPacks(ctx context.Context, maxSize int64) error {
 		} else {
 			unlocks[number]()
 			delete(unlocks, number)
-			_ = s.fsys.Remove(s.getLockPath(packLockPrefix + formatNumber(number))) // an empty file
+			_ = s.Files.fsys.Remove(s.Files.getLockPath(packLockPrefix + formatNumber(number))) // an empty file
 		}
 	}
 	return corruptErr
@@ -85,13 +85,13 @@ func (s *Store) lockIdlePacks() (unlocks map[uint32]func(), _ error) {
 	if err := s.Flush(); err != nil {
 		return nil, err
 	}
-	numbers, err := s.listPackNumbers()
+	numbers, err := s.Files.listPackNumbers()
 	if err != nil {
 		return nil, err
 	}
 	unlocks = map[uint32]func(){}
 	for _, number := range numbers {
-		unlock, err := s.tryLockWithoutHeartbeat(packLockPrefix + formatNumber(number))
+		unlock, err := s.Files.tryLockWithoutHeartbeat(packLockPrefix + formatNumber(number))
 		if errors.Is(err, vfs.ErrLocked) {
 			continue
 		} else if err != nil {
@@ -142,7 +142,7 @@ func (s *Store) retirePack(ctx context.Context, number uint32) error {
 	if err := s.commit(transaction{retired: []packLength{{number, retiredLength}}}); err != nil {
 		return err
 	}
-	return s.fsys.Remove(s.getNumberedPath(packDirectory, number))
+	return s.Files.fsys.Remove(s.Files.getNumberedPath(packDirectory, number))
 }
 
 // closeRetiredPacks frees the space of the packs that current has deleted. A read in progress fails, and is repeated.

@@ -301,7 +301,7 @@ func TestSideFilesAtEveryFault(t *testing.T) {
 						}
 					}
 					requireVersion := func(disk *vfs.Memory, mayBeLost bool) {
-						data, err := mustOpen(t, disk).ReadFile("state")
+						data, err := mustOpen(t, disk).Files.ReadFile("state")
 						version, _ := strconv.Atoi(string(data))
 						if err != nil && !mayBeLost || err == nil && (string(data) != makeContents(version) || version < acknowledged && !mayBeLost) {
 							t.Fatalf("read %q, error %v, after version %d was acknowledged", data, err, acknowledged)

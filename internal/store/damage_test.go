@@ -79,7 +79,7 @@ func TestDamagedRecordIsReportedAndSuperseded(t *testing.T) {
 	hash := getHash(5)
 	stored, _, err := s.requireLocation(hash)
 	requireNoError(t, err)
-	mustFlipBit(t, disk, s.getNumberedPath(packDirectory, stored.pack), int(stored.offset)+5)
+	mustFlipBit(t, disk, s.Files.getNumberedPath(packDirectory, stored.pack), int(stored.offset)+5)
 	_, err = s.ReadRecord(hash)
 	requireErrorIs(t, err, failure.ErrCorrupt)
 	if report, err := s.Verify(t.Context()); err != nil || len(report.Problems) != 1 || report.Problems[0].Hash != hash {
@@ -106,7 +106,7 @@ func TestLostPackIsReportedAndNeverAppendedTo(t *testing.T) {
 			disk := newInitializedDisk(t)
 			openAndRunWorkload(disk, 0, 1)
 			s := mustOpen(t, disk)
-			requireNoError(t, damagePack(disk, s.getNumberedPath(packDirectory, 0)))
+			requireNoError(t, damagePack(disk, s.Files.getNumberedPath(packDirectory, 0)))
 			mustCommitObjects(t, s, 10, 20)
 			requireObjects(t, s, 10, 20)
 			if _, err := s.ReadRecord(getHash(0)); !errors.Is(err, failure.ErrCorrupt) || errors.Is(err, object.ErrMissing) {
@@ -123,7 +123,7 @@ func newDiskWithDamagedIndex(t *testing.T, damageRun func(disk *vfs.Memory, path
 	mustCommitObjects(t, s, 0, 200)
 	requireNoError(t, s.Close())
 	for _, name := range mustListDirectory(t, s, indexDirectory) {
-		damageRun(disk, filepath.Join(s.getPath(indexDirectory), name))
+		damageRun(disk, filepath.Join(s.Files.getPath(indexDirectory), name))
 	}
 	return disk
 }
@@ -165,7 +165,7 @@ func TestRebuildSkipsDamagedRecordsAndSurvivesPowerLoss(t *testing.T) {
 		mustFlipBit(t, disk, path, 3)
 	})
 	lengthFieldOffset := int(stored.offset) + 1
-	mustFlipBit(t, initial, newStore(initial, testDirectory).getNumberedPath(packDirectory, stored.pack), lengthFieldOffset)
+	mustFlipBit(t, initial, newStore(initial, testDirectory).Files.getNumberedPath(packDirectory, stored.pack), lengthFieldOffset)
 	forEachFault(t, initial, killProcess, func(process *vfs.Memory, faultIndex int) func() {
 		if s, err := Open(process, testDirectory); err == nil {
 			_, _ = s.Maintain(t.Context())
@@ -186,16 +186,16 @@ func TestDamagedSideFileIsReported(t *testing.T) {
 	disk := newInitializedDisk(t)
 	s := mustOpen(t, disk)
 	requireNoError(t, s.WriteFile("config", []byte("contents"), true))
-	mustFlipBit(t, disk, s.getFilePath("config"), fileHeaderSize)
-	_, err := s.ReadFile("config")
+	mustFlipBit(t, disk, s.Files.getFilePath("config"), fileHeaderSize)
+	_, err := s.Files.ReadFile("config")
 	requireErrorIs(t, err, failure.ErrCorrupt)
 	for _, contents := range [][]byte{nil, make([]byte, 100)} {
-		requireNoError(t, vfs.ReplaceFile(disk, s.getFilePath("config"), contents, true))
-		_, err = s.ReadFile("config")
+		requireNoError(t, vfs.ReplaceFile(disk, s.Files.getFilePath("config"), contents, true))
+		_, err = s.Files.ReadFile("config")
 		requireErrorIs(t, err, failure.ErrCorrupt)
 	}
 	requireNoError(t, s.WriteFile("config", []byte("new"), false))
-	if data, err := s.ReadFile("config"); err != nil || string(data) != "new" {
+	if data, err := s.Files.ReadFile("config"); err != nil || string(data) != "new" {
 		t.Fatalf("ReadFile is %q, %v", data, err)
 	}
 }
@@ -225,7 +225,7 @@ func FuzzManifest(f *testing.F) {
 func mustReplaceDamagedObject(t *testing.T, s *Store, id int) {
 	stored, _, err := s.requireLocation(getHash(id))
 	requireNoError(t, err)
-	mustFlipBit(t, s.fsys, s.getNumberedPath(packDirectory, stored.pack), int(stored.offset)+5)
+	mustFlipBit(t, s.Files.fsys, s.Files.getNumberedPath(packDirectory, stored.pack), int(stored.offset)+5)
 	requireNoError(t, s.ReplaceRecord(getHash(id), pack.AppendRecord(nil, object.KindBlob, makeBody(id))))
 	requireNoError(t, s.UpdateRefs(nil, WithMetadata("padding", make([]byte, s.limits.logSize))))
 }

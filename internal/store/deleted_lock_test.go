@@ -43,7 +43,7 @@ func TestAllLocksAreDeletedDuringACommit(t *testing.T) {
 	owner, other := mustOpen(t, process), mustOpenSmall(t, disk.NewProcess())
 	runBeforeOperation(t, process, vfs.OperationWrite, manifestName, func() {
 		requireNoError(t, disk.Remove(testPackLockPath))
-		requireNoError(t, disk.Remove(owner.getLockPath(manifestLock)))
+		requireNoError(t, disk.Remove(owner.Files.getLockPath(manifestLock)))
 		requireNoError(t, writeObjects(other, 80, 88)) // enough to open a pack, and too few to flush
 	})
 	requireNoError(t, writeObjects(owner, 0, 10))
@@ -64,10 +64,10 @@ func TestConcurrentCommitsSurviveTheDeletionOfLockFilesAtEachOperation(t *testin
 			operationCount := 0
 			process.SetFaultHook(func(vfs.Operation, string) error {
 				if operationCount++; operationCount == step {
-					names, err := disk.ListDirectory(owner.getPath(lockDirectory))
+					names, err := disk.ListDirectory(owner.Files.getPath(lockDirectory))
 					requireNoError(t, err)
 					for _, name := range names {
-						requireNoError(t, disk.Remove(owner.getLockPath(name)))
+						requireNoError(t, disk.Remove(owner.Files.getLockPath(name)))
 					}
 					otherCommit.Go(func() error { return cmp.Or(writeObjects(other, 80, 88), other.Flush()) })
 					synctest.Wait()
@@ -96,7 +96,7 @@ func TestCommitWaitsForASlowHolderButNotForAPausedOne(t *testing.T) {
 		time.AfterFunc(time.Hour, unlock)
 		requireNoError(t, writeCommit(s, 1))
 
-		unlock, err = holder.tryLockWithoutHeartbeat(manifestLock)
+		unlock, err = holder.Files.tryLockWithoutHeartbeat(manifestLock)
 		requireNoError(t, err)
 		requireErrorIs(t, writeCommit(s, 2), failure.ErrUnreachable)
 		start := time.Now()

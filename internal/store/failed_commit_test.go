@@ -90,11 +90,11 @@ func TestUnreadableSideFileIsCorruptAndCanBeReplaced(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := s.ReadFile("state")
+	_, err := s.Files.ReadFile("state")
 	requireErrorIs(t, err, failure.ErrCorrupt)
 	requireNoError(t, s.WriteFile("state", []byte("new"), false))
 	disk.SetFaultHook(nil)
-	if data, err := s.ReadFile("state"); err != nil || string(data) != "new" {
+	if data, err := s.Files.ReadFile("state"); err != nil || string(data) != "new" {
 		t.Fatalf("ReadFile is %q, %v", data, err)
 	}
 }
@@ -124,7 +124,7 @@ func TestRestoreInPlaceIsAReplacement(t *testing.T) {
 			requireNoError(t, s.UpdateRefs(nil, WithMetadata("a", make([]byte, valueSize))))
 			_, err := s.GetState()
 			requireNoError(t, err)
-			overwriteFiles(t, disk, backup, testManifestPath, testManifestCopyPath, s.getFilePath(commitMarkerName))
+			overwriteFiles(t, disk, backup, testManifestPath, testManifestCopyPath, s.Files.getFilePath(commitMarkerName))
 			for range laterCommitCount {
 				requireNoError(t, mustOpen(t, disk.NewProcess()).UpdateRefs(nil, WithMetadata("b", []byte{1})))
 			}
@@ -151,7 +151,7 @@ func TestTruncationOfBothManifestFilesIsReported(t *testing.T) {
 	if writeCommit(mustOpen(t, process), 2) == nil {
 		t.Fatal("the killed writer has committed")
 	}
-	for _, path := range []string{testManifestPath, testManifestCopyPath, newStore(killed, testDirectory).getNumberedPath(packDirectory, 0)} {
+	for _, path := range []string{testManifestPath, testManifestCopyPath, newStore(killed, testDirectory).Files.getNumberedPath(packDirectory, 0)} {
 		if string(mustReadPath(t, truncated, path)) != string(mustReadPath(t, killed, path)) {
 			t.Fatalf("%s distinguishes the two histories", path)
 		}
@@ -159,7 +159,7 @@ func TestTruncationOfBothManifestFilesIsReported(t *testing.T) {
 	_, err := Open(truncated, testDirectory)
 	requireErrorIs(t, err, failure.ErrCorrupt)
 	requireConsistent(t, killed, 1)
-	requireNoError(t, truncated.Remove(newStore(truncated, testDirectory).getFilePath(commitMarkerName)))
+	requireNoError(t, truncated.Remove(newStore(truncated, testDirectory).Files.getFilePath(commitMarkerName)))
 	requireConsistent(t, truncated, 1)
 }
 

@@ -62,13 +62,13 @@ func findNewestVersion(file []byte) (newest fileVersion, found, isLatest bool) {
 	return newest, false, false
 }
 
-func (s *storeFiles) getFilePath(name string) string {
+func (s *Files) getFilePath(name string) string {
 	return filepath.Join(s.directory, fileDirectory, escapeName(name)+".data")
 }
 
 // ReadFile returns the contents of the named side file. The error matches fs.ErrNotExist if the
 // file is missing, and failure.ErrCorrupt if it is torn, corrupt or unreadable.
-func (s *storeFiles) ReadFile(name string) ([]byte, error) {
+func (s *Files) ReadFile(name string) ([]byte, error) {
 	path := s.getFilePath(name)
 	var previous []byte
 	for isRetry := false; ; isRetry = true {
@@ -91,6 +91,9 @@ func (s *storeFiles) ReadFile(name string) ([]byte, error) {
 	}
 }
 
+// ReadFile is Files.ReadFile.
+func (s *Store) ReadFile(name string) ([]byte, error) { return s.Files.ReadFile(name) }
+
 // WriteFile atomically replaces the named side file. Unless durable is set, a power loss may leave
 // the file missing, torn, or with earlier contents.
 func (s *Store) WriteFile(name string, data []byte, durable bool) error {
@@ -102,7 +105,7 @@ func (s *Store) WriteFile(name string, data []byte, durable bool) error {
 		return err
 	}
 	defer unlock()
-	return s.writeLockedFile(name, data, durable)
+	return s.Files.writeLockedFile(name, data, durable)
 }
 
 // writeOwnFile replaces a side file without a sync, and without fileLock. The caller holds a lock that excludes the file's other writers.
@@ -110,10 +113,10 @@ func (s *Store) writeOwnFile(name string, data []byte) error {
 	if err := s.checkDirectory(); err != nil {
 		return err
 	}
-	return s.writeLockedFile(name, data, false)
+	return s.Files.writeLockedFile(name, data, false)
 }
 
-func (s *storeFiles) writeLockedFile(name string, data []byte, durable bool) error {
+func (s *Files) writeLockedFile(name string, data []byte, durable bool) error {
 	path := s.getFilePath(name)
 	if !durable {
 		if err := s.overwriteFile(path, data); !errors.Is(err, fs.ErrNotExist) && !vfs.IsMediaError(err) {
@@ -128,7 +131,7 @@ func (s *storeFiles) writeLockedFile(name string, data []byte, durable bool) err
 
 // checkDirectory fails with ErrReplaced, so that the state of one repository is not written to another.
 func (s *Store) checkDirectory() error {
-	s.detectReplacement(s.directory, s.directoryInfo)
+	s.detectReplacement(s.Files.directory, s.directoryInfo)
 	return s.getReplacementError()
 }
 
@@ -145,7 +148,7 @@ const maxUnusedFileSize = 64 << 10
 
 // overwriteFile adds a version in place. It returns fs.ErrNotExist if the file must be replaced
 // instead, because it has no valid version or is mostly unused.
-func (s *storeFiles) overwriteFile(path string, data []byte) error {
+func (s *Files) overwriteFile(path string, data []byte) error {
 	file, err := s.fsys.OpenFile(path, os.O_RDWR)
 	if err != nil {
 		return err

@@ -46,7 +46,7 @@ func (s *Store) waitUnlessPaused(ctx context.Context, name string, options WaitO
 	acquire func(context.Context) (func(), error)) (unlock func(), _ error) {
 	var monitor sync.WaitGroup
 	waitContext, endWait := context.WithCancelCause(ctx)
-	monitor.Go(func() { endWait(s.waitForMissingHeartbeat(waitContext, name, options)) })
+	monitor.Go(func() { endWait(s.Files.waitForMissingHeartbeat(waitContext, name, options)) })
 	unlock, err := acquire(waitContext)
 	endWait(nil)
 	monitor.Wait()
@@ -61,7 +61,7 @@ func (s *Store) waitUnlessPaused(ctx context.Context, name string, options WaitO
 }
 
 // waitForMissingHeartbeat returns an error once the heartbeat of the lock name has stopped changing, or ctx is done.
-func (s *storeFiles) waitForMissingHeartbeat(ctx context.Context, name string, options WaitOptions) error {
+func (s *Files) waitForMissingHeartbeat(ctx context.Context, name string, options WaitOptions) error {
 	timeout := max(options.Timeout, minHeartbeatTimeout)
 	var lastHeartbeat []byte
 	var silentTime time.Duration

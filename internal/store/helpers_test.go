@@ -100,7 +100,7 @@ func requireIntact(t testing.TB, s *Store) Report {
 
 func mustListDirectory(t testing.TB, s *Store, name string) []string {
 	t.Helper()
-	names, err := s.fsys.ListDirectory(s.getPath(name))
+	names, err := s.Files.fsys.ListDirectory(s.Files.getPath(name))
 	requireNoError(t, err)
 	return names
 }

@@ -73,7 +73,7 @@ func (r *indexRun) findPrefix(prefix []byte, bitCount int) (entries []byte, err 
 	return entries, nil
 }
 
-func (s *storeFiles) openRun(descriptor runDescriptor) (*indexRun, error) {
+func (s *Files) openRun(descriptor runDescriptor) (*indexRun, error) {
 	run := &indexRun{runDescriptor: descriptor, path: s.getNumberedPath(indexDirectory, descriptor.number), unmap: func() {}}
 	data, unmap, err := vfs.MapFile(s.fsys, run.path)
 	if err == nil {
@@ -95,7 +95,7 @@ func (s *storeFiles) openRun(descriptor runDescriptor) (*indexRun, error) {
 }
 
 // openRuns opens the described runs, sharing those of previous, which may be nil.
-func (s *storeFiles) openRuns(descriptors []runDescriptor, previous *manifest) (runs []*indexRun, err error) {
+func (s *Files) openRuns(descriptors []runDescriptor, previous *manifest) (runs []*indexRun, err error) {
 	for _, descriptor := range descriptors {
 		run := previous.findRun(descriptor)
 		if run == nil {
@@ -161,7 +161,7 @@ func mergeNewestEntries(ctx context.Context, sources []bucket.Source, visit func
 }
 
 // writeRun merges sources, newest first, into a synced run file. isOmitted may be nil.
-func (s *storeFiles) writeRun(ctx context.Context, path string, sources []bucket.Source, expectedCount int64,
+func (s *Files) writeRun(ctx context.Context, path string, sources []bucket.Source, expectedCount int64,
 	isOmitted func(object.Hash) bool) (entryCount int64, err error) {
 	err = vfs.CreateFile(s.fsys, path, true, func(file vfs.File) error {
 		writer := bucket.NewWriter(io.NewOffsetWriter(&writebackFile{File: file}, 0), getRunLayout(), int(expectedCount))

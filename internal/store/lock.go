@@ -27,12 +27,12 @@ const nameLockPollInterval = 20 * time.Millisecond
 // called or the process exits. It is not reentrant. The caller then sees every commit of the lock's
 // earlier holders, on any host.
 func (s *Store) Lock(ctx context.Context, name string) (unlock func(), err error) {
-	return s.revalidateUnderLock(s.fsys.Lock(ctx, s.GetNamedLockPath(name)))
+	return s.revalidateUnderLock(s.Files.fsys.Lock(ctx, s.Files.GetNamedLockPath(name)))
 }
 
 // TryLock is like Lock, but returns an error that matches vfs.ErrLocked instead of waiting.
 func (s *Store) TryLock(name string) (unlock func(), err error) {
-	return s.revalidateUnderLock(s.fsys.TryLock(s.GetNamedLockPath(name)))
+	return s.revalidateUnderLock(s.Files.fsys.TryLock(s.Files.GetNamedLockPath(name)))
 }
 
 // revalidateUnderLock takes the result of acquiring a lock, and releases the lock after an error.
@@ -54,11 +54,11 @@ func (s *Store) lockInternal(ctx context.Context, name string) (unlock func(), e
 	}
 	unlock, err = s.waitUnlessPaused(ctx, name, s.waitOptions, func(ctx context.Context) (func(), error) {
 		for {
-			unlockFile, err := s.fsys.Lock(ctx, s.getLockPath(name))
+			unlockFile, err := s.Files.fsys.Lock(ctx, s.Files.getLockPath(name))
 			if err != nil {
 				return nil, err
 			}
-			if unlock, err := s.addNameLock(name, unlockFile); !errors.Is(err, vfs.ErrLocked) {
+			if unlock, err := s.Files.addNameLock(name, unlockFile); !errors.Is(err, vfs.ErrLocked) {
 				return unlock, err
 			}
 			select {
@@ -79,13 +79,13 @@ func (s *Store) lockInternal(ctx context.Context, name string) (unlock func(), e
 
 // tryLockInternal is like lockInternal, but returns an error that matches vfs.ErrLocked instead of waiting.
 func (s *Store) tryLockInternal(name string) (unlock func(), err error) {
-	if unlock, err = s.tryLockWithoutHeartbeat(name); err != nil {
+	if unlock, err = s.Files.tryLockWithoutHeartbeat(name); err != nil {
 		return nil, err
 	}
 	return s.startHeartbeat(name, unlock), nil
 }
 
-func (s *storeFiles) tryLockWithoutHeartbeat(name string) (unlock func(), err error) {
+func (s *Files) tryLockWithoutHeartbeat(name string) (unlock func(), err error) {
 	unlockFile, err := s.fsys.TryLock(s.getLockPath(name))
 	if err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func (s *storeFiles) tryLockWithoutHeartbeat(name string) (unlock func(), err er
 
 // addNameLock completes one of the store's own locks, whose file is locked, and calls unlockFile after an error. The file
 // excludes other hosts and earlier releases. The name lock excludes a holder whose file has been deleted.
-func (s *storeFiles) addNameLock(name string, unlockFile func()) (unlock func(), err error) {
+func (s *Files) addNameLock(name string, unlockFile func()) (unlock func(), err error) {
 	unlockName, err := s.fsys.TryLockName(s.directory, name)
 	if err != nil {
 		unlockFile()
@@ -107,7 +107,7 @@ func (s *storeFiles) addNameLock(name string, unlockFile func()) (unlock func(),
 	}, nil
 }
 
-func (s *storeFiles) getLockPath(fileName string) string {
+func (s *Files) getLockPath(fileName string) string {
 	return filepath.Join(s.directory, lockDirectory, fileName)
 }
 

@@ -26,7 +26,7 @@ func (s *Store) Maintain(ctx context.Context) (rebuilt bool, err error) {
 	if err := s.Flush(); err != nil {
 		return false, err
 	}
-	initial, err := s.loadManifest(nil)
+	initial, err := s.Files.loadManifest(nil)
 	if err != nil {
 		return false, err
 	}
@@ -62,7 +62,7 @@ func (s *Store) Maintain(ctx context.Context) (rebuilt bool, err error) {
 // pack. After a corrupt record, it searches for the next one byte by byte.
 func (s *Store) reindexPack(ctx context.Context, number uint32, committedLength int64) error {
 	const windowSize = 4 * pack.MaxRecordSize
-	file, err := s.openPack(number)
+	file, err := s.Files.openPack(number)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

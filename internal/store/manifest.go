@@ -77,7 +77,7 @@ func (m *manifest) describesFile(info vfs.Info) bool {
 }
 
 // statManifest describes the primary file. The result is zero if the file is missing.
-func (s *storeFiles) statManifest() (vfs.Info, error) {
+func (s *Files) statManifest() (vfs.Info, error) {
 	info, err := s.fsys.Stat(s.getPath(manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return vfs.Info{}, nil
@@ -89,7 +89,7 @@ func (s *storeFiles) statManifest() (vfs.Info, error) {
 // call. It makes one system call if nothing has changed. A network file system may answer that call
 // from a cache, so a writer uses revalidateManifest instead.
 func (s *Store) refreshManifest() (*manifest, error) {
-	info, err := s.statManifest()
+	info, err := s.Files.statManifest()
 	if err := cmp.Or(s.getReplacementError(), err); err != nil {
 		return nil, err
 	}
@@ -117,8 +117,8 @@ func (s *Store) replayNewEdits() *manifest {
 	if current == nil || !current.isMirrored || s.isReplaced.Load() {
 		return nil
 	}
-	tail, info := s.readTail(s.getPath(manifestName), current)
-	copiedTail, _ := s.readTail(s.getManifestCopyPath(), current)
+	tail, info := s.Files.readTail(s.Files.getPath(manifestName), current)
+	copiedTail, _ := s.Files.readTail(s.Files.getManifestCopyPath(), current)
 	if !current.info.IsSameFile(info) || !bytes.Equal(tail, copiedTail) {
 		return nil
 	}
@@ -135,7 +135,7 @@ func (s *Store) replayNewEdits() *manifest {
 
 // readTail returns the bytes of the file at path from current.end. It returns none, and a zero Info, if the file does
 // not have current's snapshot and last edit, or cannot be read.
-func (s *storeFiles) readTail(path string, current *manifest) ([]byte, vfs.Info) {
+func (s *Files) readTail(path string, current *manifest) ([]byte, vfs.Info) {
 	file, info, err := vfs.OpenCurrent(s.fsys, path)
 	if err != nil {
 		return nil, vfs.Info{}
@@ -161,7 +161,7 @@ func (s *Store) reloadManifest() (*manifest, error) {
 	if current == nil {
 		return nil, errClosed
 	}
-	next, err := s.loadManifest(current)
+	next, err := s.Files.loadManifest(current)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +174,7 @@ func (s *Store) reloadManifest() (*manifest, error) {
 	}
 	if next.info.IsSameFile(current.info) && next.seed == current.seed && next.end < current.end {
 		next.close(current)
-		return nil, newManifestError(s.getPath(manifestName), "was truncated")
+		return nil, newManifestError(s.Files.getPath(manifestName), "was truncated")
 	}
 	s.replaceManifest(next, nil).close(next)
 	s.closeRetiredPacks(next)
@@ -182,7 +182,7 @@ func (s *Store) reloadManifest() (*manifest, error) {
 }
 
 // loadManifest reads the whole manifest, and opens the runs that previous does not have open.
-func (s *storeFiles) loadManifest(previous *manifest) (*manifest, error) {
+func (s *Files) loadManifest(previous *manifest) (*manifest, error) {
 	for {
 		loaded, descriptors, err := s.readManifest()
 		if err != nil {

@@ -17,12 +17,12 @@ import (
 // last edits were never completed or were destroyed later.
 const manifestCopyName = "manifest-copy" // in indexDirectory
 
-func (s *storeFiles) getManifestCopyPath() string {
+func (s *Files) getManifestCopyPath() string {
 	return filepath.Join(s.directory, indexDirectory, manifestCopyName)
 }
 
 // listManifestPaths returns the primary file and the copy, which is the order in which they are written.
-func (s *storeFiles) listManifestPaths() []string {
+func (s *Files) listManifestPaths() []string {
 	return []string{s.getPath(manifestName), s.getManifestCopyPath()}
 }
 
@@ -43,7 +43,7 @@ const problemMissing = "is missing"
 
 // readManifestFile opens and reads path. A missing file or an unreadable sector sets problem, and is
 // not an error.
-func (s *storeFiles) readManifestFile(path string) (_ *manifestFile, err error) {
+func (s *Files) readManifestFile(path string) (_ *manifestFile, err error) {
 	f := &manifestFile{path: path}
 	f.file, f.info, err = vfs.OpenCurrent(s.fsys, path)
 	if err == nil {
@@ -137,7 +137,7 @@ func describeInvalidFrame(offset int64) string {
 
 // readManifest replays the newer of the two files, and returns the result without its runs, and their
 // descriptors.
-func (s *storeFiles) readManifest() (*manifest, []runDescriptor, error) {
+func (s *Files) readManifest() (*manifest, []runDescriptor, error) {
 	primary, err := s.readManifestFile(s.getPath(manifestName))
 	if err != nil {
 		return nil, nil, err
@@ -157,7 +157,7 @@ func (s *storeFiles) readManifest() (*manifest, []runDescriptor, error) {
 }
 
 // selectManifestFile returns the file that has every committed edit, or an error if neither has.
-func (s *storeFiles) selectManifestFile(primary, secondary *manifestFile) (*manifestFile, error) {
+func (s *Files) selectManifestFile(primary, secondary *manifestFile) (*manifestFile, error) {
 	if primary.problem == problemMissing && secondary.problem == problemMissing {
 		return nil, s.explainMissingManifest()
 	}
@@ -195,7 +195,7 @@ func (s *storeFiles) selectManifestFile(primary, secondary *manifestFile) (*mani
 }
 
 // appendEdit appends frame to both files and, if sync is set, makes it durable in both.
-func (s *storeFiles) appendEdit(current *manifest, frame []byte, sync bool) error {
+func (s *Files) appendEdit(current *manifest, frame []byte, sync bool) error {
 	var files []vfs.File
 	for _, path := range s.listManifestPaths() {
 		file, err := s.fsys.OpenFile(path, os.O_RDWR)
@@ -239,7 +239,7 @@ var errVisible = errors.New("the change has taken effect, but a power loss may u
 func markVisible(err error) error { return fmt.Errorf("%w: %w", errVisible, err) }
 
 // writeSnapshot durably replaces both files.
-func (s *storeFiles) writeSnapshot(next snapshot) error {
+func (s *Files) writeSnapshot(next snapshot) error {
 	body := next.encode()
 	data := appendFrame([]byte(formatLine), 0, body)
 	err := s.replaceManifestFiles(data)
@@ -253,7 +253,7 @@ func (s *storeFiles) writeSnapshot(next snapshot) error {
 }
 
 // replaceManifestFiles writes both new files before it renames one, so that a full disk changes nothing.
-func (s *storeFiles) replaceManifestFiles(data []byte) error {
+func (s *Files) replaceManifestFiles(data []byte) error {
 	const temporarySuffix = ".tmp"
 	paths := s.listManifestPaths()
 	for _, path := range paths {
@@ -277,7 +277,7 @@ func (s *storeFiles) replaceManifestFiles(data []byte) error {
 
 // writeConfirmations records that both files are durable up to offset. It ignores errors: without a
 // confirmation, the next writer only has to rewrite the manifest.
-func (s *storeFiles) writeConfirmations(seed, nextRunNumber uint32, offset int64) {
+func (s *Files) writeConfirmations(seed, nextRunNumber uint32, offset int64) {
 	data := encodeConfirmation(seed, offset)
 	for _, path := range s.listManifestPaths() {
 		if file, err := s.fsys.OpenFile(path, os.O_RDWR); err == nil {

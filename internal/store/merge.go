@@ -68,10 +68,10 @@ func (s *Store) mergeDueRuns(addedCount int64) error {
 // blocked until the output is complete.
 func (s *Store) mergeRuns(ctx context.Context, descriptors []runDescriptor) error {
 	if len(descriptors) < 2 {
-		_ = s.fsys.Remove(s.getMergeOutputPath()) // It exists only after an interrupted merge.
+		_ = s.Files.fsys.Remove(s.Files.getMergeOutputPath()) // It exists only after an interrupted merge.
 		return nil
 	}
-	entryCount, err := s.writeMergeOutput(ctx, descriptors, nil)
+	entryCount, err := s.Files.writeMergeOutput(ctx, descriptors, nil)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (s *Store) mergeRuns(ctx context.Context, descriptors []runDescriptor) erro
 }
 
 // writeMergeOutput merges the described runs into the file mergeOutputName. isOmitted may be nil.
-func (s *storeFiles) writeMergeOutput(ctx context.Context, descriptors []runDescriptor, isOmitted func(object.Hash) bool) (entryCount int64, _ error) {
+func (s *Files) writeMergeOutput(ctx context.Context, descriptors []runDescriptor, isOmitted func(object.Hash) bool) (entryCount int64, _ error) {
 	runs, err := s.openRuns(descriptors, nil)
 	if err != nil {
 		return 0, err
@@ -96,12 +96,12 @@ func (s *storeFiles) writeMergeOutput(ctx context.Context, descriptors []runDesc
 	return s.writeRun(ctx, s.getMergeOutputPath(), sources, expectedCount, isOmitted)
 }
 
-func (s *storeFiles) getMergeOutputPath() string {
+func (s *Files) getMergeOutputPath() string {
 	return filepath.Join(s.directory, indexDirectory, mergeOutputName)
 }
 
 // applyReplacement is called with manifestLock held.
-func (s *storeFiles) applyReplacement(next *snapshot, replacement *runReplacement) error {
+func (s *Files) applyReplacement(next *snapshot, replacement *runReplacement) error {
 	if len(replacement.removed) == 0 {
 		return nil
 	}
@@ -124,7 +124,7 @@ func (s *storeFiles) applyReplacement(next *snapshot, replacement *runReplacemen
 // removeObsoleteRuns deletes merged runs and those of interrupted commits. The caller holds
 // manifestLock, and has made the manifest that lists live durable. Errors are ignored, because the
 // next rewrite tries again.
-func (s *storeFiles) removeObsoleteRuns(live []runDescriptor) {
+func (s *Files) removeObsoleteRuns(live []runDescriptor) {
 	names, _ := s.fsys.ListDirectory(s.getPath(indexDirectory))
 	for _, name := range names {
 		isLive := slices.ContainsFunc(live, func(run runDescriptor) bool { return formatNumber(run.number) == name })

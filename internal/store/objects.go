@@ -168,7 +168,7 @@ func (s *Store) requireLocation(hash object.Hash) (stored location, isPending bo
 
 func (s *Store) appendRecordAt(buffer []byte, hash object.Hash, stored location, isPending bool) ([]byte, error) {
 	if stored.length > pack.MaxRecordSize {
-		return buffer, s.newCorruptionError(hash, stored, "has an invalid length")
+		return buffer, s.Files.newCorruptionError(hash, stored, "has an invalid length")
 	}
 	start, end := len(buffer), len(buffer)+int(stored.length)
 	extended := slices.Grow(buffer, int(stored.length)+RecordChecksumSize)[:end+RecordChecksumSize]
@@ -191,18 +191,18 @@ func (s *Store) readFromPack(destination []byte, hash object.Hash, stored locati
 		return nil
 	}
 	// A network file system shows another host's appends only to a file that was opened after them.
-	file, err := s.openPack(stored.pack)
+	file, err := s.Files.openPack(stored.pack)
 	if err == nil {
 		defer file.Close()
 		err = readValidRecord(file, destination, hash, stored)
 	}
 	switch {
 	case errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist):
-		return s.newCorruptionError(hash, stored, "is in a missing or truncated pack")
+		return s.Files.newCorruptionError(hash, stored, "is in a missing or truncated pack")
 	case errors.Is(err, errChecksumMismatch):
-		return s.newCorruptionError(hash, stored, "fails its checksum")
+		return s.Files.newCorruptionError(hash, stored, "fails its checksum")
 	case vfs.IsMediaError(err):
-		return s.newCorruptionError(hash, stored, fmt.Sprintf("is unreadable (%v)", err))
+		return s.Files.newCorruptionError(hash, stored, fmt.Sprintf("is unreadable (%v)", err))
 	}
 	return err
 }
@@ -220,7 +220,7 @@ func readValidRecord(file vfs.File, destination []byte, hash object.Hash, stored
 	return nil
 }
 
-func (s *storeFiles) newCorruptionError(hash object.Hash, stored location, problem string) error {
+func (s *Files) newCorruptionError(hash object.Hash, stored location, problem string) error {
 	return failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s %s; restore it from a remote or a backup",
 		hash, stored.offset, s.getNumberedPath(packDirectory, stored.pack), problem)
 }
@@ -234,7 +234,7 @@ func (s *Store) getPackReader(number uint32) vfs.File {
 	if s.packReaderCount.Load() >= s.maxPackReaderCount {
 		return nil
 	}
-	opened, err := s.openPack(number)
+	opened, err := s.Files.openPack(number)
 	if err != nil {
 		return nil
 	}
@@ -248,7 +248,7 @@ func (s *Store) getPackReader(number uint32) vfs.File {
 }
 
 // openPack opens a pack for reading, with its current size.
-func (s *storeFiles) openPack(number uint32) (vfs.File, error) {
+func (s *Files) openPack(number uint32) (vfs.File, error) {
 	file, _, err := vfs.OpenCurrent(s.fsys, s.getNumberedPath(packDirectory, number))
 	return file, err
 }

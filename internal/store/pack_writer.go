@@ -178,22 +178,22 @@ func (s *Store) acquirePack() (*ownedPack, error) {
 			continue
 		}
 		lockName := packLockPrefix + formatNumber(number)
-		lockPath := s.getLockPath(lockName)
-		unlock, err := s.tryLockWithoutHeartbeat(lockName) // nobody waits for a pack
+		lockPath := s.Files.getLockPath(lockName)
+		unlock, err := s.Files.tryLockWithoutHeartbeat(lockName) // nobody waits for a pack
 		if errors.Is(err, vfs.ErrLocked) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
 		var acquired *ownedPack
-		lockInfo, err := s.fsys.Stat(lockPath)
+		lockInfo, err := s.Files.fsys.Stat(lockPath)
 		if err == nil {
 			acquired, err = s.openLockedPack(number)
 		}
 		if acquired != nil {
 			acquired.unlock = unlock
 			acquired.checkOwnership = func() error {
-				return cmp.Or(s.checkSameFile(lockPath, lockInfo), s.checkSameFile(s.getNumberedPath(packDirectory, number), acquired.info))
+				return cmp.Or(s.checkSameFile(lockPath, lockInfo), s.checkSameFile(s.Files.getNumberedPath(packDirectory, number), acquired.info))
 			}
 			return acquired, nil
 		}
@@ -202,7 +202,7 @@ func (s *Store) acquirePack() (*ownedPack, error) {
 			return nil, err
 		}
 	}
-	return nil, fmt.Errorf("%s has reached the limit of %d packs", s.directory, maxPackCount)
+	return nil, fmt.Errorf("%s has reached the limit of %d packs", s.Files.directory, maxPackCount)
 }
 
 // openLockedPack opens a pack for appending at its committed length. It returns nil if the pack is
@@ -219,7 +219,7 @@ func (s *Store) openLockedPack(number uint32) (*ownedPack, error) {
 	} else if committed == 0 {
 		flag |= os.O_CREATE
 	}
-	file, err := s.fsys.OpenFile(s.getNumberedPath(packDirectory, number), flag)
+	file, err := s.Files.fsys.OpenFile(s.Files.getNumberedPath(packDirectory, number), flag)
 	if committed > 0 && errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -277,7 +277,7 @@ func (s *Store) syncPacks() (lengths []packLength, err error) {
 			continue
 		}
 		if err = owned.file.Sync(); err == nil && owned.syncedLength == 0 {
-			err = s.fsys.SyncDirectory(s.getPath(packDirectory))
+			err = s.Files.fsys.SyncDirectory(s.Files.getPath(packDirectory))
 		}
 		if err != nil {
 			err = s.recordLoss(err)

@@ -90,7 +90,7 @@ func TestLostManifestFileIsReportedAndRestored(t *testing.T) {
 			requireErrorIs(t, Init(disk, testDirectory), fs.ErrExist)
 			requireObjects(t, mustOpen(t, disk), 0, getObjectCount(3))
 			report, err := s.Verify(t.Context())
-			if err != nil || len(report.Problems) != 1 || report.Problems[0].Path != s.getPath(manifestName) {
+			if err != nil || len(report.Problems) != 1 || report.Problems[0].Path != s.Files.getPath(manifestName) {
 				t.Fatalf("report is %v, error %v", report, err)
 			}
 			_, err = s.Maintain(t.Context())
@@ -154,7 +154,7 @@ func TestPowerLossThatDestroysOneManifestFileLosesNothing(t *testing.T) {
 func TestCorruptManifestWithoutCopyKeepsPackBytes(t *testing.T) {
 	original := newDiskWithCommits(t, 2)
 	requireNoError(t, original.Remove(testManifestCopyPath))
-	packPath := newStore(original, testDirectory).getNumberedPath(packDirectory, 0)
+	packPath := newStore(original, testDirectory).Files.getNumberedPath(packDirectory, 0)
 	committed := mustReadPath(t, original, packPath)
 	forEachCorruption(t, original, testManifestPath, func(t *testing.T, disk *vfs.Memory) {
 		for id := 1000; id < 1002; id++ {
@@ -188,7 +188,7 @@ func TestBytesOfAKilledWriterAreReclaimed(t *testing.T) {
 	killed := mustOpen(t, process)
 	requireNoError(t, writeObjects(killed, 1000, 40_000))
 	process.Kill()
-	packPath := killed.getNumberedPath(packDirectory, 0)
+	packPath := killed.Files.getNumberedPath(packDirectory, 0)
 	sizeBefore := len(mustReadPath(t, disk, packPath))
 	requireNoError(t, writeCommit(mustOpen(t, disk), 2))
 	if size := len(mustReadPath(t, disk, packPath)); size >= sizeBefore {
@@ -198,7 +198,7 @@ func TestBytesOfAKilledWriterAreReclaimed(t *testing.T) {
 
 func TestWriteSupersedesCorruptRecord(t *testing.T) {
 	original := newDiskWithCommits(t, 2)
-	packPath := newStore(original, testDirectory).getNumberedPath(packDirectory, 0)
+	packPath := newStore(original, testDirectory).Files.getNumberedPath(packDirectory, 0)
 	forEachCorruption(t, original, packPath, func(t *testing.T, disk *vfs.Memory) {
 		s := mustOpen(t, disk)
 		for id := range getObjectCount(1) {

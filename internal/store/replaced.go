@@ -18,7 +18,7 @@ var ErrReplaced = errors.New("the repository was replaced while this process had
 // checkNotReplaced returns ErrReplaced if the directory, or a pack that is open for reading, is no longer
 // the one at its path.
 func (s *Store) checkNotReplaced() error {
-	s.detectReplacement(s.directory, s.directoryInfo)
+	s.detectReplacement(s.Files.directory, s.directoryInfo)
 	for number, file := range s.packReaders.Range {
 		s.detectPackReplacement(number.(uint32), file.(vfs.File))
 	}
@@ -27,20 +27,20 @@ func (s *Store) checkNotReplaced() error {
 
 func (s *Store) detectPackReplacement(number uint32, file vfs.File) {
 	if opened, err := file.Stat(); err == nil {
-		s.detectReplacement(s.getNumberedPath(packDirectory, number), opened)
+		s.detectReplacement(s.Files.getNumberedPath(packDirectory, number), opened)
 	}
 }
 
 // detectReplacement ignores a missing path, which is corruption and is reported by the access that needs it.
 func (s *Store) detectReplacement(path string, opened vfs.Info) {
-	if current, err := s.fsys.Stat(path); err == nil && !current.IsSameFile(opened) {
+	if current, err := s.Files.fsys.Stat(path); err == nil && !current.IsSameFile(opened) {
 		s.isReplaced.Store(true)
 	}
 }
 
 // checkSameFile returns ErrReplaced unless path is the open file that opened describes.
 func (s *Store) checkSameFile(path string, opened vfs.Info) error {
-	current, err := s.fsys.Stat(path)
+	current, err := s.Files.fsys.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && !current.IsSameFile(opened)) {
 		return s.recordLoss(fmt.Errorf("%s was deleted or replaced", path))
 	}
@@ -56,7 +56,7 @@ func (s *Store) recordLoss(cause error) error {
 
 func (s *Store) getReplacementError() error {
 	if s.isReplaced.Load() {
-		return fmt.Errorf("%s: %w; start the command again", s.directory, ErrReplaced)
+		return fmt.Errorf("%s: %w; start the command again", s.Files.directory, ErrReplaced)
 	}
 	if err := s.lossError.Load(); err != nil {
 		return *err

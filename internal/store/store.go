@@ -43,15 +43,15 @@ type limits struct {
 	mergeEntries   int64 // a merge of this many entries is cheap enough to follow any Flush
 }
 
-// storeFiles names, reads and writes the files of a store. It caches nothing, and holds no lock between calls.
-type storeFiles struct {
+// Files names, reads and writes the files of a store. It caches nothing, and holds no lock between calls.
+type Files struct {
 	fsys      vfs.FS
 	directory string
 }
 
 // Store is an open local repository. It is safe for concurrent use.
 type Store struct {
-	storeFiles
+	Files  Files
 	limits limits
 	// directoryInfo identifies the directory that was opened.
 	directoryInfo vfs.Info
@@ -86,7 +86,7 @@ var errClosed = fmt.Errorf("local store: %w", fs.ErrClosed)
 
 func newStore(fsys vfs.FS, directory string) *Store {
 	return &Store{
-		storeFiles:      storeFiles{fsys, directory},
+		Files:           Files{fsys, directory},
 		waitOptions:     WaitOptions{Directory: directory, Activity: "a write"},
 		commitSemaphore: make(chan struct{}, 1),
 		// Most descriptors are left for connections to servers.
@@ -111,7 +111,7 @@ func Init(fsys vfs.FS, directory string) error {
 		return err
 	}
 	for _, name := range []string{packDirectory, indexDirectory, lockDirectory, fileDirectory} {
-		if err := vfs.MkdirAll(fsys, s.getPath(name), false); err != nil {
+		if err := vfs.MkdirAll(fsys, s.Files.getPath(name), false); err != nil {
 			return err
 		}
 	}
@@ -120,7 +120,7 @@ func Init(fsys vfs.FS, directory string) error {
 		return err
 	}
 	defer unlock()
-	for _, path := range s.listManifestPaths() {
+	for _, path := range s.Files.listManifestPaths() {
 		switch _, err := fsys.Stat(path); {
 		case err == nil:
 			return failure.Errorf(failure.ErrInvalid, "%s already holds a repository: %w", directory, fs.ErrExist)
@@ -128,7 +128,7 @@ func Init(fsys vfs.FS, directory string) error {
 			return err
 		}
 	}
-	if err := s.explainMissingManifest(); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.Files.explainMissingManifest(); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	fsys.RestrictDirectory(directory)
@@ -140,20 +140,20 @@ func Init(fsys vfs.FS, directory string) error {
 	for ancestor := filepath.Dir(directory); ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
 		_ = fsys.SyncDirectory(filepath.Dir(ancestor))
 	}
-	return s.writeSnapshot(snapshot{})
+	return s.Files.writeSnapshot(snapshot{})
 }
 
 // Open opens the store in directory. If there is none, the error matches fs.ErrNotExist. Root can only read
 // another user's store.
 func Open(fsys vfs.FS, directory string) (*Store, error) {
 	s := newStore(vfs.ProtectOwner(fsys, directory), directory)
-	marker := s.readCommitMarker()
+	marker := s.Files.readCommitMarker()
 	var err error
-	if s.manifest, err = s.loadManifest(nil); err != nil {
+	if s.manifest, err = s.Files.loadManifest(nil); err != nil {
 		return nil, err
 	}
 	if s.directoryInfo, err = fsys.Stat(directory); err == nil {
-		err = s.checkCommitMarker(s.manifest, marker)
+		err = s.Files.checkCommitMarker(s.manifest, marker)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -163,7 +163,7 @@ func Open(fsys vfs.FS, directory string) (*Store, error) {
 
 // explainMissingManifest distinguishes a store that was never created, for which the error matches
 // fs.ErrNotExist, from one that has lost its manifest.
-func (s *storeFiles) explainMissingManifest() error {
+func (s *Files) explainMissingManifest() error {
 	packNames, err := s.fsys.ListDirectory(s.getPath(packDirectory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -191,24 +191,24 @@ func (s *Store) Close() error {
 }
 
 // GetPackDirectory returns the path of the directory that holds the packs.
-func (s *storeFiles) GetPackDirectory() string { return s.getPath(packDirectory) }
+func (s *Files) GetPackDirectory() string { return s.getPath(packDirectory) }
 
 // GetNamedLockPath returns the path of the file that the first call of Lock with name creates.
-func (s *storeFiles) GetNamedLockPath(name string) string {
+func (s *Files) GetNamedLockPath(name string) string {
 	return s.getLockPath(escapeName(name) + ".lock")
 }
 
-func (s *storeFiles) getPath(name string) string { return filepath.Join(s.directory, name) }
+func (s *Files) getPath(name string) string { return filepath.Join(s.directory, name) }
 
 // getNumberedPath returns the path of a pack or an index run.
-func (s *storeFiles) getNumberedPath(directory string, number uint32) string {
+func (s *Files) getNumberedPath(directory string, number uint32) string {
 	return filepath.Join(s.directory, directory, formatNumber(number))
 }
 
 func formatNumber(number uint32) string { return fmt.Sprintf("%06d", number) }
 
 // listPackNumbers returns the numbers of the existing packs. It ignores any other file in their directory.
-func (s *storeFiles) listPackNumbers() (numbers []uint32, _ error) {
+func (s *Files) listPackNumbers() (numbers []uint32, _ error) {
 	names, err := s.fsys.ListDirectory(s.getPath(packDirectory))
 	for _, name := range names {
 		if number, err := strconv.ParseUint(name, 10, 32); err == nil && number < maxPackCount && name == formatNumber(uint32(number)) {

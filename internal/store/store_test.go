@@ -39,7 +39,7 @@ func TestObjectsBecomeVisibleAtFlush(t *testing.T) {
 	requireNoError(t, writer.Flush())
 	requireObjects(t, reader, 0, 10_000)
 
-	packPath := writer.getNumberedPath(packDirectory, 0)
+	packPath := writer.Files.getNumberedPath(packDirectory, 0)
 	committedLength := len(mustReadPath(t, disk, packPath))
 	mustCommitObjects(t, reader, 0, 10_000)
 	requireNoError(t, writeObjects(writer, 10_000, 20_000))
@@ -185,7 +185,7 @@ func TestSideFileNamesAreDistinctAndContained(t *testing.T) {
 	names := []string{"", "a", "A", "_41", "a.data.tmp", "../manifest", strings.Repeat("é", 500), strings.Repeat("é", 501)}
 	initialCount := len(mustListDirectory(t, s, fileDirectory))
 	for _, name := range names {
-		_, err := s.ReadFile(name)
+		_, err := s.Files.ReadFile(name)
 		requireErrorIs(t, err, fs.ErrNotExist)
 		requireNoError(t, s.WriteFile(name, []byte(name), false))
 	}
@@ -193,11 +193,11 @@ func TestSideFileNamesAreDistinctAndContained(t *testing.T) {
 		t.Fatalf("files are %v", files)
 	}
 	for _, name := range names {
-		if data, err := s.ReadFile(name); err != nil || string(data) != name {
+		if data, err := s.Files.ReadFile(name); err != nil || string(data) != name {
 			t.Fatalf("ReadFile(%q) is %q, %v", name, data, err)
 		}
 	}
-	_, err := s.ReadFile("absent")
+	_, err := s.Files.ReadFile("absent")
 	requireErrorIs(t, err, fs.ErrNotExist)
 }
 
@@ -323,7 +323,7 @@ func TestConcurrentWritesReadsAndMerges(t *testing.T) {
 						err = errors.Join(err, s.Flush())
 					}
 					err = errors.Join(err, s.WriteFile("state", bytes.Repeat([]byte{byte(id)}, 100+id), false))
-					data, readError := s.ReadFile("state")
+					data, readError := s.Files.ReadFile("state")
 					if err = errors.Join(err, readError); err != nil || byte(len(data)-100) != data[0] {
 						return fmt.Errorf("object %d: side file of %d bytes, error %w", id, len(data), err)
 					}
@@ -383,8 +383,8 @@ func TestSideFileShrinksWithItsContents(t *testing.T) {
 	for _, size := range []int{1 << 20, 2 << 20, 10} {
 		requireNoError(t, s.WriteFile("state", make([]byte, size), false))
 	}
-	data, err := s.ReadFile("state")
-	if fileSize := len(mustReadPath(t, disk, s.getFilePath("state"))); err != nil || len(data) != 10 || fileSize > 100 {
+	data, err := s.Files.ReadFile("state")
+	if fileSize := len(mustReadPath(t, disk, s.Files.getFilePath("state"))); err != nil || len(data) != 10 || fileSize > 100 {
 		t.Errorf("read %d bytes from a file of %d: %v", len(data), fileSize, err)
 	}
 }

@@ -40,7 +40,7 @@ type Report struct {
 func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 	// A batch also ends after batchRecordBytes, so that a few large values use all cores.
 	const batchSize, batchRecordBytes = 1024 * entrySize, 1 << 20
-	current, err := s.loadManifest(nil)
+	current, err := s.Files.loadManifest(nil)
 	if err != nil {
 		return report, err
 	}
@@ -64,7 +64,7 @@ func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 			}
 			if err != nil && !errors.Is(err, object.ErrMissing) { // a collection has removed a missing object
 				reportMutex.Lock()
-				report.addProblem(Problem{hash, s.getNumberedPath(packDirectory, stored.pack), err})
+				report.addProblem(Problem{hash, s.Files.getNumberedPath(packDirectory, stored.pack), err})
 				reportMutex.Unlock()
 			}
 		}

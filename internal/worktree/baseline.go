@@ -42,8 +42,8 @@ func getBaselineRoot(state store.State) Hash {
 func (w *Worktree) readBaselineIndex() (*baseline.Index, error) {
 	root, err := w.ReadBaselineRoot()
 	return &baseline.Index{
-		Objects: w.Store, Root: root, Locks: w.Store, ReadStoredRoot: w.ReadBaselineRoot,
-		StoreID: filetree.GetDirectoryID(w.Store.GetPackDirectory()),
+		Objects: w.Store, Root: root, Locks: &w.Store.Files, ReadStoredRoot: w.ReadBaselineRoot,
+		StoreID: filetree.GetDirectoryID(w.Store.Files.GetPackDirectory()),
 	}, err
 }
 

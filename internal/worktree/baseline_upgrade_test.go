@@ -63,7 +63,7 @@ func (w *workingDirectory) convertToRelease04(legacyCommit Hash) {
 			entry.Value.Hash = Hash(append(encodeID(filepath.Join(w.path, string(entry.Key))), make([]byte, 16)...))
 			return entry
 		})))
-	extraEntries := map[string][]byte{"store": encodeID(objects.GetPackDirectory())}
+	extraEntries := map[string][]byte{"store": encodeID(objects.Files.GetPackDirectory())}
 	if record.Staged != tree.EmptyRoot {
 		extraEntries["staged/ID"] = []byte{1}
 	}
