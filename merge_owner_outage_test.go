@@ -193,6 +193,10 @@ func TestAdviceExcludesTheLabThatHasALostPush(t *testing.T) {
 	analyst := servers.CloneFrom()
 	SaveNewCommit(t, analyst, "base")
 	lab17, secondClone, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	for _, lab := range []*bkv.Repository{lab17, lab18} {
+		// A background step would copy the partial push to the first server, so that the loss would not happen.
+		GetOptions(lab).Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+	}
 	servers.Servers[0].IsDown.Store(true)
 	PushPartially(t, lab17, "calibration")
 	servers.Servers[0].IsDown.Store(false)
