@@ -352,8 +352,16 @@ func (u *upgrade) dateHistories(ctx context.Context) error {
 	for _, h := range u.listHistories() {
 		h.finishTimes()
 	}
-	visitPairs(first, last, boundDelay)
-	visitPairs(last, first, boundDelay)
+	// A push up to oneCopyTime may have been prompt on both servers, although no second entry is left to show that.
+	var oneCopyTime int64
+	for _, loss := range slices.Concat(first.losses, last.losses) {
+		oneCopyTime = max(oneCopyTime, loss.UnixTime)
+	}
+	if first == last {
+		oneCopyTime = maxTime
+	}
+	visitPairs(first, last, func(own, peer *move) { boundDelay(own, peer, oneCopyTime) })
+	visitPairs(last, first, func(own, peer *move) { boundDelay(own, peer, oneCopyTime) })
 	// Healing repeats the markers of the other server later. Only the earlier time of the two ends that loss.
 	for index, own := range first.losses {
 		for peerIndex, peer := range last.losses {
@@ -381,21 +389,25 @@ func visitPairs(h, other *history, visit func(own, peer *move)) {
 }
 
 // boundDelay extends the intervals of own and peer to the time by which a server had their head, if own may have been delayed without a
-// trace. The second entry of a push quotes the first, so on a pair that time is exact. Without any later evidence it is maxAppendDelay.
-func boundDelay(own, peer *move) {
+// trace. The second entry of a push quotes the first, so on a pair that time is exact. Otherwise it is that of any later entry that
+// quotes own. Up to oneCopyTime that would refuse every date between two pushes, so the delay is taken to be at most maxAppendDelay.
+func boundDelay(own, peer *move, oneCopyTime int64) {
 	if !own.lacksReceipt {
 		return
 	}
-	peer, latest := cmp.Or(peer, own), int64(maxTime)
+	peer, latest, assumed, hasSecondEntry := cmp.Or(peer, own), int64(maxTime), int64(maxTime), false
 	for _, pair := range [][2]*move{{own, peer}, {peer, own}} {
 		next, other, times := pair[0], pair[1], pair[0].slice.server.history.clock.times
-		sentTime := times[next.sampleIndex].latest
-		if latest = min(latest, times[cmp.Or(next.delayIndex, len(times)-1)].latest); next.lacksReceipt {
-			latest = min(latest, min(sentTime, maxTime)+maxAppendDelay)
+		sentTime := min(times[next.sampleIndex].latest, maxTime)
+		if latest = min(latest, times[cmp.Or(next.delayIndex, len(times)-1)].latest); next.lacksReceipt && sentTime <= oneCopyTime {
+			assumed = min(assumed, sentTime+maxAppendDelay)
 		}
 		if next != other && next.peerEnd >= other.end {
-			latest = min(latest, sentTime)
+			latest, hasSecondEntry = min(latest, sentTime), hasSecondEntry || !next.origin.IsReplayed && !next.isCopy && !next.followsGap
 		}
+	}
+	if !hasSecondEntry {
+		latest = min(latest, assumed)
 	}
 	own.latest, peer.latest = max(own.latest, latest), max(peer.latest, latest)
 }

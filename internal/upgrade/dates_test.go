@@ -184,10 +184,11 @@ func TestEntryWithoutAReceiptIsDatedByItsLatestArrival(t *testing.T) {
 		serverCount, secondDelay int64
 		refused, answered        []int64
 	}{
-		"prompt on a pair":  {2, 0, nil, []int64{1, 7, hour - 1}},
-		"delayed on a pair": {2, 14, []int64{1, 7, 13}, []int64{14, hour - 1}},
-		"partial":           {2, -1, []int64{1, 7, 599}, []int64{600, hour - 1}},
-		"single server":     {1, -1, []int64{1, 7, 599}, []int64{600, hour - 1}},
+		"prompt on a pair":     {2, 0, nil, []int64{1, 7, hour - 1}},
+		"delayed on a pair":    {2, 14, []int64{1, 7, 13}, []int64{14, hour - 1}},
+		"long delay on a pair": {2, 1200, []int64{1, 600, 1199}, []int64{1200, hour - 1}},
+		"partial":              {2, -1, []int64{1, 7, 599, 600, hour - 1}, nil},
+		"single server":        {1, -1, []int64{1, 7, 599}, []int64{600, hour - 1}},
 	} {
 		f, start := openFixture(t, fmt.Sprint("long-", scenario.serverCount)), time.Now().Unix()-12*hour
 		var writers []*recordWriter

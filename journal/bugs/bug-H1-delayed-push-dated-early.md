@@ -1,4 +1,4 @@
-# H1: a delayed push is dated too early (open for long delays of earlier releases)
+# H1: a delayed push is dated too early (a limit for long delays of earlier releases)
 
 **Found by** the tester of histories.
 
@@ -36,6 +36,17 @@ The 120 remotes of `TestUpgradeKeepsTheDatesAndTheReflogOfRelease04` keep every 
 **Changed fault tests.** `TestEntriesWithoutReceiptsKeepTheirDates` required a head 7 s after an entry on a single server, which is the bug. `TestEntryWithoutAReceiptIsDatedByItsLatestArrival`
 replaces it, and requires that answer on a pair. The expected failure now has a delay of 20 minutes instead of 14 s.
 
-**Still open, and a proposed limit.** On one server, a lab pushes each day at noon. In the first history the entry lands at once. In the second the machine is suspended between dating and sending it, and it lands
+**The limit.** On one server, a lab pushes each day at noon. In the first history the entry lands at once. In the second the machine is suspended between dating and sending it, and it lands
 at 23:00. The records are equal, and so are the file times once a later push has followed. A refusal for both covers every date up to the next push, which is every date of that history.
 A repair of release 0.4 likewise copies a prompt entry of its own and a delayed one of 0.3 with the same bytes, which matters once the original is lost.
+
+**Independent check (model-labelled).** The argument holds where one entry is all that exists. Release 0.3 writes nothing with a time after its entry but the deletion of a lock, and a file time is no upper bound anyway.
+It did not cover two cases that the code also cut off at 10 minutes, and both gave a wrong head:
+
+- On a pair, the second entry showed a delay of 20 minutes. It now counts, however late it is.
+- On a pair that had lost nothing, a push had reached one server. Refusing until the next push to any branch costs only the dates of an outage.
+
+The 10 minutes remain for a single server, a survivor, and the pushes before a pair's last loss, whose second entries may be gone.
+
+The changed tests were right as far as they went: the old one required the wrong answer, and 14 s is now refused. But the case `partial` required an answer after 600 s, which was the second bug, and it now requires a refusal.
+The 120 remotes are no evidence for this rule: they give the same answers without any cutoff.
