@@ -55,12 +55,26 @@ Format 3 refused until the next sweep of the records, half an hour with 3,000 br
 | The note before the entry | Not built. Each of five readers of the feeds would have to keep a ref open until its window closes, and a note gives no upper bound |
 | A second, early note | Not built. It doubles the feeds, for a behaviour that was never promised |
 | The reader's own read | It refutes a fast clock until that clock's time has passed. It bounds no past date |
-| The record's file time (chosen) | It is the arrival, or later. The reader uses it, and the sweep stores it in place of its own time |
+| The record's file time | Built (9738eb4a), and removed by [the check](#independent-check): it can precede the arrival |
 | A stat before each barrier | Built, and dropped: over SFTP it moves the append to a path that also syncs directories. That append already returns the file time from before its write |
 | A receipt for a fast clock in each step (chosen) | The step has read the noted records anyway |
 
-The file time counts only if that server's clock agrees with the reader's now, and it keeps the author's lead, since the server may have been the slow one and been corrected since.
-Two cases remain in which no other clock saw the arrival: a killed push was delayed while a slow server's clock hid that delay, and the clock was then corrected; or the disk hung between the file time and the data.
+## Independent check
+
+The checker wrote none of the above, and its verdicts are model-labelled. The schedules had constant client clocks with errors of up to a day, and server clocks that were never corrected.
+So an error was almost never as long as a delay. `runClockSchedule` has one wrong clock whose steps are drawn from the delays, and exempts no date. 36 of its first 600 seeds gave a wrong head.
+
+| fault | cause | now |
+|---|---|---|
+| A killed push, with a hung disk or a server clock that was slow and has been corrected | The file time was taken for the arrival. Linux sets it before it copies the data | No file time bounds a move. Both histories have the bytes and times of a prompt entry, so no further condition could tell them apart |
+| A slow or fast client, and a reply that is as late | The wide reading "agreed" with the client, whose time was then exact. This needs no kill, and is older than the file time | Only a prompt reply makes a time exact. A slow one is spanned |
+| The client's clock is set during a push | A reading from before the step still confirmed it, at least the other server's | A reading also has the monotonic time. A step forward looks like a suspension, so the bounds allow both |
+| A fast client, and two bounds by other commands | The lead was subtracted from a bound that had never included it. Found by reading | Every stored bound from the author's time on includes the lead. That also replaces the session's widest reading |
+
+The cost: after a killed push, the dates of its branch are refused for good up to the next push to it, or the maintenance that notices it. That is the next step on a pair, and the next sweep on a single server.
+
+`TestDateAfterAKilledPushIsAnswered` and `TestNextPushKeepsTheTimeOfAKilledPush` required the answers that the file time had given. `TestDateAfterAKilledPushIsAnsweredFromTheNextMaintenance` and
+`TestFileTimeDoesNotDateAKilledPush` replace them. The stricter `checkHeadAtDate` is right. The pipeline's earlier file time was faithful to SFTP, and has gone with its only use.
 
 ## The upgrade
 

@@ -426,7 +426,7 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 				moves, next = nil, nil
 			} else {
 				if last := &moves[len(moves)-1]; last.Kind == commitlog.MovePush && last.LatestTime == 0 { // its author was killed
-					last.BoundTime(c.session.GetArrivalTime(false))
+					last.BoundTime(c.session.GetArrivalTime(*last, false))
 				}
 				next = NewUpdate(b.name, head.Sequence, moves)
 			}

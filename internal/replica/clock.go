@@ -24,35 +24,76 @@ const (
 )
 
 // clockOffset bounds a server's clock minus the client's.
-type clockOffset struct {
-	low, high time.Duration
-	// modTime is the file time that has shown the offset.
-	modTime time.Time
+type clockOffset struct{ low, high time.Duration }
+
+func (c clockOffset) getWidth() time.Duration { return c.high - c.low }
+
+// mayAgree reports whether the two clocks may agree. A slow reply admits that for a wide range of wrong clocks.
+func (c clockOffset) mayAgree() bool { return c.low <= maxClockSkew && c.high >= -maxClockSkew }
+
+func (c clockOffset) agrees() bool { return c.low >= -maxClockSkew && c.high <= maxClockSkew }
+
+// instant is one moment on the client's wall clock and on its monotonic clock.
+type instant struct{ wall, monotonic time.Time }
+
+// getStep returns how far the wall clock has been set forward from i to end. A suspension of the machine looks the same.
+func (i instant) getStep(end instant) time.Duration {
+	return (end.wall.Sub(i.wall) - end.monotonic.Sub(i.monotonic)).Round(100 * time.Millisecond)
+}
+
+// clockReading is the time of a file that the client has written between sent and received.
+type clockReading struct {
+	modTime        time.Time
+	sent, received instant
+}
+
+// getOffset returns the offset at now. Its bounds hold whether the wall clock has been set since, or the machine has been suspended.
+func (r *clockReading) getOffset(now instant) clockOffset {
+	step := r.received.getStep(now)
+	return clockOffset{
+		r.modTime.Sub(r.received.wall) - step,
+		r.modTime.Sub(r.sent.wall) - min(r.sent.getStep(r.received), 0) - min(step, 0),
+	}
 }
 
 // now omits the monotonic reading, which does not advance while the machine is suspended.
 func (s *Session) now() time.Time { return s.Config.Environment.Now().Round(0) }
 
-// ObserveClock records the server's clock from modTime, the time of a file to which this client has written since sentAt, which is
-// by Environment.Now.
-func (m *Member) ObserveClock(modTime, sentAt time.Time) {
-	if modTime.IsZero() {
-		return
+func (s *Session) getInstant() instant { return instant{s.now(), time.Now()} }
+
+// StartClockReading precedes a write. The caller passes the file's time after that write to the result, which records the server's clock.
+func (m *Member) StartClockReading() func(modTime time.Time) {
+	sent := m.session.getInstant()
+	return func(modTime time.Time) {
+		if modTime.IsZero() {
+			return
+		}
+		next := &clockReading{modTime, sent, m.session.getInstant()}
+		defer m.lock()()
+		// An earlier reading is kept if it is more precise, and the server's clock has not been set since.
+		if m.clock != nil {
+			old, observed := m.clock.getOffset(next.received), next.getOffset(next.received)
+			if observed.getWidth() >= old.getWidth() && observed.low <= old.high+maxClockSkew && observed.high >= old.low-maxClockSkew {
+				return
+			}
+		}
+		m.clock = next
 	}
-	observed := clockOffset{modTime.Sub(m.session.now()), modTime.Sub(sentAt.Round(0)), modTime}
-	observed.high = max(observed.high, observed.low)
+}
+
+// getClock returns the offset of the server's clock, if that has been read.
+func (m *Member) getClock() (_ clockOffset, isKnown bool) {
 	defer m.lock()()
-	// An earlier observation is kept if it is more precise, and neither clock has been set since.
-	if old := m.clock; old == nil || observed.high-observed.low < old.high-old.low || observed.low > old.high+maxClockSkew || observed.high < old.low-maxClockSkew {
-		m.clock = &observed
+	if m.clock == nil {
+		return clockOffset{}, false
 	}
+	return m.clock.getOffset(m.session.getInstant()), true
 }
 
 // HasImpreciseClock reports whether the server's clock is known only from a slow reply, and disagrees with the client's.
 func (m *Member) HasImpreciseClock() bool {
-	isAgreed := m.session.isTimeAgreed()
-	defer m.lock()()
-	return !isAgreed && (m.clock == nil || m.clock.high-m.clock.low > maxClockSkew)
+	clock, isKnown := m.getClock()
+	return !slices.ContainsFunc(m.session.listServerClocks(), clockOffset.mayAgree) && (!isKnown || clock.getWidth() > maxClockSkew)
 }
 
 // MeasureClock observes the server's clock through a derived file, which needs write access.
@@ -62,56 +103,49 @@ func (m *Member) MeasureClock(ctx context.Context) error {
 }
 
 func (m *Member) readClock(ctx context.Context) (time.Time, error) {
-	clockPath, sentAt := m.GetPath(BucketDirectory+"/clock"), m.session.now()
+	clockPath, observeClock := m.GetPath(BucketDirectory+"/clock"), m.StartClockReading()
 	if err := m.Client.Replace(ctx, clockPath, nil); err != nil {
 		return time.Time{}, err
 	}
 	info, err := m.Client.Stat(ctx, clockPath)
-	m.ObserveClock(info.ModTime, sentAt)
+	observeClock(info.ModTime)
 	return info.ModTime, err
 }
 
-// listClocks returns the client's clock if a server's agrees with it, and otherwise the client's and then each observed server's.
-func (s *Session) listClocks() (clocks []clockOffset, isAgreed bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	clocks = []clockOffset{{}}
+// listServerClocks returns a server's clock that agrees with the client's, or else those that may agree, or else all that have been read.
+func (s *Session) listServerClocks() (clocks []clockOffset) {
 	for _, m := range s.Members {
-		if m.clock != nil && m.clock.low <= maxClockSkew && m.clock.high >= -maxClockSkew {
-			// File times are rounded down, so a client that agrees can be 3 s slow. Its time moves towards the server's.
-			shift := max(m.clock.low, 0) * 3 / 4
-			return []clockOffset{{low: shift, high: shift}}, true
-		} else if m.clock != nil {
-			clocks = append(clocks, *m.clock)
+		if clock, isKnown := m.getClock(); isKnown && clock.agrees() {
+			return []clockOffset{clock}
+		} else if isKnown {
+			clocks = append(clocks, clock)
 		}
 	}
-	return clocks, false
+	if slices.ContainsFunc(clocks, clockOffset.mayAgree) {
+		return slices.DeleteFunc(clocks, func(clock clockOffset) bool { return !clock.mayAgree() })
+	}
+	return clocks
 }
 
-func (s *Session) isTimeAgreed() bool {
-	_, isAgreed := s.listClocks()
-	return isAgreed
-}
-
-// isTimeConfirmed is isTimeAgreed without the slow replies, which agree with a wide range of wrong clocks.
 func (s *Session) isTimeConfirmed() bool {
-	return slices.ContainsFunc(s.Members, (*Member).confirmsTime)
+	return slices.ContainsFunc(s.listServerClocks(), clockOffset.agrees)
 }
 
-func (m *Member) confirmsTime() bool {
-	defer m.lock()()
-	return m.clock != nil && m.clock.low >= -maxClockSkew && m.clock.high <= maxClockSkew
-}
+// getAgreedOffset returns the correction of a client's clock that may agree with c. File times are rounded down, so it can be 3 s slow.
+func (c clockOffset) getAgreedOffset() time.Duration { return max(c.low, 0) * 3 / 4 }
 
 // EstimateTime returns the current Unix time on a server's clock, if one has been observed. Clients with wrong clocks thus get the
 // same result. It is safe for concurrent use.
 func (s *Session) EstimateTime() int64 {
-	clocks, _ := s.listClocks()
-	return s.now().Add(clocks[min(1, len(clocks)-1)].high).Unix()
+	clock := append(s.listServerClocks(), clockOffset{})[0]
+	if clock.mayAgree() {
+		clock.high = clock.getAgreedOffset()
+	}
+	return s.now().Add(clock.high).Unix()
 }
 
-// GetTimeBounds returns bounds of the current time in Unix seconds. They are equal if the client's clock agrees with a server's, or if
-// no server's clock has been observed. It is safe for concurrent use.
+// GetTimeBounds returns bounds of the current time in Unix seconds. They are equal if a prompt reply has shown a server's clock to agree with the
+// client's, or if no server's clock has been observed. It is safe for concurrent use.
 func (s *Session) GetTimeBounds() (earliest, latest int64) { return s.boundTime(commitlog.Move{}) }
 
 // getExactTime returns the time of move, or 0 if that is disputed. All clocks of a dispute can be ahead, so it refutes no other clock.
@@ -124,16 +158,9 @@ func getExactTime(move commitlog.Move) int64 {
 
 // boundTime is GetTimeBounds without the clocks that precede the exact time of previous, unless all do.
 func (s *Session) boundTime(previous commitlog.Move) (earliest, latest int64) {
-	clocks, isAgreed := s.listClocks()
-	now := s.now()
-	// Move.BoundTime subtracts the client's lead, which is by an earlier reading, and must not get less than a server's upper bound.
-	if !isAgreed {
-		s.mutex.Lock()
-		for _, clock := range clocks {
-			s.maxUncertainty = max(s.maxUncertainty, clock.high-clock.low)
-		}
-		clocks[0].high += s.maxUncertainty
-		s.mutex.Unlock()
+	clocks, now := append(s.listServerClocks(), clockOffset{}), s.now()
+	if clocks[0].agrees() {
+		clocks = []clockOffset{{clocks[0].getAgreedOffset(), clocks[0].getAgreedOffset()}}
 	}
 	pastTime := max(getExactTime(previous), s.pastTime.Load())
 	if remaining := slices.DeleteFunc(slices.Clone(clocks), func(clock clockOffset) bool {
@@ -155,62 +182,55 @@ func (m *Member) SettleClocks(ctx context.Context, previous commitlog.Move) {
 	if earliest, latest := s.boundTime(previous); time.Duration(latest-earliest)*time.Second < minSettledDispute {
 		return
 	}
+	own, isKnown := m.getClock()
 	unlock := m.lock()
-	own, check, stateTime := m.clock, m.check, m.stateModTime
+	reading, check, stateTime := m.clock, m.check, m.stateModTime
 	unlock()
 	switch {
-	case own == nil:
+	case !isKnown || own.mayAgree():
 	case own.low > 0 && check != nil && check.read.wait(ctx) == nil && check.witness != nil:
 		// If that push's own clock was refuted, its time is only a server's, which cannot confirm itself.
 		if record, err := m.ReadRecord(ctx, check.witness.Ref); err == nil && record.GetMove().ClockLead >= -MaxClockSkew {
 			s.pastTime.Store(getExactTime(record.GetMove()))
 		}
-	case own.low < 0 && own.modTime.Equal(stateTime) && reliable.Sleep(ctx, clockTick) == nil:
+	case own.low < 0 && reading.modTime.Equal(stateTime) && reliable.Sleep(ctx, clockTick) == nil:
 		if modTime, err := m.readClock(ctx); err == nil && modTime.Equal(stateTime) {
 			s.pastTime.Store(modTime.Add(minSettledDispute).Unix())
 		}
 	}
 }
 
-// GetArrivalTime returns an upper bound of the time of an entry that has been read. Unless isOwnMove is set, the bound needs two
+// GetArrivalTime returns an upper bound of the time of move, whose entry has been read. Unless isOwnMove is set, the bound needs two
 // agreeing clocks, and is otherwise commitlog.UnknownTime: all clocks of a later command may be below the author's.
-func (s *Session) GetArrivalTime(isOwnMove bool) int64 {
-	if _, latest := s.GetTimeBounds(); isOwnMove || s.isTimeConfirmed() {
-		return max(latest, 1)
+func (s *Session) GetArrivalTime(move commitlog.Move, isOwnMove bool) int64 {
+	if !isOwnMove && !s.isTimeConfirmed() {
+		return commitlog.UnknownTime
 	}
-	return commitlog.UnknownTime
+	_, latest := s.GetTimeBounds()
+	// Move.BoundTime may subtract the lead from such a time, and must not get less than a server's.
+	if move.ClockLead > MaxClockSkew && latest >= move.EarliestTime+move.ClockLead {
+		for _, clock := range s.listServerClocks() {
+			latest = max(latest, s.now().Add(clock.high).Unix()+move.ClockLead)
+		}
+	}
+	return max(latest, 1)
 }
 
-// mayNarrowTime reports whether the last move of record is that of a killed push, or of a client whose clock is ahead.
-func (m *Member) mayNarrowTime(record Record) bool {
-	move, now := record.GetMove(), m.session.now().Unix()
-	return record.Name != "" && !record.Ref.IsTag && (move.LatestTime == 0 || move.LatestTime > now+MaxClockSkew) &&
-		now+MaxClockSkew >= max(move.EarliestTime, move.LatestTime-max(move.ClockLead, 0)) // otherwise the author has read a later server time
-}
-
-// boundLatestTime returns the latest time of the last move of record, narrowed by those clocks that another one confirms: the server's
-// by the record's file time, and this client's by its read. The result is 0 if it is unknown.
-func (m *Member) boundLatestTime(record Record) int64 {
-	move, stat := record.GetMove(), record.view.firstStat
-	if !m.mayNarrowTime(record) {
-		return move.LatestTime
-	}
-	// The server's clock may have been corrected since, so its time does not refute the author's lead. File times are rounded down.
-	if fileTime := stat.ModTime.Unix() + 1; move.LatestTime == 0 && stat.Size >= record.End && fileTime+MaxClockSkew > move.EarliestTime && m.confirmsTime() {
-		move.LatestTime = max(fileTime, move.EarliestTime) + max(move.ClockLead, 0)
-	}
-	if m.session.isTimeConfirmed() {
-		move.BoundTime(m.session.now().Unix())
-	}
-	return move.LatestTime
-}
-
-// FindLatestTime is boundLatestTime after any measurement of the server's clock that it needs. That needs write access.
+// FindLatestTime returns the latest time of the last move of record, or 0 if that is unknown. The current time narrows that of a killed
+// push, and of a client whose clock is ahead. That needs a reading of the server's clock, and so write access.
+//
+// The record's file time is no bound: a disk can hang between it and the data, and a server's clock can be slow for a while.
 func (m *Member) FindLatestTime(ctx context.Context, record Record) (_ int64, err error) {
-	if m.mayNarrowTime(record) && !m.confirmsTime() {
+	move, now := record.GetMove(), m.session.now().Unix()
+	if record.Name == "" || record.Ref.IsTag || move.LatestTime != 0 && move.LatestTime <= now+MaxClockSkew ||
+		now+MaxClockSkew < max(move.EarliestTime, move.LatestTime-max(move.ClockLead, 0)) { // the author has read a later server time
+		return move.LatestTime, nil
+	}
+	if !m.session.isTimeConfirmed() {
 		err = m.MeasureClock(ctx)
 	}
-	return m.boundLatestTime(record), err
+	move.BoundTime(m.session.GetArrivalTime(move, false))
+	return move.LatestTime, err
 }
 
 // NarrowTime appends the result of FindLatestTime in a receipt, if that narrows the time of the last move of record.

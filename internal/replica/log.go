@@ -50,9 +50,7 @@ type logView struct {
 	extent   commitlog.Extent
 	contents commitlog.Contents
 	modTime  time.Time
-	// firstStat is the earliest that the read has of the record. In a pipeline, an append has one from before its write.
-	firstStat transport.FileInfo
-	isAbsent  bool
+	isAbsent bool
 	// lacksOwn is set if the record has lost the append that was tail.own.
 	lacksOwn bool
 }
@@ -173,7 +171,7 @@ func (r logRead) newAppend(createsParent bool) transport.Request {
 // finishRead turns the replies to r.listRequests into a view. It reads more only if they do not include the last accepted entry.
 func (m *serverFiles) finishRead(ctx context.Context, r logRead, replies []transport.Reply) (view logView, err error) {
 	request, size := r.listRequests()[0], replies[1].Info.Size
-	view = logView{tail: r.known, modTime: replies[1].Info.ModTime, firstStat: replies[1].Info, isAbsent: replies[0].IsAbsent}
+	view = logView{tail: r.known, modTime: replies[1].Info.ModTime, isAbsent: replies[0].IsAbsent}
 	view.extent = commitlog.Extent{Offset: request.Offset, Data: replies[0].Data}
 	isAtEnd := int64(len(view.extent.Data)) < request.Length
 	if own := r.known.own; !own.IsZero() && !view.extent.HasPosition(own) && (own.Offset > request.Offset || len(view.extent.Data) == 0) {

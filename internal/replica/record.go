@@ -136,30 +136,21 @@ func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, e
 // TakeBase returns the current record of ref with a Base, or ErrChanged if the snapshot that follows the base is a new one.
 // It appends a barrier unless this clone's last append is still a base. That takes one round trip if the clone has guessed right.
 // Base is zero if another writer has already overtaken the barrier.
-// A barrier also observes the server's clock, and needsClock forces one unless ObserveClock has been called.
+// A barrier also observes the server's clock, and needsClock forces one unless that has been read.
 func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock bool) (Record, error) {
 	read := m.newRecordRead(ref)
 	unlock := m.lock()
 	mayReuse := read.known.isDurable() && (!needsClock || m.clock != nil) && !m.records[ref].isShared
 	unlock()
-	var earlierStat transport.FileInfo
 	if mayReuse {
 		// The base is older than this operation's Refresh.
 		record, err := m.ReadRecord(ctx, ref)
-		if earlierStat = record.view.firstStat; err != nil || record.view.hasOpenWindow() {
+		if err != nil || record.view.hasOpenWindow() {
 			record.Base = record.view.own
 			return record, err
 		}
 	}
 	record, err := m.appendAnchored(ctx, ref, commitlog.EncodeBarrier)
-	if earlierStat.Size >= record.End {
-		record.view.firstStat = earlierStat
-	}
-	// The barrier has replaced the file time that dates a killed push, so a receipt keeps that.
-	if latest := m.boundLatestTime(record); err == nil && record.GetMove().LatestTime == 0 && latest != 0 &&
-		m.session.now().Sub(time.Unix(latest, 0)) >= minSettledDispute {
-		record, err = m.appendReceipt(ctx, record, latest)
-	}
 	// The next push will probably find another writer's entry too, and saves a round trip by a barrier.
 	defer m.lock()()
 	if cached, isCached := m.records[ref]; isCached && err == nil {
@@ -186,7 +177,7 @@ func (m *Member) Fence(ctx context.Context, ref commitlog.RefID) (Record, error)
 
 // AppendReceipt bounds the time of the entry of record, which Commit has returned. It is for a push whose second server has failed.
 func (m *Member) AppendReceipt(ctx context.Context, record Record) (Record, error) {
-	return m.appendReceipt(ctx, record, m.session.GetArrivalTime(!record.IsRepeat))
+	return m.appendReceipt(ctx, record, m.session.GetArrivalTime(record.GetMove(), !record.IsRepeat))
 }
 
 func (m *Member) appendReceipt(ctx context.Context, record Record, unixTime int64) (Record, error) {
@@ -231,7 +222,7 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 		m.waitForWitness(ctx)
 		writes, positions = append(writes, m.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck()
 	}
-	requests, sentAt := slices.Concat(writes, read.listRequests(), stateRead.listRequests(), listPositionReads(positions)), m.session.now()
+	requests, observeClock := slices.Concat(writes, read.listRequests(), stateRead.listRequests(), listPositionReads(positions)), m.StartClockReading()
 	for _, probe := range probes {
 		requests = append(requests, probe.Request)
 	}
@@ -256,14 +247,11 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 	for index, reply := range replies[len(replies)-len(probes):] {
 		probes[index].Reply = reply
 	}
-	beforeAppend, replies := replies[0].Info, replies[len(writes):]
-	m.ObserveClock(replies[1].Info.ModTime, sentAt)
+	replies = replies[len(writes):]
+	observeClock(replies[1].Info.ModTime)
 	record, err := m.finishRecordRead(ctx, ref, read, replies)
 	if err != nil {
 		return record, err
-	}
-	if !beforeAppend.ModTime.IsZero() {
-		record.view.firstStat = beforeAppend
 	}
 	if record.view.hasAppended(read) && record.view.hasOpenWindow() {
 		record.Base = record.view.own
@@ -333,7 +321,7 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 	}
 	if isSingle && err == nil {
 		receipt := logRead{path: read.path, known: record.view.tail, nonce: m.GenerateID()}
-		receipt.appended = commitlog.EncodeReceipt(receipt.nonce, record.view.entry.Nonce, m.session.GetArrivalTime(!update.IsRepeat))
+		receipt.appended = commitlog.EncodeReceipt(receipt.nonce, record.view.entry.Nonce, m.session.GetArrivalTime(update.GetLastMove(), !update.IsRepeat))
 		var next Record
 		if next, err = m.sendAppend(ctx, base.Ref, receipt, note, attemptCount); err == nil {
 			record = next
@@ -396,7 +384,7 @@ func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record)
 }
 
 // NewMove returns a push to head that follows the given records of one ref, on each server that has answered. The caller adds
-// the slice, and sets LatestTime for the second server from GetTimeBounds. It is safe for concurrent use.
+// the slice, and sets LatestTime for the second server from GetArrivalTime. It is safe for concurrent use.
 func (s *Session) NewMove(head backend.Head, generation int64, records ...Record) commitlog.Move {
 	move := commitlog.Move{Kind: commitlog.MovePush, Sequence: 1, Head: head.Commit, Generation: generation, Author: s.Config.Environment.Author}
 	move.Author = strings.ToValidUTF8(move.Author[:min(len(move.Author), MaxAuthorSize)], "")

@@ -72,8 +72,6 @@ type Session struct {
 	order int64
 	// pastTime is the result of SettleClocks: a Unix time that has passed, or 0.
 	pastTime atomic.Int64
-	// maxUncertainty is the widest reading of a server's clock that has bounded a time.
-	maxUncertainty time.Duration
 }
 
 // serverFiles names, reads and writes the files of the server at one URL, whether or not that is in service.
@@ -107,7 +105,7 @@ type Member struct {
 	hasRolledBack bool
 	// outdatedCheck was running when the epoch changed, so its positions may be those of the earlier one.
 	outdatedCheck *lossCheck
-	clock         *clockOffset
+	clock         *clockReading
 	stateModTime  time.Time
 	check         *lossCheck
 }

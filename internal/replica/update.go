@@ -16,7 +16,7 @@ const maxLossCount = 500
 // appendToState makes one attempt at an append to "state", and reads the record back.
 func (m *Member) appendToState(ctx context.Context, retry *Retry, read logRead) (view logView, err error) {
 	var replies []transport.Reply
-	sentAt := m.session.now()
+	observeClock := m.StartClockReading()
 	err = m.UseReserve(ctx, func() (err error) {
 		replies, err = m.runWriteBatch(ctx, retry.failureCount, append([]transport.Request{read.newAppend(false)}, read.listRequests()...)...)
 		return err
@@ -24,7 +24,7 @@ func (m *Member) appendToState(ctx context.Context, retry *Retry, read logRead) 
 	if err != nil {
 		return view, err
 	}
-	m.ObserveClock(replies[2].Info.ModTime, sentAt)
+	observeClock(replies[2].Info.ModTime)
 	return m.finishStateView(ctx, read, replies[1:])
 }
 

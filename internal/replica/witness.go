@@ -324,7 +324,7 @@ func (s *Session) SendWitness(records ...Record) {
 	}
 	// The first server's entry has no upper bound of its time.
 	last := records[len(records)-1]
-	arrivalTime := cmp.Or(last.GetMove().LatestTime, s.GetArrivalTime(!last.IsRepeat))
+	arrivalTime := cmp.Or(last.GetMove().LatestTime, s.GetArrivalTime(last.GetMove(), !last.IsRepeat))
 	for _, m := range s.ListUsable() {
 		m.AppendUnsynced(m.GetWitnessPath(), witness.Encode())
 		unlock := m.lock()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,30 +24,74 @@ func (w *world) requireHeadAtDate(c *client, expected savedHead, date time.Time)
 	})
 }
 
-// The next push replaces the file time of the record, and no maintenance has run. Only a pipeline shows that time to another clone.
-func TestNextPushKeepsTheTimeOfAKilledPush(t *testing.T) {
-	for serverCount := 1; serverCount <= 2; serverCount++ {
-		for _, isSerial := range []bool{false, true} {
-			runDirected(t, serverCount, func(w *world, lab *client) {
+// checkDatesSince has the head of the shared branch checked for every fifth second since start, before and after maintenance.
+func (w *world) checkDatesSince(c *client, start time.Time) {
+	var queries []step
+	for date := start.Truncate(time.Second); date.Before(time.Now()); date = date.Add(5 * time.Second) {
+		queries = append(queries, w.queryDate(sharedRef, date))
+	}
+	w.runCommand(c, "dates, maintain, dates", slices.Concat(queries, []step{runCompleteUpkeep}, queries)...)
+}
+
+// In each history the record has the bytes and the file time of a prompt entry.
+func TestFileTimeDoesNotDateAKilledPush(t *testing.T) {
+	const delay = 30 * time.Second
+	for name, landLate := range map[string]func(*world, *request){
+		"corrected clock": func(w *world, entry *request) {
+			w.runFor(delay)
+			entry.server.clockOffset = -delay
+			w.landUnsynced(entry)
+			entry.server.clockOffset = 0
+		},
+		"hung disk": func(w *world, entry *request) {
+			w.hangDisk(entry.server, delay)
+			w.landRequest(entry, delivery{})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDirected(t, 1, func(w *world, lab *client) {
 				w.runUntilIdle()
-				for _, s := range w.servers {
-					s.isSerial = isSerial
-				}
-				next := lab
-				if w.killsBackgroundSteps = true; isSerial {
-					next = w.addClone(false)
-				}
 				p := w.startPush(lab, 1)
-				entry := w.holdRequest(p, isCommitAppend)
+				entry, start := w.holdRequest(p, isCommitAppend), time.Now()
 				w.killProcess(p)
-				w.landUnsynced(entry)
-				killed, date := w.history.moves[len(w.history.moves)-1].getHead(), time.Now().Add(30*time.Second)
-				w.runFor(10 * time.Minute)
-				w.runCommand(next, "commit, sync", w.commitKeys(1), syncBranch)
-				w.requireHeadAtDate(next, killed, date)
-				w.killsBackgroundSteps = false
+				landLate(w, entry)
+				w.runFor(2 * delay)
+				w.checkDatesSince(lab, start)
 			})
-		}
+		})
+	}
+}
+
+// The error of the client's clock is as long as the delay of one request, or of its reply.
+func TestDelayHidesNoWrongClockOfAClient(t *testing.T) {
+	const delay = 20 * time.Second
+	for name, fault := range map[string]struct {
+		initialOffset, laterOffset time.Duration
+		delaysReply                bool
+	}{
+		"slow clock, late reply":     {-delay, -delay, true},
+		"forward step, late request": {0, delay, false},
+		"forward step, late reply":   {0, delay, true},
+		"backward step, late reply":  {0, -delay, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachRequest(t, 2, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
+				w.retryTimeout, w.servers[0].isSerial, w.servers[1].isSerial = 10*delay, true, true
+				w.runUntilIdle()
+				lab.clockOffset = fault.initialOffset
+				p, start := w.startPush(lab, 1), time.Now()
+				if held := hold(p); held != nil && fault.delaysReply {
+					w.deliverRequest(held, delivery{})
+					w.pauseProcess(p, delay)
+				} else if held != nil {
+					w.deliverRequest(held, delivery{delay: delay})
+				}
+				lab.clockOffset = fault.laterOffset
+				w.requireStatus(p, bkv.PushSaved)
+				w.runFor(2 * delay)
+				w.checkDatesSince(w.addClone(false), start)
+			})
+		})
 	}
 }
 

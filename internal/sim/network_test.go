@@ -67,7 +67,8 @@ type request struct {
 	file                               *file
 	writtenCount, endOffset, bootCount int
 	initialSize                        int64
-	initialModTime                     time.Time
+	// hasSetModTime is set if the file has got its time before a hang of the disk.
+	hasSetModTime bool
 	// failedSyncCount is that of file when the current handle was opened.
 	failedSyncCount int
 }
@@ -152,6 +153,11 @@ func (w *world) landRequest(r *request, plan delivery) {
 	case plan.isDropped:
 		w.sendReply(r, plan, reply{err: errConnectionReset})
 	case s.getRemainingHang() > 0 && !r.isPing:
+		// Linux sets the file time before it copies the data, and a disk can hang between the two.
+		if f := s.disk[r.path]; f != nil && r.operation == operationAppend && !r.hasSetModTime {
+			w.countEvent("fault: disk hangs after the file time")
+			f.modTime, r.hasSetModTime = s.getTime(), true
+		}
 		w.scheduleEvent(s.getRemainingHang(), func() { w.landRequest(r, plan) })
 	case s.refusesWrites() && r.isWrite():
 		w.sendReply(r, plan, reply{err: transport.ErrSyncFailed})

@@ -46,7 +46,7 @@ func (c serialConnection) RunPipeline(ctx context.Context, requests []transport.
 		case operationStat:
 			reply = transport.Reply{Info: result.entries[0]}
 		case operationAppend:
-			reply = transport.Reply{Info: transport.FileInfo{Size: r.initialSize, ModTime: r.initialModTime}}
+			reply = transport.Reply{Info: transport.FileInfo{Size: r.initialSize}}
 			isAppend := func(next transport.Request) bool { return next.Operation == transport.OperationAppend }
 			if r == first && r.skipsEntrySync && r.initialSize == 0 && slices.ContainsFunc(requests[1:], isAppend) {
 				return []transport.Reply{reply}, errors.New("the requests ran before the directory entry of the first append was durable")

@@ -165,7 +165,7 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 }
 
 func (p *process) newOptions() bkv.Options {
-	w, clockOffset, sizes := p.world, p.client.clockOffset, p.world.sizes
+	w, sizes := p.world, p.world.sizes
 	// The values are far below the default, and would have no deltas or reuse paths. Schedules with large parts send some whole,
 	// and a third of them have the default.
 	if sizes.ReadBack = 1; sizes.Part > 1000 && w.hasDefaultReadBack {
@@ -173,7 +173,7 @@ func (p *process) newOptions() bkv.Options {
 	} else if sizes.Part > 1000 {
 		sizes.ReadBack = 600
 	}
-	options := bkv.Options{Author: p.name, GetTime: func() time.Time { return time.Now().Add(clockOffset) }}
+	options := bkv.Options{Author: p.name, GetTime: func() time.Time { return time.Now().Add(p.client.clockOffset) }}
 	options.Remote.LockTimeout, options.Remote.RetryTimeout = w.lockTimeout, w.retryTimeout
 	options.Remote.AllowPartial = !p.client.forbidsPartial
 	options.Remote.OnWarning = func(message string) {

@@ -45,6 +45,7 @@ func listScheduleKinds() []scheduleKind {
 			[]string{"fault: lost end of the record", "fault: objects lost on every server"}, quickSeedCount},
 		{firstCorruptRecordSeed, faultSelection{losesData: true}.wrapScript(runCorruptRecordSchedule), []string{"fault: corrupt record on every server"}, 1},
 		{firstGCSeed, func(w *world) { faultSelection{losesData: w.drawBool(0.6)}.wrapScript(runGCSchedule)(w) }, gcCoverage, quickSeedCount},
+		{firstClockSeed, faultSelection{}.wrapScript(runClockSchedule), clockCoverage, quickSeedCount},
 	}
 }
 

@@ -154,7 +154,7 @@ func (s *server) appendPiece(r *request, byteCount int) (err error) {
 				return err
 			}
 		}
-		r.initialSize, r.initialModTime, r.failedSyncCount = int64(len(r.file.data)), r.file.modTime, r.file.failedSyncCount
+		r.initialSize, r.failedSyncCount = int64(len(r.file.data)), r.file.failedSyncCount
 	}
 	if r.bootCount != s.bootCount {
 		return errConnectionReset
@@ -166,7 +166,9 @@ func (s *server) appendPiece(r *request, byteCount int) (err error) {
 	if r.writtenCount > 0 && r.endOffset != len(r.file.data) {
 		s.world.countEvent("fault: interleaved append")
 	}
-	r.file.data, r.file.modTime = append(r.file.data, r.data[r.writtenCount:][:byteCount]...), s.getTime()
+	if r.file.data = append(r.file.data, r.data[r.writtenCount:][:byteCount]...); !r.hasSetModTime || r.writtenCount > 0 {
+		r.file.modTime = s.getTime()
+	}
 	r.writtenCount, r.endOffset = r.writtenCount+byteCount, len(r.file.data)
 	s.auditor.checkAppend(r, byteCount)
 	return err

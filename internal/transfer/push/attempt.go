@@ -168,7 +168,10 @@ func newAttempt(ctx context.Context, p *push) (*attempt, error) {
 			a.servers = append(a.servers, s)
 			destinations[s.index] = upload.Server{
 				Packs: m.GetPacks(), Prepare: m.ProbeStorage, UseReserve: m.UseReserve, ListUnreadable: a.newReadBack(m),
-				OnAppend: func(modTime, sentAt time.Time) { m.ObserveClock(modTime, sentAt); a.hasClock.Store(true) },
+				StartClockReading: func() func(time.Time) {
+					observeClock := m.StartClockReading()
+					return func(modTime time.Time) { observeClock(modTime); a.hasClock.Store(true) }
+				},
 			}
 		}
 	}

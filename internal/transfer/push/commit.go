@@ -94,8 +94,8 @@ func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef
 func (a *attempt) newMove(r *ref, record, peerRecord replica.Record) commitlog.Move {
 	address, move := a.sending.plan.GetSource(r.Name).Link.Address, peerRecord.GetMove()
 	if move.Head == r.Commit && move.Slice == address && move.Sequence > record.GetMove().Sequence {
-		if _, now := a.session.GetTimeBounds(); move.LatestTime == 0 {
-			move.LatestTime = max(now, move.EarliestTime)
+		if move.LatestTime == 0 {
+			move.LatestTime = max(a.session.GetArrivalTime(move, true), move.EarliestTime)
 		}
 		return move
 	}

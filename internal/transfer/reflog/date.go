@@ -186,7 +186,9 @@ func searchRecord(ctx context.Context, m *replica.Member, record replica.Record,
 		}
 	}
 	if result.next.RunStart == result.current.RunStart {
-		result.current.BoundTime(result.next.LatestTime)
+		if result.current.BoundTime(result.next.LatestTime); result.current.LatestTime == result.next.LatestTime {
+			result.current.ClockLead = 0 // that time does not include the lead, so no later bound may subtract it
+		}
 	}
 	return result, nil
 }

@@ -82,21 +82,19 @@ func TestDelayOfAKilledPushGivesNoWrongHead(t *testing.T) {
 	})
 }
 
-// The first query precedes any write to the record of main, and the second follows the receipt of maintenance.
-func TestDateAfterAKilledPushIsAnswered(t *testing.T) {
+// Only the receipt of maintenance bounds the entry, so every earlier date stays ambiguous.
+func TestDateAfterAKilledPushIsAnsweredFromTheNextMaintenance(t *testing.T) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
 		runDatedRemote(t, fmt.Sprint(serverCount), serverCount, func(t *testing.T, d *datedRemote) {
 			d.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 			during, head := d.pushWithDelay(t, true, nil)
-			after, reader := d.addSample(head), d.openSkewedClone(0)
-			for range 2 {
-				reader.expectAmbiguity(t, during.formatAbsolute(), formatShort(during), formatShort(after))
-				reader.expectAnswers(t, after)
-				MustReturn(reader.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
-				d.Servers[0].WriteError.Store(&transport.ErrRejected)
-				reader.expectAnswers(t, after)
-				d.Servers[0].WriteError.Store(nil)
-			}
+			unbounded, reader := d.addSample(head), d.openSkewedClone(0)
+			MustReturn(reader.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+			after := d.addSample(head)
+			d.Servers[0].WriteError.Store(&transport.ErrRejected)
+			reader.expectAmbiguity(t, during.formatAbsolute(), formatShort(during), formatShort(after))
+			reader.expectAmbiguity(t, unbounded.formatAbsolute(), formatShort(during), formatShort(after))
+			reader.expectAnswers(t, after)
 		})
 	}
 }

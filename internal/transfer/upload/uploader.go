@@ -38,8 +38,8 @@ type Server struct {
 	// Prepare precedes each write. UseReserve runs a write that must succeed on a full disk.
 	Prepare    func(context.Context) error
 	UseReserve func(ctx context.Context, write func() error) error
-	// OnAppend receives the time of a pack on the server's clock, after an append that began at sentAt.
-	OnAppend func(modTime, sentAt time.Time)
+	// StartClockReading precedes an append. Its result receives the time of the pack on the server's clock after that.
+	StartClockReading func() func(modTime time.Time)
 	// ListUnreadable returns those of hashes that the server cannot return and decode without a local base.
 	ListUnreadable func(ctx context.Context, hashes []object.Hash) ([]object.Hash, error)
 }

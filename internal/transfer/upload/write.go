@@ -117,8 +117,7 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 	if err != nil {
 		return err
 	} else if validLength == address.Offset {
-		sentAt := u.Now()
-		options := packstore.AppendOptions{BytesPerSecond: u.initialRate, OnAppend: func(modTime time.Time) { t.OnAppend(modTime, sentAt) }}
+		options := packstore.AppendOptions{BytesPerSecond: u.initialRate, OnAppend: t.StartClockReading()}
 		if w.pack != nil && !w.hasParts {
 			options.WindowSize = GetWindowSize(len(w.slice.Data))
 		}
