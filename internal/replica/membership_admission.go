@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -30,10 +31,21 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 			unlock()
 		}
 	}
+	// Without any snapshot, an intact format file identifies the repository, and the URLs give the members.
+	for index := 0; isExplicit && next.Repository.IsZero() && index < len(admitted); index++ {
+		var format formatFile
+		data, err := admitted[index].readFormat(ctx)
+		if err != nil {
+			return nil, err
+		} else if json.Unmarshal(data, &format) == nil && slices.Equal(data, EncodeFormat(format.Repository)) {
+			next = commitlog.Snapshot{Repository: format.Repository, Members: make([]commitlog.Membership, len(s.Members))}
+			admitted[index].Warnf("no server has its file %q, so the given URLs become the only members, and the settings return to their defaults", StatePath)
+		}
+	}
 	switch {
 	case len(admitted) == 0:
 		return nil, nil
-	case next.Generation == 0:
+	case next.Repository.IsZero():
 		return nil, s.GetFailure(ctx)
 	case len(next.Members) != len(s.Members):
 		return nil, failure.Errorf(failure.ErrInvalid, "the remote has %d servers, and an admission needs the URL of each", len(next.Members))

@@ -233,7 +233,7 @@ func (s *Session) GetFailure(ctx context.Context) error {
 		}
 	}
 	if index := slices.IndexFunc(s.Members, func(m *Member) bool { return m.hasOnlyFormat.Load() }); isEmpty && index >= 0 {
-		return failure.Errorf(ErrEmpty, "%s has the file %q of a remote, but its store directory is missing; check the mount, or restore a backup",
+		return failure.Errorf(ErrEmpty, "%s has the file %q of a remote, but its store directory is missing; check the mount, or restore a backup and run `bkv repair --admit`",
 			s.Members[index].URL, FormatPath)
 	} else if isEmpty {
 		return failure.Errorf(failure.ErrInvalid, "%s holds no remote; check the URL, or create one with `bkv remote init`", s.Members[0].URL)
