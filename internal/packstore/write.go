@@ -17,7 +17,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// ErrDisplaced means that an acknowledged append does not count: the slice is not at its address, or the pack has a seal.
+// ErrDisplaced means that an acknowledged append does not count: the slice is not at its address, or the pack has or may have had a seal.
 var ErrDisplaced = errors.New("the pack has been sealed or changed by another writer")
 
 // AppendOptions tune the transfer of a slice, as the fields of transport.Request do.
@@ -57,6 +57,7 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 			return s.Client.RunWrite(ctx, transport.Request{Operation: transport.OperationCreateFile, Path: s.GetLockPath(address.Pack)})
 		})
 	}
+	start := time.Now()
 	replies, err := s.Client.RunBatch(ctx, 0, requests...)
 	if len(replies) > 0 && len(requests) == 1 {
 		group.Go(func() error {
@@ -74,7 +75,9 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 	} else if options.OnAppend != nil {
 		options.OnAppend(replies[3].Info.ModTime)
 	}
-	if !bytes.Equal(replies[0].Data, slice.EncodeMarker(address)) || !bytes.Equal(replies[1].Data, slice.EncodeTrailer(address)) || !replies[2].IsAbsent {
+	// After a pause, a restore in place may have removed the seal of a rollback whose truncate is still in transit.
+	mayBeSealed := !replies[2].IsAbsent || s.Client.HasPausedSince(start)
+	if !bytes.Equal(replies[0].Data, slice.EncodeMarker(address)) || !bytes.Equal(replies[1].Data, slice.EncodeTrailer(address)) || mayBeSealed {
 		return fmt.Errorf("append %s: %w", address, ErrDisplaced)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
@@ -50,40 +51,69 @@ func TestLateEntryOnAnOldBackupLeavesTheOtherServerInService(t *testing.T) {
 	}
 }
 
-// The disk snapshot has the first half of a paused append, and not the seal of its rollback.
-func TestKnownIssueTruncateFromBeforeARestoreCutsAPausedPush(t *testing.T) {
+// pushAcrossARestore saves a push whose append stops halfway. A disk snapshot is taken, runDelayed lets another clone roll the append back,
+// and the snapshot is restored without the seal. The truncate arrives after the push has ended. It returns the result of a verify.
+func pushAcrossARestore(t *testing.T, servers *Remote, runDelayed func(rollBack func())) (*bkv.Repository, error) {
+	var lateTruncate transport.Request
+	operator := servers.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+		if request.Operation == replicatest.OperationTruncate {
+			lateTruncate = request
+			return nil
+		}
+		return send(request)
+	}).CloneLazily()
+	var isArmed, isPaused atomic.Bool
+	resumed := make(chan struct{})
+	lab := servers.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+		if request.Operation == transport.OperationAppend && strings.HasSuffix(request.Path, ".data") && isArmed.Swap(false) {
+			firstHalf := request
+			firstHalf.Data, request.Data = request.Data[:len(request.Data)/2], request.Data[len(request.Data)/2:]
+			MustSucceed(send(firstHalf))
+			time.Sleep(time.Millisecond) // The other requests of the round trip end.
+			isPaused.Store(true)
+			backup := servers.BackUp(0)
+			runDelayed(func() { MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) })
+			servers.ReplaceDisk(0, backup)
+			defer close(resumed)
+		} else if isPaused.Load() {
+			<-resumed
+		}
+		return send(request)
+	}).CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	isArmed.Store(true)
+	SaveNewCommit(t, lab, "paused")
+	MustSucceed(os.Truncate(filepath.Join(servers.Roots[0], lateTruncate.Path), lateTruncate.Offset))
+	_, err := bkv.VerifyRemote(t.Context(), servers.URLs, bkv.VerifyRemoteOptions{}, servers.Options.Remote)
+	return lab, err
+}
+
+func TestTruncateFromBeforeARestoreCutsNoPausedPush(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		servers := newRemote(t, 1)
-		var lateTruncate transport.Request
-		operator := servers.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
-			if request.Operation == replicatest.OperationTruncate {
-				lateTruncate = request
-				return nil
-			}
-			return send(request)
-		}).CloneLazily()
-		var isArmed atomic.Bool
-		lab := servers.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
-			if request.Operation == transport.OperationAppend && strings.HasSuffix(request.Path, ".data") && isArmed.Swap(false) {
-				firstHalf := request
-				firstHalf.Data, request.Data = request.Data[:len(request.Data)/2], request.Data[len(request.Data)/2:]
-				MustSucceed(send(firstHalf))
-				time.Sleep(time.Millisecond) // The other requests of the round trip end.
-				backup := servers.BackUp(0)
-				advanceClocks(servers)
-				MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
-				advanceClocksBy(servers, -hashPassDelay)
-				servers.ReplaceDisk(0, backup)
-			}
-			return send(request)
-		}).CloneFrom()
-		SaveNewCommit(t, lab, "first")
-		isArmed.Store(true)
-		SaveNewCommit(t, lab, "paused")
-		MustSucceed(os.Truncate(filepath.Join(servers.Roots[0], lateTruncate.Path), lateTruncate.Offset))
+		servers.Options.Remote.RetryTimeout, servers.Options.Remote.LockTimeout = time.Hour, backend.DefaultLockTimeout // A pause does not count towards the first.
+		lab, err := pushAcrossARestore(t, servers, func(rollBack func()) {
+			time.Sleep(backend.DefaultLockTimeout + time.Second)
+			rollBack()
+		})
+		MustSucceed(err)
+		servers.ExpectIntact(lab)
+		SaveNewCommit(t, lab, "next")
+		servers.ExpectIntact(lab)
+	})
+}
 
-		_, err := bkv.VerifyRemote(t.Context(), servers.URLs, bkv.VerifyRemoteOptions{}, servers.Options.Remote)
+// The clocks jump forward for the rollback and then back, so the push sees no pause.
+func TestKnownIssueTruncateFromBeforeARestoreCutsAPushAfterAClockStep(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		servers := newRemote(t, 1)
+		lab, err := pushAcrossARestore(t, servers, func(rollBack func()) {
+			advanceClocks(servers)
+			rollBack()
+			advanceClocksBy(servers, -hashPassDelay)
+		})
 		knownissue.ExpectFailure(t, "KB15", "the remote has problems", err)
 		expectRepair(t, lab, bkv.RepairOptions{}, nil)
 		servers.ExpectIntact(lab)

@@ -29,6 +29,9 @@ type health struct {
 	state serverState
 	// silenceStart is when the server last progressed, or entered stateUnanswered.
 	silenceStart time.Time
+	// progressTime is when the server last progressed. pauseStart and pauseEnd are the last two such times that were minPauseDuration
+	// apart. All are of the wall clock, which also runs while the machine is suspended.
+	progressTime, pauseStart, pauseEnd time.Time
 	// lastError is the latest transient error since it progressed, or nil.
 	lastError error
 	// replyWait estimates the longest wait that ends in progress, and lostWait the longest after which a
@@ -43,6 +46,20 @@ type health struct {
 
 func (h *health) recordProgress() {
 	h.state, h.silenceStart, h.lastError = stateResponding, time.Now(), nil
+	now := h.silenceStart.Round(0)
+	if now.Sub(h.progressTime) >= minPauseDuration {
+		h.pauseStart, h.pauseEnd = h.progressTime, now
+	}
+	h.progressTime = now
+}
+
+// minPauseDuration is between the default retry timeout, which a process that runs does not exceed, and the default lock timeout.
+const minPauseDuration = 45 * time.Second
+
+// HasPausedSince reports whether minPauseDuration has passed without progress, between start and the last reply.
+func (c *Client) HasPausedSince(start time.Time) bool {
+	h := c.getHealth()
+	return min(h.pauseEnd.Sub(h.pauseStart), h.pauseEnd.Sub(start)) >= minPauseDuration
 }
 
 func (h *health) recordSignal(signal transport.Signal) {
