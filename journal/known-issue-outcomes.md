@@ -10,7 +10,7 @@ The test of an open issue is an expected failure, unless the row says otherwise.
 |---|---|---|---|
 | KB14 | open | Format 3: one record for each ref, so no entry depends on another writer's unacknowledged bytes. | `TestKnownIssueFailedSyncOfAKilledWriterBreaksALaterPush` |
 | TA7 | open | Format 3: an append counts only if one handle wrote and synced every byte. | `TestKnownIssueLateSyncHidesTheWritebackErrorOfTheNextAttempt` |
-| KB15 | open | Format 3: a slice that was whole at the seal is never removed. | `TestKnownIssueTruncateFromBeforeARestoreCutsAPausedPush` |
+| KB15 | limit | Format 3: a slice that was whole at the seal is never removed, and a paused append also gets a side file. | `TestTruncateFromBeforeARestoreCutsNoPausedPush` |
 | TS5 | open | Format 3: the upgrade fences out releases 0.1 to 0.4. | `TestKnownIssueEarlierReleaseHealsARetiredServerWithoutDerivedFiles` |
 | TO1 | open | Format 3: the upgrade fences out releases 0.1 to 0.4. | `TestKnownIssueLabReportsTheLostEpochsOfAnEarlierRelease` |
 | UO7 | open | Format 3: only `repair --admit` changes the members, which have identities. | `TestKnownIssueOldBackupWithALostPushTakesTheOtherServerOutOfService` |
@@ -201,4 +201,4 @@ The tables above are from before the switch. These rows were still open then. Th
 | A failed fsync that neither server recorded needed two repairs | fixed | `TestOneRepairSupersedesASyncFailureThatNeitherServerRecords` |
 | A member returned without a hash | fixed up to 128 MiB; the rest stays listed | `TestReturnInALargeStoreHashesWhatALossMayHaveTouched`, `TestReturnedMemberAloneHasEverySavedPushAfterARestoreWithWrongBytes` |
 | A single server that was restored in place needed a `repair` | fixed for a full clone | `TestFetchPushesBackWhatEveryServerHasLost` |
-| KB15 | open; no option was acceptable | |
+| KB15 | fixed while the clocks run at the right rate; otherwise a limit, checked independently | `TestTruncateFromBeforeARestoreCutsNoPausedPush` |

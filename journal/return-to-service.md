@@ -54,7 +54,7 @@ A test fails or replaces a server at the requests of eight operations. It passed
 
 ## KB15
 
-No fix was made. [The bug's file](bugs/bug-KB15-truncate-after-restore.md) has the two histories. These were considered:
+The first verdict was that no fix is acceptable. A later check built the second option in a cheaper form: see [the bug's file](bugs/bug-KB15-truncate-after-restore.md). These were considered at first:
 
 | option | why not |
 |---|---|
