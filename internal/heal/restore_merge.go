@@ -47,11 +47,15 @@ func (t *task) mergeDiverged(ctx context.Context, m *replica.Member, c *catchup.
 	if err == nil {
 		err = errors.Join(addRecord(result.Commit, object.KindCommit), objectwalk.WalkCommit(ctx, d, result.Commit, addRecord))
 	}
-	if failure.IsUnavailable(err) || errors.Is(err, failure.ErrInvalid) { // a lost object, unrelated histories or invalid rules
+	var address slice.Address
+	if err == nil {
+		address, err = t.writeSlice(ctx, m, []slice.Link{catchup.NewLink(own.Ref, ownMove), catchup.NewLink(own.Ref, otherMove)}, records)
+	}
+	// After a lost object, unrelated histories, invalid rules or a merge above slice.MaxLength, the member must still return.
+	if failure.IsUnavailable(err) || errors.Is(err, failure.ErrInvalid) {
 		return otherMove, nil
 	} else if err != nil {
 		return otherMove, err
 	}
-	address, err := t.writeSlice(ctx, m, []slice.Link{catchup.NewLink(own.Ref, ownMove), catchup.NewLink(own.Ref, otherMove)}, records)
-	return t.newHealingMove(other, result.Commit, commit.Generation, address), err
+	return t.newHealingMove(other, result.Commit, commit.Generation, address), nil
 }
