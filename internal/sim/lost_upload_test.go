@@ -94,7 +94,7 @@ func TestRepeatedPushSucceedsIfARepairOverlapsIt(t *testing.T) {
 			w.runWhilePaused(p, func() { w.runCommand(operator, "repair --admit", runRepair(bkv.RepairOptions{Admit: true})) })
 			w.deliverRequest(held, delivery{})
 		}
-		w.requireSuccess(p)
+		w.requireStatus(p, bkv.PushUpToDate)
 	})
 }
 

@@ -123,7 +123,8 @@ func TestEntryBeforeARepairDoesNotCountAsSaved(t *testing.T) {
 			w.runCommand(repairer, "repair", repairRemote(false))
 		})
 		w.deliverRequest(held, delivery{})
-		w.require(w.waitForExit(p).err != nil || s.holdsHead(head), "the status of %s is %q, which server0 contradicts", p.name, p.status)
+		isSaved := w.waitForExit(p).err == nil
+		w.require(isSaved == s.holdsHead(head), "the status of %s is %q (%v), which server0 contradicts", p.name, p.status, p.err)
 	})
 }
 

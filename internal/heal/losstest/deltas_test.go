@@ -2,6 +2,7 @@ package losstest
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -62,7 +63,17 @@ func TestNoReusePathExcusesAnObjectThatNoAncestorHas(t *testing.T) {
 			ExpectPush(t, author, bkv.PushSaved, nil)
 			head := CommitKey(t, author, "b", content)
 			records := slices.DeleteFunc(listAddedRecords(t, author, head), func(record slice.Record) bool { return record.Kind == object.KindBlob })
-			appendUpload(servers, head, 3, records, reuse.Path{second, first, MustReturn(author.ReadCommit(t.Context(), first.String())).Tree})
+			members := []object.Hash{second, first, MustReturn(author.ReadCommit(t.Context(), first.String())).Tree,
+				head, MustReturn(author.ReadCommit(t.Context(), head.String())).Tree, MustReturn(author.ReadCommit(t.Context(), second.String())).Tree}
+			random, paths := rand.New(rand.NewPCG(1, 0)), []reuse.Path{members[:3]}
+			for range 2000 {
+				path := make(reuse.Path, random.IntN(16))
+				for index := range path {
+					path[index] = members[random.IntN(len(members))]
+				}
+				paths = append(paths, path)
+			}
+			appendUpload(servers, head, 3, records, paths...)
 			if _, err := author.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); !errors.Is(err, expectedErr) {
 				t.Errorf("verify = %v, expected %v", err, expectedErr)
 			}
