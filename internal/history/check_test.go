@@ -150,6 +150,12 @@ func (r *record) publishMergeWithoutSync() {
 	sync.Kind, sync.Sent, sync.ExitCode = KindPush, onMain("b"), exitUnreachable
 }
 
+// refuseCollection makes a last gc of client B exit 8, after a loss during the operation id.
+func (r *record) refuseCollection(id string) {
+	r.addDiskLoss(KindOldDisk, id)
+	r.add("gc", Operation{Kind: KindCollect, Client: "B", Servers: pair, ExitCode: exitCorrupt})
+}
+
 func onMain(commit string) []Head { return []Head{{"main", commit}} }
 
 // newValidRecord returns a correct history of this graph, in which x and c conflict with each other:
@@ -310,6 +316,20 @@ func TestCheckDetectsViolations(t *testing.T) {
 			r.get("push b").ExitCode, r.get("push b").Status = exitUnreachable, "unknown"
 		}},
 		{"merge published without a sync or a loss", PromiseRefusal, (*record).publishMergeWithoutSync},
+		{"merge published after an empty disk", PromiseRefusal, func(r *record) {
+			r.publishMergeWithoutSync()
+			r.addDiskLoss(KindEmptyDisk, "sync merge")
+		}},
+		{"merge of commits that were sent after the healing", PromiseRefusal, func(r *record) {
+			r.publishMergeWithoutSync()
+			r.addDiskLoss(KindOldDisk, "commit a")
+		}},
+		{"new branch is refused beside a saved one", PromiseRefusal, func(r *record) {
+			r.pushDivergedHead()
+			r.add("push both", Operation{Kind: KindPush, Servers: pair, Sent: []Head{{"new", "d"}, {"main", "d"}}, ExitCode: exitRefused, Status: "refused",
+				MovesRefsSeparately: true, RefStatuses: []RefStatus{{"heads/new", "refused"}, {"heads/main", "saved"}}})
+		}},
+		{"gc reports a loss that precedes a sync", PromiseExitCode, func(r *record) { r.refuseCollection("commit a") }},
 		{"refused head published", PromiseRefusal, func(r *record) { r.get("list a").Received = []Head{{"main", "a"}, {"side", "b"}} }},
 		{"head published before it was sent", PromiseRefusal, func(r *record) { r.get("list c again").Received = onMain("d") }},
 		{"head recovered without a loss", PromiseRefusal, func(r *record) { r.listRecoveredHead("c", false) }},
@@ -418,6 +438,7 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 			r.publishMergeWithoutSync()
 			r.addDiskLoss(KindOldDisk, "sync merge")
 		}},
+		{"gc reports a loss that follows a sync", Options{}, func(r *record) { r.refuseCollection("commit c") }},
 		{"lost tag is recovered", Options{}, func(r *record) { r.listRecoveredTag("a") }},
 		{"split after an unnoticed restore", Options{}, (*record).splitAfterRestore},
 		{"recovered branch stands for half of a push", Options{}, func(r *record) {

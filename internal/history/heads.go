@@ -126,19 +126,24 @@ func (c *checker) findFirstReads() map[Head]*Operation {
 	return firstReads
 }
 
-// wasSent reports whether head, which read received, was sent to its ref without being refused, or is a sync's
-// merge of such commits.
+// wasSent reports whether head, which read received, was sent to its ref without being refused, or is a merge of such commits by
+// a sync or by healing. Healing merges the head that a stale server has kept, so an empty disk explains no merge.
 func (c *checker) wasSent(head Head, read *Operation) bool {
+	return c.wasSentBefore(head, read, nil) || slices.ContainsFunc(c.diskLosses, func(loss *Operation) bool {
+		return loss.Kind != KindEmptyDisk && !c.precedes(read, loss) && c.wasSentBefore(head, read, loss)
+	})
+}
+
+// wasSentBefore is wasSent for a sync's merge if loss is nil, and otherwise for a merge of the commits sent before the end of loss.
+func (c *checker) wasSentBefore(head Head, read, loss *Operation) bool {
 	unexplained := new(big.Int).AndNot(c.graph.getAncestors(head.Commit), &c.graph.merges)
-	// After a loss, healing can merge the heads of the two servers.
-	mayHeal := slices.ContainsFunc(c.diskLosses, func(loss *Operation) bool { return !c.precedes(read, loss) })
 	hasSender := false
 	for _, submission := range c.submissions[head.Branch] {
-		if c.precedes(read, submission.Operation) || submission.isRefusedPush() {
+		if c.precedes(read, submission.Operation) || submission.isRefusedPush() || loss != nil && c.precedes(loss, submission.Operation) {
 			continue
 		}
 		unexplained.AndNot(unexplained, c.graph.getAncestors(submission.commit))
-		isMerged := (submission.Kind == KindSync || mayHeal) && c.graph.merges.Bit(c.graph.indexes[head.Commit]) == 1
+		isMerged := (submission.Kind == KindSync || loss != nil) && c.graph.merges.Bit(c.graph.indexes[head.Commit]) == 1
 		hasSender = hasSender || submission.commit == head.Commit || isMerged
 	}
 	return hasSender && unexplained.BitLen() == 0
@@ -152,9 +157,12 @@ func splitPushes(operations []*Operation) (split []*Operation) {
 			split = append(split, operation)
 			continue
 		}
+		unsaved := slices.DeleteFunc(slices.Clone(operation.Sent), func(head Head) bool {
+			return slices.ContainsFunc(operation.RefStatuses, func(ref RefStatus) bool { return ref.Name == "heads/"+head.Branch && exitCodes[ref.Status] == exitOK })
+		})
 		for _, head := range operation.Sent {
 			part := *operation
-			part.Sent, part.checkedWith = []Head{head}, operation.Sent
+			part.Sent, part.checkedWith = []Head{head}, unsaved
 			for _, ref := range operation.RefStatuses {
 				if ref.Name == "heads/"+head.Branch && ref.Status != operation.Status {
 					part.Status, part.ExitCode = ref.Status, exitCodes[ref.Status]

@@ -35,7 +35,7 @@ const (
 	KindVerify   Kind = "verify"
 	// KindAdmit is "repair --start".
 	KindAdmit Kind = "admit"
-	// KindCollect is "gc", or "remote gc" if it has servers.
+	// KindCollect is "gc" or "remote gc".
 	KindCollect Kind = "gc"
 	// KindCopy is "remote copy", with the heads that the destination has afterwards.
 	KindCopy Kind = "copy"
@@ -135,7 +135,7 @@ type Operation struct {
 	Problems    []string `json:"problems,omitempty"`
 	Diagnostics string   `json:"diagnostics,omitempty"`
 
-	// checkedWith holds the heads of the whole push, of which splitPushes has made this part. Each can cause a refusal of all.
+	// checkedWith holds the unsaved heads of the whole push, of which splitPushes has made this part. Each can cause a refusal of all.
 	checkedWith []Head
 }
 

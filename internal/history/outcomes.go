@@ -1,6 +1,10 @@
 package history
 
-import "slices"
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
 
 // getPermittedExitCodes returns the exit codes that the faults during operation can explain.
 func (c *checker) getPermittedExitCodes(operation *Operation) []int {
@@ -40,11 +44,7 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 	if operation.Lazy || operation.isFirstRelease() && len(operation.Servers) > 0 {
 		lossServers = []int{0, 1}
 	}
-	interval := operation
-	if operation.Kind == KindCollect { // A clone remembers a loss until its next sync.
-		interval = &Operation{End: operation.End}
-	}
-	if c.overlapsDiskLoss(interval, lossServers, KindEmptyDisk, KindOldDisk, KindBitRot) {
+	if c.overlapsDiskLoss(operation, lossServers, KindEmptyDisk, KindOldDisk, KindBitRot) || operation.Kind == KindCollect && c.mayRememberLoss(operation) {
 		codes = append(codes, exitCorrupt)
 	}
 	// To a client that was given only that server and has never used it, an empty disk can look like a wrong URL.
@@ -52,6 +52,26 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 		codes = append(codes, exitInvalid)
 	}
 	return codes
+}
+
+// mayRememberLoss reports whether the client of gc has a remote that it has not read since a server of that remote lost data.
+func (c *checker) mayRememberLoss(gc *Operation) bool {
+	lastReads := map[string]*Operation{fmt.Sprint(gc.Servers): {Servers: gc.Servers}}
+	for _, operation := range c.operations {
+		if operation.Client != gc.Client || !slices.Contains([]Kind{KindSync, KindFetch, KindPush}, operation.Kind) || c.precedes(gc, operation) {
+			continue
+		}
+		remote := fmt.Sprint(operation.Servers)
+		hasRead := operation.Kind == KindSync && operation.hasExited(exitOK) || len(operation.Servers) == 1 && operation.hasReadHeads()
+		if hasRead && c.precedes(operation, gc) {
+			lastReads[remote] = operation
+		} else if lastReads[remote] == nil {
+			lastReads[remote] = &Operation{Servers: operation.Servers}
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(lastReads)), func(read *Operation) bool {
+		return c.overlapsDiskLoss(&Operation{Start: read.Start, End: gc.End}, read.Servers, KindEmptyDisk, KindOldDisk, KindBitRot)
+	})
 }
 
 // hasFetchedBefore reports whether operation uses a remote from which its client has already fetched.

@@ -204,9 +204,16 @@ func (r *recorder) runDrain(ctx context.Context) error {
 		if err := r.clients[index].syncBranches(ctx, new(bench.ExitOK)); err != nil {
 			return err
 		}
-		// A remote of one server, which no sync uses, can still remember a loss.
-		if r.hasFeature(featureCollection) && (index == 0 || r.clients[index].evictsValues() || !r.DiskLoss && !r.BitRot) {
-			r.clients[index].collectGarbage(ctx, index == 0)
+		if c := r.clients[index]; r.hasFeature(featureCollection) {
+			// A remote of one server, which no sync uses, remembers a loss until its next fetch.
+			for server := 0; server < len(c.urls) && !c.evictsValues(); server++ {
+				if _, err := c.fetch(ctx, []int{server}, sharedBranch); err != nil {
+					return err
+				}
+			}
+			if c.collectGarbage(ctx, false); index == 0 {
+				c.collectGarbage(ctx, true)
+			}
 		}
 		r.clients[index].verify(ctx, nil)
 		return nil

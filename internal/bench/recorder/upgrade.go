@@ -28,6 +28,10 @@ func (r *recorder) upgradeUnderLoad(ctx context.Context, deadline time.Time) err
 	if err := bench.Sleep(ctx, r.Duration/5); err != nil {
 		return err
 	}
+	transientCodes := []int{bench.ExitPartial, bench.ExitUnreachable}
+	if r.DiskLoss || r.BitRot {
+		transientCodes = append(transientCodes, bench.ExitCorrupt)
+	}
 	operation := &history.Operation{Kind: history.KindUpgrade, Servers: r.allServers}
 	operator.begin(operation)
 	defer r.endFault(operation)
@@ -39,7 +43,7 @@ func (r *recorder) upgradeUnderLoad(ctx context.Context, deadline time.Time) err
 		if result.ExitCode == bench.ExitOK {
 			r.isUpgraded.Store(true)
 			r.environment.Printf("upgrade: attempt %d succeeded in %s\n", attemptCount, result.GetDuration().Round(time.Millisecond))
-		} else if !isKilled && !slices.Contains([]int{bench.ExitPartial, bench.ExitUnreachable, bench.ExitCorrupt}, result.ExitCode) {
+		} else if !isKilled && !slices.Contains(transientCodes, result.ExitCode) {
 			return fmt.Errorf("upgrade: %w", result.Err())
 		}
 	}
