@@ -55,7 +55,7 @@ func (a *agent) injectFaults(ctx context.Context, deadline time.Time) error {
 			return err
 		}
 		if err := a.injectFault(ctx); err != nil {
-			return fmt.Errorf("signal %s: %w", a.name, err)
+			return errors.Join(fmt.Errorf("signal %s: %w", a.name, err), a.checkRunning())
 		}
 	}
 }
