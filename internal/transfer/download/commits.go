@@ -68,8 +68,8 @@ type CommitLimits struct {
 	// Size bounds the bytes that are read. If the history has more, only the commits in the slices of the roots are stored. A later
 	// walk then finds every other one by links, where the parents of stored commits would each need the index.
 	Size int64
-	// passesCached continues through the commits of the cache, up to those of the graph.
-	passesCached bool
+	// PassesCached continues through the commits of the cache, up to those of the graph.
+	PassesCached bool
 }
 
 // typicalMoveSize is about the bytes of one push in a record, and TypicalPushSize adds its header and commit.
@@ -93,7 +93,7 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 			return t.Address.CommitLength > 0
 		case t.Generation > 0 && t.Generation < limits.MinGeneration:
 			return false
-		case t.Head.IsZero() || limits.passesCached:
+		case t.Head.IsZero() || limits.PassesCached:
 			return history == nil || !history.ContainsPrefix(t.Commit[:])
 		}
 		return d.NeedsDownload(t.Head)
@@ -129,7 +129,7 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 		if err != nil {
 			return false, err
 		}
-		if f.addCommitLinks(links); limits.Size == 0 && !limits.passesCached {
+		if f.addCommitLinks(links); limits.Size == 0 && !limits.PassesCached {
 			if err := d.storeLinkedCommits(copies, links); err != nil {
 				return false, err
 			}

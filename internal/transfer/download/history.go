@@ -104,7 +104,7 @@ func (d *Downloader) FetchHistory(ctx context.Context, commits []object.Hash) er
 			err = d.findPush(ctx, commits, absent[0])
 		}
 		if err == nil {
-			err = d.fetchAncestors(ctx, next, CommitLimits{passesCached: gapCount >= maxGapCount})
+			err = d.fetchAncestors(ctx, next, CommitLimits{PassesCached: gapCount >= maxGapCount})
 		}
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/transfer/download"
@@ -50,14 +51,24 @@ func (r *reading) omitMergedRecoveredRefs(ctx context.Context, listing []backend
 		return listing
 	}
 	d := download.NewDownloader(r.Session, r.history.overlay, download.Options{IsQuiet: true})
-	_, _ = d.FetchCommits(ctx, r.listHeads(r.ListUsable(), names), download.CommitLimits{MinGeneration: minGeneration, Size: maxListingHistorySize})
-	local, _ := r.history.getGraphs()
+	fetchCommits := func(passesCached bool) bool {
+		limits := download.CommitLimits{MinGeneration: minGeneration, Size: maxListingHistorySize, PassesCached: passesCached}
+		isWithinLimit, _ := d.FetchCommits(ctx, r.listHeads(r.ListUsable(), names), limits)
+		return isWithinLimit
+	}
+	// The first walk ends at a cached commit, which can lack its parents. After the second, only parents below minGeneration are missing.
+	isWithinLimit := fetchCommits(false)
+	hasRecentHistory := sync.OnceValue(func() bool { return isWithinLimit && fetchCommits(true) })
+	local, remote := r.history.getGraphs()
 	return slices.DeleteFunc(listing, func(ref backend.Ref) bool {
 		original, isRecovered := originals[ref.Name]
 		if !isRecovered {
 			return false
 		}
 		isAncestor, err := local.IsAncestor(ctx, ref.Head, original.Head)
+		if err != nil && hasRecentHistory() {
+			isAncestor, err = remote.IsAncestor(ctx, ref.Head, original.Head)
+		}
 		return err == nil && isAncestor
 	})
 }
