@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
@@ -28,6 +29,8 @@ const (
 	// largePushSize bytes.
 	pushesPerStep = 16
 	largePushSize = 4 << 20
+	// maxOverlapCount is the number of overlapping pushes above which only a sample of the turns starts a step.
+	maxOverlapCount = 4
 	// sweptItemsPerTimeout spaces the sweeps, so that their cost over time does not grow with the locks and records.
 	sweptItemsPerTimeout = 100
 	// Up to maxEveryPassRecordCount refs, a complete step also runs the passes that are not due. Each ref adds about 15 KB to those.
@@ -50,22 +53,41 @@ func (h *Healer) GetNeed(ctx context.Context) backend.MaintenanceNeed {
 	}
 	first, peer := usable[0], usable[0].GetPeer()
 	isDue := s.MergedOfferCount.Swap(0) >= pushesPerStep || s.GetCounters().DataBytes >= largePushSize || (peer != nil && canReturn(peer))
-	mayBeSkipped := false
+	isDue = (len(usable) == 2 && h.recordLag()) || isDue
+	isTurn, mayBeSkipped := false, false
 	if s.IsEveryServerUsable() {
-		isDue, mayBeSkipped = isDue || first.GetWitnessCount()%pushesPerStep == pushesPerStep-1, h.sampleSkippedStep(first.GetWitnessCount())
+		isTurn, mayBeSkipped = first.GetWitnessCount()%pushesPerStep == pushesPerStep-1, h.sampleSkippedStep(first.GetWitnessCount())
 	}
-	need := backend.MaintenanceNeed{IsDue: (len(usable) == 2 && h.recordLag()) || isDue}
-	if (need.IsDue || mayBeSkipped) && first.GetWitnessCount() >= pushesPerStep {
-		_ = first.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { // A failure leaves the step to the background.
-			times, err := readDerivedFile[sweepTimes](ctx, m, sweepsFileName)
-			if err == nil {
-				need.MissedCount = max(m.GetWitnessCount()-times.WitnessCount, 0) / pushesPerStep
+	var missedCount, overlapCount int64
+	if (isDue || isTurn || mayBeSkipped) && first.GetWitnessCount() >= pushesPerStep {
+		missedCount, overlapCount = measureLoad(ctx, first)
+	}
+	// The turns of a busy remote follow each other faster than steps end, and simultaneous pushes all have the same turn. Sampling by the
+	// overlap keeps the steps, and their logins, at about one in four durations of a push. None of them is overdue, so no push waits for one.
+	if overlapCount > maxOverlapCount {
+		return backend.MaintenanceNeed{IsDue: isDue || mayBeSkipped || s.DrawDuration(time.Duration(overlapCount)) < maxOverlapCount}
+	}
+	return backend.MaintenanceNeed{IsDue: isDue || isTurn || missedCount > 0, MissedCount: missedCount}
+}
+
+// measureLoad returns backend.MaintenanceNeed.MissedCount, and the number of pushes that m has saved since the last operation began.
+// A failure gives zeros, which leave a step to the background.
+func measureLoad(ctx context.Context, m *replica.Member) (missedCount, overlapCount int64) {
+	_ = m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error {
+		var stat sync.WaitGroup
+		defer stat.Wait()
+		stat.Go(func() {
+			if info, err := m.Client.Stat(ctx, m.GetWitnessPath()); err == nil {
+				overlapCount = info.Size/commitlog.WitnessSize - m.GetWitnessCount()
 			}
-			return err
 		})
-	}
-	need.IsDue = need.IsDue || need.MissedCount > 0
-	return need
+		times, err := readDerivedFile[sweepTimes](ctx, m, sweepsFileName)
+		if err == nil {
+			missedCount = max(m.GetWitnessCount()-times.WitnessCount, 0) / pushesPerStep
+		}
+		return err
+	})
+	return missedCount, overlapCount
 }
 
 // sampleSkippedStep stores witnessCount, and reports whether this clone checks that the last due step has run. Simultaneous pushes

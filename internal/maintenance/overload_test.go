@@ -131,3 +131,30 @@ func TestOverloadDoesNotRaiseTheCostOfEachPush(t *testing.T) {
 		}
 	})
 }
+
+// All pushes of a burst read the same count of earlier ones, which here is that of a due step.
+func TestSimultaneousPushesStartFewSteps(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		const labCount = 96
+		labs := cloneLabs(t, r, labCount, 40*time.Millisecond)
+		var startCount atomic.Int64
+		for _, lab := range labs {
+			GetOptions(lab).Remote.StartUpkeep = func(string, string, time.Duration) error {
+				startCount.Add(1)
+				return nil
+			}
+		}
+		PushCommits(t, labs[0], "earlier", 2*pushesPerStep-1, 1)
+		startCount.Store(0)
+		var pushes sync.WaitGroup
+		for _, lab := range labs[1:] {
+			pushes.Go(func() { ExpectPush(t, lab, bkv.PushSaved, nil) })
+		}
+		pushes.Wait()
+		if count := startCount.Load(); count > labCount*2/3 { // A push that ends at the same instant as others may precede their witnesses.
+			t.Errorf("%d pushes have started %d steps", labCount-1, count)
+		} else {
+			t.Logf("%d steps", count)
+		}
+	})
+}
