@@ -4,20 +4,12 @@ import (
 	"bytes"
 	"io"
 	"os"
-	"time"
+
+	"github.com/cuvela/bkv/internal/fileserver"
 )
 
 // Request is one line of a server's access log.
-type Request struct {
-	// Time is when the request ended.
-	Time      time.Time `json:"time"`
-	Client    string    `json:"client"`
-	Operation string    `json:"op"`
-	Path      string    `json:"path"`
-	Offset    int64     `json:"offset"`
-	Bytes     int64     `json:"bytes"`
-	Fault     string    `json:"fault"`
-}
+type Request = fileserver.AccessRecord
 
 // ReadAccessLog returns the requests that are logged from byte offset onwards, and the offset at
 // which to continue.

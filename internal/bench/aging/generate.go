@@ -28,9 +28,12 @@ type Options struct {
 }
 
 // Generate writes an aged pair with daily merges in both directions, and its Stages. Then bkv builds the indexes.
-func Generate(ctx context.Context, environment *bench.Environment, options Options) error {
+func Generate(ctx context.Context, environment *bench.Environment, options Options) (err error) {
 	if options.Output == "" || min(options.PushCount, options.BranchCount) < 1 {
 		return errors.New("--output is required, and --pushes and --branches must be at least 1")
+	}
+	if options.Output, err = filepath.Abs(options.Output); err != nil {
+		return err
 	}
 	if err := os.Mkdir(options.Output, 0o777); err != nil {
 		return err

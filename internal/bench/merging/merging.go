@@ -3,8 +3,10 @@
 package merging
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -53,6 +55,7 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	if min(options.KeyCount, options.ValueSize, options.CommitCount, options.RoundCount, options.DayCount, options.RepeatCount, options.LabCount-1) < 1 {
 		return fmt.Errorf("every count must be at least 1, and the number of labs at least 2")
 	}
+	options.Seed = cmp.Or(options.Seed, rand.Uint64())
 	environment.Printf("seed %d, %d base keys of %d bytes; whole processes, each run listed\n", options.Seed, options.KeyCount, options.ValueSize)
 	for _, shape := range options.Shapes {
 		var h *history

@@ -1,10 +1,12 @@
 package reading
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -47,6 +49,7 @@ type pullWorkload struct {
 // RunPull measures pulls, lazy reads and comparisons on a copy of an aged pair: first with
 // unindexed pushes, then just after "bkv maintain".
 func RunPull(ctx context.Context, environment *bench.Environment, options PullOptions) error {
+	options.Seed = cmp.Or(options.Seed, uint64(rand.Uint32()))
 	pair, err := startAgedPair(ctx, environment, options.Aged, 1+movingBranchCount, options.Seed)
 	if err != nil {
 		return err

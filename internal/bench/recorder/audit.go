@@ -3,7 +3,6 @@ package recorder
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"runtime"
 	"slices"
@@ -31,10 +30,8 @@ func (r *recorder) runAudit(ctx context.Context) error {
 	if _, err := auditor.runOnBranch(ctx, &history.Operation{Kind: history.KindPush, Servers: r.allServers}, "push", "origin"); err != nil {
 		return err
 	}
-	if r.Format >= format3 { // Only maintenance rolls back.
-		if err := r.runMaintenance(ctx); err != nil {
-			return err
-		}
+	if err := r.runMaintenance(ctx); err != nil { // Only maintenance rolls back.
+		return err
 	}
 	return bench.RunParallel(ctx, len(r.urls), len(r.urls), func(ctx context.Context, server int) error {
 		c := r.newClient(r.environment.Root, r.generateName())
@@ -55,16 +52,7 @@ func (c *client) listLocks(ctx context.Context, server int) error {
 	defer connection.Close()
 	operation := &history.Operation{Kind: history.KindLocks, Servers: []int{server}}
 	c.begin(operation)
-	err = bench.WaitUntil(ctx, lockRemovalTimeout, func() error {
-		if c.Format >= format3 {
-			return findTornPack(ctx, connection)
-		}
-		locks, err := connection.List(ctx, "locks")
-		if err == nil && len(locks) > 0 {
-			return fmt.Errorf("%d locks remain, such as %s", len(locks), locks[0].Name)
-		}
-		return err
-	})
+	err = bench.WaitUntil(ctx, lockRemovalTimeout, func() error { return findTornPack(ctx, connection) })
 	if operation.End = time.Now(); err != nil {
 		operation.Problems = []string{err.Error()}
 	}

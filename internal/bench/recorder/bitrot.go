@@ -15,10 +15,7 @@ import (
 // flipBits flips a bit in one file of each kind under root, the directory of a stopped server, and
 // returns their paths. The format file is seldom among them, as its damage takes the server out of service.
 func (c *client) flipBits(root string) (flipped []string, err error) {
-	kinds := []string{".data", ".index", "buckets/", "lengths"}
-	if c.Format >= format3 {
-		kinds = []string{".data", ".index", "buckets/", "heads/", "feeds/", "state"}
-	}
+	kinds := []string{".data", ".index", "buckets/", "heads/", "feeds/", "state"}
 	if c.random.IntN(5) == 0 {
 		kinds = append(kinds, "format")
 	}

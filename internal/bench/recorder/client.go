@@ -142,7 +142,7 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 	}
 	command.Env = append(command.Env, fmt.Sprint("BKV_ALLOW_PARTIAL=", operation.AllowsPartial))
 	operation.OldRelease = c.getOldRelease(command.Args[0])
-	operation.MovesRefsSeparately = c.Format >= format3 && len(operation.Sent) > 1
+	operation.MovesRefsSeparately = len(operation.Sent) > 1
 	c.begin(operation)
 	process := bench.StartProcess(command)
 	if c.receivesSignals && len(operation.Servers) > 0 {

@@ -139,7 +139,7 @@ func (c *client) injectDiskLoss(ctx context.Context, index int) (err error) {
 		return err
 	}
 	c.diskLossCount++
-	if c.Format >= format3 && fault.Kind == history.KindOldDisk && c.random.IntN(2) == 0 {
+	if fault.Kind == history.KindOldDisk && c.random.IntN(2) == 0 {
 		fault.Diagnostics = announcedRestore
 		if err := c.renameStore(backup); err != nil {
 			return err

@@ -38,7 +38,6 @@ var allFeatures = []string{featurePartitions, featureCollection, featureServices
 // Options configure a recording. AddFlags describes each field and sets its default.
 type Options struct {
 	ClientCount, ServerCount  int
-	Format                    int
 	Duration                  time.Duration
 	LockTimeout, RetryTimeout time.Duration
 	KillRate, PauseRate       float64
@@ -64,7 +63,6 @@ type Options struct {
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.ClientCount, "clients", 16, "number of clients; every fourth is a lazy clone")
 	flags.IntVar(&o.ServerCount, "servers", 2, "number of servers: 1 or 2")
-	flags.IntVar(&o.Format, "format", 0, "format version of the remote (0: the default of \"bkv remote init\")")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "duration of the load phase")
 	flags.DurationVar(&o.LockTimeout, "lock-timeout", 2*time.Second, "BKV_LOCK_TIMEOUT of the clients")
 	flags.DurationVar(&o.RetryTimeout, "retry-timeout", 4*time.Second, "BKV_RETRY_TIMEOUT of the clients during the load phase")
@@ -132,8 +130,6 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--old-release is %q; expected one of %q", o.OldRelease, history.OldReleases)
 	case o.Upgrade && (o.OldBKVPath == "" || len(o.URLs) > 0 || o.DiskLoss || o.BitRot || o.Agents):
 		return errors.New("--upgrade requires --old-bkv, and cannot be applied with --urls, --disk-loss, --bit-rot or --agents")
-	case o.Format != 0 && o.OldBKVPath != "" && !o.Upgrade:
-		return errors.New("--format with --old-bkv requires --upgrade")
 	case o.OldBKVPath != "" && o.BitRot && o.ClientCount < 2:
 		return errors.New("--bit-rot with --old-bkv requires --clients of at least 2, as repair runs in a clone of --bkv")
 	case o.SelfHeal && !o.DiskLoss && !o.BitRot:

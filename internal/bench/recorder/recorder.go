@@ -111,7 +111,6 @@ func (r *recorder) runPhases(ctx context.Context) error {
 			return err
 		}
 	}
-	r.Format = cmp.Or(r.Format, format3)
 	for index := range r.urls {
 		r.allServers = append(r.allServers, index)
 	}

@@ -27,10 +27,7 @@ func (c *client) recoverFromLoss(ctx context.Context, fault *history.Operation) 
 	if fault.Kind == history.KindBitRot {
 		return c.repairFromClones(ctx)
 	}
-	if c.Format >= format3 {
-		return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin", "--admit")
-	}
-	return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin")
+	return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin", "--admit")
 }
 
 // runFromNewRepository repeats a command in a new, empty repository until it succeeds.

@@ -1,14 +1,10 @@
 package recorder
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -45,24 +41,7 @@ func (r *recorder) startRemote(ctx context.Context) error {
 	}
 	creator := r.newClient(r.environment.Root, ".")
 	creator.BKVPath = cmp.Or(r.OldBKVPath, creator.BKVPath)
-	args := append([]string{"remote", "init"}, r.urls...)
-	if r.Format != 0 {
-		args = append(args, "--format", fmt.Sprint(r.Format))
-	}
-	if _, err := creator.Run(ctx, args...); err != nil {
-		return err
-	} else if r.Upgrade {
-		r.Format = format3
-		return nil
-	}
-	var file struct {
-		Version int `json:"bkv_format"`
-	}
-	data, err := os.ReadFile(filepath.Join(r.getServerRoot(0), "format"))
-	if err == nil {
-		err = json.NewDecoder(bytes.NewReader(data)).Decode(&file)
-	}
-	r.Format = file.Version
+	_, err := creator.Run(ctx, append([]string{"remote", "init"}, r.urls...)...)
 	return err
 }
 

@@ -45,7 +45,6 @@ type Options struct {
 	BaselinePath   string
 
 	HTTP, SFTP         bool
-	Format             int
 	Link               bench.Link
 	PacketLink         packetlink.Options
 	ServerRoots        []string
@@ -101,7 +100,6 @@ func (o *Options) addWorkloadFlags(flags *pflag.FlagSet) {
 func (o *Options) addServerFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.SFTP, "sftp", false, "push to two OpenSSH servers (default where sshd is installed)")
 	flags.BoolVar(&o.HTTP, "http", false, "push to two bkv-fileserver processes")
-	flags.IntVar(&o.Format, "format", 0, "format of the remote that the run creates for --bkv (0: its default)")
 	o.Link = bench.GetStandardLink()
 	o.Link.AddFlags(flags)
 	o.PacketLink.AddFlags(flags)
@@ -197,8 +195,6 @@ func (o *Options) validateCombinations() error {
 		return errors.New("--server-fault external requires --urls, and the other server faults exclude it")
 	case o.ServerFault != "" && len(o.ServerRoots)+len(o.URLs) == 1:
 		return errors.New("--server-fault requires two servers")
-	case o.Format != 0 && (isExternal || len(o.ServerRoots) > 0):
-		return errors.New("--format excludes --urls and --server-roots")
 	case o.BaselinePath != "" && len(o.ServerRoots) > 0:
 		return errors.New("--baseline excludes --server-roots")
 	case (isExternal && o.BaselinePath != "") != (len(o.BaselineURLs) > 0):

@@ -131,20 +131,17 @@ func (s *storm) startGitServers(ctx context.Context, pair *bench.SSHPair) error 
 func (s *storm) createRemotes(ctx context.Context) (err error) {
 	s.hasNewRemotes = true
 	rootURLs := s.URLs
-	createRemote := func(program, directory string, format int) (urls []string, err error) {
+	createRemote := func(program, directory string) (urls []string, err error) {
 		for _, rootURL := range rootURLs {
 			urls = append(urls, strings.TrimSuffix(rootURL, "/")+"/"+directory)
 		}
 		args := append([]string{"remote", "init"}, urls...)
-		if format != 0 {
-			args = append(args, "--format", fmt.Sprint(format))
-		}
 		command := s.environment.NewCommand(ctx, program, args...)
 		return urls, bench.StartProcess(command).Wait().Err()
 	}
-	s.URLs, err = createRemote(s.environment.BKVPath, remoteDirectory, s.Format)
+	s.URLs, err = createRemote(s.environment.BKVPath, remoteDirectory)
 	if err == nil && s.BaselinePath != "" {
-		s.BaselineURLs, err = createRemote(s.BaselinePath, baselineDirectory, 0)
+		s.BaselineURLs, err = createRemote(s.BaselinePath, baselineDirectory)
 	}
 	return err
 }

@@ -13,11 +13,8 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-const (
-	format3 = 3
-	// announcedRestore is the Diagnostics of a restore whose store directory has a new name.
-	announcedRestore = "announced"
-)
+// announcedRestore is the Diagnostics of a restore whose store directory has a new name.
+const announcedRestore = "announced"
 
 // storePattern matches the store directory at the start of a path.
 var storePattern = regexp.MustCompile(`^store-[^/]*/?`)
