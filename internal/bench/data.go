@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/cuvela/bkv/internal/failure"
 )
 
 // The standard push: StandardValueCount new values whose sizes average StandardValueSize bytes.
@@ -153,10 +155,7 @@ func MeasureDirectory(directory string) (int64, error) {
 				byteCount += info.Size()
 			}
 		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
+		return failure.Ignore(err, fs.ErrNotExist)
 	})
 	return byteCount, err
 }

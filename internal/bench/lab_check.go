@@ -98,3 +98,19 @@ func CheckValues(ctx context.Context, client *Client, labs []*Lab, keyPrefix str
 	_, err = client.Run(ctx, "verify")
 	return err
 }
+
+// CheckExport requires that the export with flags has keyCount ascending keys, each with the value that getValue gives.
+func (c *Client) CheckExport(ctx context.Context, keyCount int, getValue func(key string) string, flags ...string) error {
+	previousKey, exportedCount := "", 0
+	err := c.Export(ctx, func(record Record) error {
+		if record.Key <= previousKey || record.Value != getValue(record.Key) {
+			return fmt.Errorf("exported key %q is out of order or has a wrong value", record.Key)
+		}
+		previousKey, exportedCount = record.Key, exportedCount+1
+		return nil
+	}, flags...)
+	if err == nil && exportedCount != keyCount {
+		err = fmt.Errorf("%s has %d keys, expected %d", c.Directory, exportedCount, keyCount)
+	}
+	return err
+}

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -93,8 +92,7 @@ func (e *Environment) StartServer(name string, options ServerOptions) (*Server, 
 
 // StartRemote starts serverCount servers named NAME-0, NAME-1, ... and creates an empty remote on
 // them: a single server, or a mirrored pair. options.Root must be empty.
-func (e *Environment) StartRemote(ctx context.Context, name string, serverCount int, options ServerOptions, initFlags ...string,
-) ([]*Server, error) {
+func (e *Environment) StartRemote(ctx context.Context, name string, serverCount int, options ServerOptions) ([]*Server, error) {
 	var servers []*Server
 	for index := range serverCount {
 		server, err := e.StartServer(fmt.Sprintf("%s-%d", name, index), options)
@@ -104,7 +102,7 @@ func (e *Environment) StartRemote(ctx context.Context, name string, serverCount 
 		servers = append(servers, server)
 		options.Seed += 1 << 32
 	}
-	_, err := e.RunBKV(ctx, slices.Concat([]string{"remote", "init"}, initFlags, GetURLs(servers))...)
+	_, err := e.RunBKV(ctx, append([]string{"remote", "init"}, GetURLs(servers)...)...)
 	return servers, err
 }
 

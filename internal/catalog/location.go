@@ -45,7 +45,7 @@ func GetSliceEntry(address slice.Address) objectindex.Entry {
 // FindIndexed reports, for each of addresses, whether index has that slice. A gap of the index may hide one.
 func FindIndexed(ctx context.Context, index *objectindex.Index, addresses []slice.Address) (isIndexed []bool, err error) {
 	keys := sliceutil.Map(addresses, func(address slice.Address) object.Hash { return GetSliceEntry(address).Hash })
-	locations, err := index.LookupAny(ctx, index.GetCursor(), keys, nil)
+	locations, err := index.LookupAny(ctx, index.GetCursor(), keys)
 	if _, hasGap := errors.AsType[*objectindex.IncompleteError](err); err != nil && !hasGap {
 		return nil, err
 	}

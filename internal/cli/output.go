@@ -11,6 +11,8 @@ import (
 	"unicode"
 
 	"golang.org/x/term"
+
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 func isTerminal(file *os.File) bool { return term.IsTerminal(int(file.Fd())) }
@@ -140,17 +142,10 @@ func printList[T any](a *app, items iter.Seq2[T, error], printHuman func(T)) err
 
 // iterateSlice yields items, and then err if it is not nil.
 func iterateSlice[T any](items []T, err error) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		for _, item := range items {
-			if !yield(item, nil) {
-				return
-			}
-		}
-		if err != nil {
-			var zero T
-			yield(zero, err)
-		}
+	if err != nil {
+		return pipeline.Concat(pipeline.IterateSlice(items), pipeline.Fail[T](err))
 	}
+	return pipeline.IterateSlice(items)
 }
 
 // formatCount returns "1 key" or "2 keys".

@@ -59,3 +59,11 @@ func (e *classifiedError) Unwrap() []error { return []error{e.class, e.cause} }
 func Errorf(class error, format string, args ...any) error {
 	return &classifiedError{class: class, cause: fmt.Errorf(format, args...)}
 }
+
+// Ignore returns nil if err matches ignored, and otherwise err.
+func Ignore(err, ignored error) error {
+	if errors.Is(err, ignored) {
+		return nil
+	}
+	return err
+}

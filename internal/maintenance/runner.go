@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 	"github.com/cuvela/bkv/internal/vfs"
 )
@@ -70,10 +71,7 @@ func (r *Runner) RunInline(ctx context.Context) error {
 	defer r.recordServed(ctx)
 	return r.runExclusively(ctx, func(ctx context.Context, session backend.Session) error {
 		_, err := r.runYielding(ctx, minOverlap, r.bindStep(ctx, session, backend.Step{Duration: inlineDuration}))
-		if errors.Is(err, errYielded) {
-			return nil
-		}
-		return err
+		return failure.Ignore(err, errYielded)
 	})
 }
 

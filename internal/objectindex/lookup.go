@@ -20,9 +20,8 @@ func (x *Index) Lookup(ctx context.Context, cursor Cursor, hashes []object.Hash)
 }
 
 // LookupAny is Lookup, but makes no request for a hash once a run in memory has a location for it.
-// onFound, if not nil, is called concurrently with the results of each run as they arrive.
-func (x *Index) LookupAny(ctx context.Context, cursor Cursor, hashes []object.Hash, onFound func([]object.Hash, [][]Location)) ([][]Location, error) {
-	return x.lookUp(ctx, &lookupBatch{endOffset: cursor.Offset, hashes: hashes, isAnyEnough: true, onFound: onFound})
+func (x *Index) LookupAny(ctx context.Context, cursor Cursor, hashes []object.Hash) ([][]Location, error) {
+	return x.lookUp(ctx, &lookupBatch{endOffset: cursor.Offset, hashes: hashes, isAnyEnough: true})
 }
 
 func (x *Index) lookUp(ctx context.Context, batch *lookupBatch) ([][]Location, error) {
@@ -56,7 +55,6 @@ func (x *Index) lookUp(ctx context.Context, batch *lookupBatch) ([][]Location, e
 type lookupBatch struct {
 	index       *Index
 	isAnyEnough bool
-	onFound     func([]object.Hash, [][]Location)
 	endOffset   int64
 	hashes      []object.Hash
 	matches     [][]byte // the entries found so far for each hash
@@ -125,9 +123,6 @@ func (b *lookupBatch) searchRuns(ctx context.Context, runs []*run, readers map[*
 			b.index.cache.discard(r)
 			return nil, nil
 		}
-		if err == nil && b.onFound != nil {
-			b.reportMatches(hashIndexes[r], matches)
-		}
 		return matches, err
 	})
 	if err != nil {
@@ -144,17 +139,4 @@ func (b *lookupBatch) searchRuns(ctx context.Context, runs []*run, readers map[*
 		}
 	}
 	return nil
-}
-
-func (b *lookupBatch) reportMatches(hashIndexes []int, matches [][]byte) {
-	var hashes []object.Hash
-	var locations [][]Location
-	for keyIndex, entries := range matches {
-		if len(entries) > 0 {
-			hashes, locations = append(hashes, b.hashes[hashIndexes[keyIndex]]), append(locations, decodeLocations(entries))
-		}
-	}
-	if len(hashes) > 0 {
-		b.onFound(hashes, locations)
-	}
 }

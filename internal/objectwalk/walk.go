@@ -10,26 +10,16 @@ import (
 	"github.com/cuvela/bkv/internal/value"
 )
 
-// An Visitor receives the objects of a walk.
+// A Visitor receives the objects of a walk.
 type Visitor = func(object.Hash, object.Kind) error
 
 // WalkCommit visits the objects of a commit's tree that its parents' trees may lack.
-func WalkCommit(
-	ctx context.Context, reader object.Reader, hash object.Hash, visit func(object.Hash, object.Kind) error,
-) error {
-	_, err := WalkCommitSegment(ctx, reader, hash, tree.Segment{}, value.IgnoreReplaced(visit))
-	return err
-}
-
-// WalkCommitSegment is one segment of WalkCommit, with the results of tree.WalkAddedSegment.
-func WalkCommitSegment(ctx context.Context, reader object.Reader, hash object.Hash, segment tree.Segment,
-	visit value.Visitor,
-) (lastKey []byte, err error) {
+func WalkCommit(ctx context.Context, reader object.Reader, hash object.Hash, visit Visitor) error {
 	root, bases, err := readTrees(ctx, reader, hash)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return tree.WalkAddedSegment(ctx, reader, root, bases, segment, visit)
+	return tree.WalkAdded(ctx, reader, root, bases, visit)
 }
 
 // WalkChangedValues is tree.WalkChangedValues for a commit's tree and those of its parents.

@@ -91,7 +91,7 @@ func (m *Member) SetNewDirectory(name string) { m.setDirectory(name, logView{}) 
 // listRoot returns the store directories of a server, and fails if it has any file that is no part of a remote.
 func (m *serverFiles) listRoot(ctx context.Context) (directories []string, hasFormat bool, _ error) {
 	entries, err := m.Client.List(ctx, ".")
-	if err := ignoreError(err, fs.ErrNotExist); err != nil {
+	if err := failure.Ignore(err, fs.ErrNotExist); err != nil {
 		return nil, false, err
 	}
 	var foreignName string
@@ -119,7 +119,7 @@ func (m *Member) inspectForCreation(ctx context.Context) (hasFormat bool, _ erro
 	}
 	m.setDirectory(directories[0], logView{})
 	for _, isTag := range []bool{false, true} {
-		if entries, err := m.Client.List(ctx, m.GetPath(getRefDirectory(isTag))); ignoreError(err, fs.ErrNotExist) != nil {
+		if entries, err := m.Client.List(ctx, m.GetPath(getRefDirectory(isTag))); failure.Ignore(err, fs.ErrNotExist) != nil {
 			return hasFormat, err
 		} else if len(entries) > 0 || len(directories) > 1 {
 			return hasFormat, errRemoteExists
@@ -131,7 +131,7 @@ func (m *Member) inspectForCreation(ctx context.Context) (hasFormat bool, _ erro
 // createDirectory selects a store directory on a server that had none, and creates it unless another client has just done so.
 // A reply can be lost, so a client cannot tell whether it has won an exclusive mkdir. It lists the directories after making its own.
 func (m *Member) createDirectory(ctx context.Context, mayHaveFormat bool) error {
-	if err := ignoreError(m.Client.Mkdir(ctx, "."), fs.ErrExist); err != nil {
+	if err := failure.Ignore(m.Client.Mkdir(ctx, "."), fs.ErrExist); err != nil {
 		return err
 	}
 	if err := m.ProbeStorage(ctx); err != nil {
@@ -147,7 +147,7 @@ func (m *Member) createDirectory(ctx context.Context, mayHaveFormat bool) error 
 	}
 	if len(directories) == 0 {
 		name := StorePrefix + m.GenerateID().String()
-		if err := ignoreError(m.Client.Mkdir(ctx, name), fs.ErrExist); err != nil {
+		if err := failure.Ignore(m.Client.Mkdir(ctx, name), fs.ErrExist); err != nil {
 			return err
 		}
 		if directories, _, err = m.listRoot(ctx); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -87,7 +88,7 @@ func EncodeFormat(repository codec.ID) []byte {
 // readFormat returns the format file, which is empty if it is absent or unreadable.
 func (m *serverFiles) readFormat(ctx context.Context) ([]byte, error) {
 	data, err := m.Client.ReadReplaceable(ctx, FormatPath, 0, 4<<10)
-	return data, ignoreError(err, fs.ErrNotExist)
+	return data, failure.Ignore(err, fs.ErrNotExist)
 }
 
 // HasIntactFormat reports whether the server has the format file of the snapshot's repository, or the one that a late request of its
@@ -120,21 +121,21 @@ func (m *serverFiles) RestoreFormat(ctx context.Context) error {
 func (m *Member) RestoreLayout(ctx context.Context) error {
 	var directories, files errgroup.Group
 	for _, name := range storeDirectories {
-		directories.Go(func() error { return ignoreError(m.Client.Mkdir(ctx, m.GetPath(name)), fs.ErrExist) })
+		directories.Go(func() error { return failure.Ignore(m.Client.Mkdir(ctx, m.GetPath(name)), fs.ErrExist) })
 	}
 	if err := directories.Wait(); err != nil {
 		return err
 	}
 	for index := range commitlog.FeedCount {
 		files.Go(func() error {
-			if info, err := m.Client.Stat(ctx, m.GetFeedPath(index)); ignoreError(err, fs.ErrNotExist) != nil || info.Size > 0 {
+			if info, err := m.Client.Stat(ctx, m.GetFeedPath(index)); failure.Ignore(err, fs.ErrNotExist) != nil || info.Size > 0 {
 				return err
 			}
 			// A cursor needs a note.
 			return m.AppendNote(ctx, index, commitlog.Note{})
 		})
 	}
-	files.Go(func() error { return ignoreError(m.RestoreReserve(ctx), transport.ErrNoSpace) })
+	files.Go(func() error { return failure.Ignore(m.RestoreReserve(ctx), transport.ErrNoSpace) })
 	return files.Wait()
 }
 
@@ -153,7 +154,7 @@ func (m *serverFiles) RestoreReserveForRecords(ctx context.Context, recordCount 
 	for size < reservedRecordSize*recordCount {
 		size *= 2
 	}
-	if info, err := m.Client.Stat(ctx, reservePath); ignoreError(err, fs.ErrNotExist) != nil || info.Size >= int64(size) {
+	if info, err := m.Client.Stat(ctx, reservePath); failure.Ignore(err, fs.ErrNotExist) != nil || info.Size >= int64(size) {
 		return err
 	}
 	// A compressing file system would reserve no room for a repeated byte.
@@ -193,12 +194,5 @@ func (m *serverFiles) ProbeStorage(ctx context.Context) error {
 	err := getProbe(m.URL)(ctx, m.Client)
 	defer m.lock()()
 	m.isProbed = err == nil
-	return err
-}
-
-func ignoreError(err, ignored error) error {
-	if errors.Is(err, ignored) {
-		return nil
-	}
 	return err
 }

@@ -66,7 +66,7 @@ func (s *Session) discover(ctx context.Context) error {
 // findDirectory returns the store directory with the newest snapshot that names it, or else the only one.
 func (m *serverFiles) findDirectory(ctx context.Context) (directory string, state logView, _ error) {
 	entries, err := m.Client.List(ctx, ".")
-	if err := ignoreError(err, fs.ErrNotExist); err != nil {
+	if err := failure.Ignore(err, fs.ErrNotExist); err != nil {
 		return "", state, err
 	}
 	var found serverState

@@ -2,7 +2,6 @@ package reuse
 
 import (
 	"context"
-	"errors"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -84,7 +83,7 @@ func (f *Finder) FindPath(ctx context.Context, hash object.Hash, isSent func(obj
 		}
 	})
 	if err != nil || savedBytes <= len(s.path)*object.HashSize {
-		return nil, nil, ignoreError(err, failure.ErrCorrupt)
+		return nil, nil, failure.Ignore(err, failure.ErrCorrupt)
 	}
 	f.remainingLength -= len(s.path)
 	return s.path, isReused, nil
@@ -111,12 +110,5 @@ func (s *search) addCandidates(ctx context.Context, commit, parent *object.Commi
 		}
 		return nil
 	})
-	return ignoreError(err, errLimitReached)
-}
-
-func ignoreError(err, ignored error) error {
-	if errors.Is(err, ignored) {
-		return nil
-	}
-	return err
+	return failure.Ignore(err, errLimitReached)
 }

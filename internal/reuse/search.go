@@ -63,7 +63,7 @@ func (s *search) runStages(ctx context.Context, commit, parent *object.Commit) e
 	} {
 		// The first stage costs no more than the commit did. A lazy clone may have stored a renamed value only now.
 		s.readBytes, s.isLikely = 0, index == 0
-		if err := ignoreError(runStage(), errLimitReached); err != nil {
+		if err := failure.Ignore(runStage(), errLimitReached); err != nil {
 			return err
 		}
 	}
@@ -122,7 +122,7 @@ func (s *search) searchHistory(ctx context.Context, start *pathNode, commit *obj
 				queue = append(queue, ancestor{node, parent})
 				err = s.searchTree(ctx, node, parent.Tree, child.commit.Tree)
 			}
-			if err := ignoreError(err, failure.ErrCorrupt); err != nil {
+			if err := failure.Ignore(err, failure.ErrCorrupt); err != nil {
 				return err
 			}
 		}
@@ -162,7 +162,7 @@ func (s *search) searchValue(ctx context.Context, referrer *pathNode, reference 
 	}
 	children, err := readReferences(ctx, s, reference)
 	if err != nil {
-		return ignoreError(err, failure.ErrCorrupt)
+		return failure.Ignore(err, failure.ErrCorrupt)
 	}
 	list := &pathNode{reference.Hash, referrer}
 	for _, child := range children {

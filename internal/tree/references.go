@@ -97,8 +97,5 @@ func (t *walkTask) visitLeaves(ctx context.Context, cache *nodeCache, nodes []ob
 }
 
 func ignoreCorruption(err error) error {
-	if errors.Is(err, failure.ErrCorrupt) {
-		return nil
-	}
-	return err
+	return failure.Ignore(err, failure.ErrCorrupt)
 }

@@ -1,9 +1,7 @@
 package tree
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"iter"
 	"slices"
 	"sync"
@@ -21,67 +19,44 @@ import (
 // is visited, and no blob is read. The cost follows the difference between root and bases.
 func WalkAdded(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash,
 	visit func(object.Hash, object.Kind) error) error {
-	_, err := WalkAddedSegment(ctx, reader, root, bases, Segment{}, value.IgnoreReplaced(visit))
-	return err
+	return walkAdded(ctx, reader, root, bases, value.IgnoreReplaced(visit), nil)
 }
 
-// Segment selects a part of a walk. The zero value selects all of it.
-type Segment struct {
-	// After is the result of the previous segment, or nil.
-	After []byte
-	// ObjectCount, unless it is 0, is the number of visits after which the segment ends with its current leaf.
-	ObjectCount int
-}
-
-var errSegmentEnded = errors.New("the segment has ended")
-
-// WalkAddedSegment is one segment of WalkAdded. It returns the After of the next, or nil at the end of the walk.
-// Together the segments visit all that WalkAdded must, and maybe other chunks of bases than it does.
-func WalkAddedSegment(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash, segment Segment,
-	visit value.Visitor) (lastKey []byte, err error) {
-	return walkAdded(ctx, reader, root, bases, segment, visit, nil)
-}
-
-// WalkChangedValues is WalkAddedSegment for the whole tree. It also calls visitAll for at least those objects of the
+// WalkChangedValues is WalkAdded with the blobs that each object replaces. It also calls visitAll for at least those objects of the
 // added values that visit does not get because a base value has them. If both get an object, visit gets it first.
 func WalkChangedValues(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash,
 	visit value.Visitor, visitAll func(object.Hash, object.Kind) error) error {
 	wholeValues := value.NewWalker(reader, value.IgnoreReplaced(visitAll))
-	if _, err := walkAdded(ctx, reader, root, bases, Segment{}, visit, wholeValues); err != nil {
+	if err := walkAdded(ctx, reader, root, bases, visit, wholeValues); err != nil {
 		return err
 	}
 	return wholeValues.Flush(ctx)
 }
 
-// walkAdded is WalkAddedSegment. wholeValues, if not nil, gets each added value that may share an object with a base value.
-func walkAdded(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash, segment Segment,
-	visit value.Visitor, wholeValues *value.Walker) (lastKey []byte, err error) {
+// walkAdded is WalkAdded. wholeValues, if not nil, gets each added value that may share an object with a base value.
+func walkAdded(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash,
+	visit value.Visitor, wholeValues *value.Walker) error {
 	if root == EmptyRoot || slices.Contains(bases, root) {
-		return nil, nil
+		return nil
 	}
 	roots, err := readRoots(ctx, reader, append([]object.Hash{root}, bases...)...)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	visitCount, hasBaseValues := 0, false
-	countVisit := func(hash object.Hash, kind object.Kind, replaced value.BlobSet) error {
-		visitCount++
-		return visit(hash, kind, replaced)
-	}
+	hasBaseValues := false
 	cache := nodeCache{reader: reader}
-	values := value.NewWalker(reader, countVisit)
+	values := value.NewWalker(reader, visit)
 	err = traversal[*walkTask]{
 		reader: reader,
 		expand: func(parent *walkTask) ([]*walkTask, error) {
-			tasks, err := parent.expandTask(ctx, &cache)
-			return slices.DeleteFunc(tasks, segment.excludesTask), err
+			return parent.expandTask(ctx, &cache)
 		},
 		emit: func(result *walkTask) error {
 			for _, replaced := range result.replacedValues {
 				values.AddBase(replaced)
 				hasBaseValues = true
 			}
-			err := countVisit(result.addedNode.hash, object.KindNode, nil)
+			err := visit(result.addedNode.hash, object.KindNode, nil)
 			for index := 0; err == nil && index < len(result.addedValues); index++ {
 				added := result.addedValues[index]
 				err = values.AddValue(ctx, added, result.replacedBlobs[index])
@@ -90,27 +65,13 @@ func walkAdded(ctx context.Context, reader object.Reader, root object.Hash, base
 					err = wholeValues.AddValue(ctx, added, nil)
 				}
 			}
-			if err == nil && result.addedNode.level == 0 && segment.ObjectCount > 0 && visitCount >= segment.ObjectCount {
-				lastKey, err = bytes.Clone(result.addedNode.last), errSegmentEnded
-			}
 			return err
 		},
 	}.runTasks(ctx, appendWalkTasks(nil, []item{*roots[0]}, slices.DeleteFunc(roots[1:], func(base *item) bool { return base == nil })))
-	if err != nil && !errors.Is(err, errSegmentEnded) {
-		return nil, err
+	if err != nil {
+		return err
 	}
-	return lastKey, values.Flush(ctx)
-}
-
-// excludesTask reports whether an earlier segment has done t. A node is visited before its children.
-func (s Segment) excludesTask(t *walkTask) bool {
-	if s.After == nil {
-		return false
-	}
-	if t.isComplete() {
-		return bytes.Compare(t.addedNode.first, s.After) <= 0
-	}
-	return bytes.Compare(t.subtree.last, s.After) <= 0
+	return values.Flush(ctx)
 }
 
 // walkTask is a subtree that may be added, with the base items whose key ranges intersect its own.

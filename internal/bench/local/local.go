@@ -119,24 +119,6 @@ func (c *lineCounter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// checkExport checks that the repository holds keyCount ascending keys, each with its getValue.
-func checkExport(ctx context.Context, client *bench.Client, keyCount int, getValue func(key string) string) error {
-	var previousKey string
-	exportedCount := 0
-	err := client.Export(ctx, func(record bench.Record) error {
-		if record.Key <= previousKey || record.Value != getValue(record.Key) {
-			return fmt.Errorf("exported key %q is out of order or has a wrong value", record.Key)
-		}
-		previousKey = record.Key
-		exportedCount++
-		return nil
-	})
-	if err == nil && exportedCount != keyCount {
-		err = fmt.Errorf("exported %d keys, expected %d", exportedCount, keyCount)
-	}
-	return err
-}
-
 // writeInput writes records to a new JSON Lines file, and returns its path.
 func (w *workload) writeInput(records iter.Seq[bench.Record]) (string, error) {
 	file, err := os.CreateTemp(w.InputDirectory, "*.jsonl")

@@ -35,7 +35,7 @@ func (w *workload) measureSmallValues(ctx context.Context, client *bench.Client)
 	if err := w.measureListing(ctx, client, 1, "verify"); err != nil {
 		return err
 	}
-	if err := checkExport(ctx, client, w.KeyCount, w.getSmallValue); err != nil {
+	if err := client.CheckExport(ctx, w.KeyCount, w.getSmallValue); err != nil {
 		return err
 	}
 	if err := w.measureOneKeyCommands(ctx, client); err != nil || w.CommitCount == 0 {

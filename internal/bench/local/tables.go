@@ -27,7 +27,7 @@ func (w *workload) measureTablesAsJSONLines(ctx context.Context, client *bench.C
 	if err := w.measureListing(ctx, client, w.TableCount, "export", "-"); err != nil {
 		return err
 	}
-	return checkExport(ctx, client, w.TableCount, w.getTable)
+	return client.CheckExport(ctx, w.TableCount, w.getTable)
 }
 
 func (w *workload) measureTablesAsFiles(ctx context.Context, client *bench.Client) error {

@@ -124,18 +124,3 @@ func checkSameCommit(ctx context.Context, client *bench.Client, revision string,
 	}
 	return err
 }
-
-// checkExport fails unless the export with flags has keyCount keys, each with the value that getValue gives.
-func checkExport(ctx context.Context, client *bench.Client, keyCount int, getValue func(key string) string, flags ...string) error {
-	exportedCount := 0
-	err := client.Export(ctx, func(record bench.Record) error {
-		if exportedCount++; record.Value != getValue(record.Key) {
-			return fmt.Errorf("key %q has the value %.40q, expected %.40q", record.Key, record.Value, getValue(record.Key))
-		}
-		return nil
-	}, flags...)
-	if err == nil && exportedCount != keyCount {
-		err = fmt.Errorf("%s has %d keys, expected %d", client.Directory, exportedCount, keyCount)
-	}
-	return err
-}

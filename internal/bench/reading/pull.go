@@ -142,7 +142,7 @@ func (w *pullWorkload) measurePulls(ctx context.Context, prepare func(context.Co
 		}
 	}
 	return errors.Join(checkSameCommit(ctx, w.follower, "HEAD", writer.Client, "HEAD"),
-		checkExport(ctx, w.follower, w.KeyCounts[0]+len(writer.addedKeys), w.getValue, "--prefix", writer.branch+"/"))
+		w.follower.CheckExport(ctx, w.KeyCounts[0]+len(writer.addedKeys), w.getValue, "--prefix", writer.branch+"/"))
 }
 
 // measureFetches fetches all branches after none, one and many of them have moved.
@@ -254,5 +254,5 @@ func (w *pullWorkload) measureFullClone(ctx context.Context) error {
 	if _, err := w.measure(ctx, bench.Link{}, "clone all branches, no delay", client.NewCloneCommand(ctx, w.getURLs())); err != nil {
 		return err
 	}
-	return checkExport(ctx, client, w.MergedKeyCounts[0], w.getValue, "--prefix", aging.GetBranch(0)+"/")
+	return client.CheckExport(ctx, w.MergedKeyCounts[0], w.getValue, "--prefix", aging.GetBranch(0)+"/")
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/failure"
 )
 
 // copyFiles copies the files under root to backup in random order, spread over duration. Like a
@@ -17,7 +18,7 @@ func (c *client) copyFiles(ctx context.Context, root, backup string, duration ti
 	var paths []string
 	err := fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
-			return ignoreAbsence(err)
+			return failure.Ignore(err, fs.ErrNotExist)
 		}
 		if entry.IsDir() {
 			return os.MkdirAll(filepath.Join(backup, path), 0o777)
@@ -33,18 +34,11 @@ func (c *client) copyFiles(ctx context.Context, root, backup string, duration ti
 		if err == nil {
 			err = os.WriteFile(filepath.Join(backup, paths[index]), content, 0o666)
 		}
-		if err := errors.Join(ignoreAbsence(err), bench.Sleep(ctx, duration/time.Duration(len(paths)))); err != nil {
+		if err := errors.Join(failure.Ignore(err, fs.ErrNotExist), bench.Sleep(ctx, duration/time.Duration(len(paths)))); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func ignoreAbsence(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }
 
 // replaceDirectory moves backup to root. An absent backup gives an empty directory.

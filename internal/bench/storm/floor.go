@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -143,14 +144,6 @@ func (f *floor) sendUntimed(ctx context.Context, request serverRequest) error {
 	return sendToServers(ctx, servers, request)
 }
 
-// ignoreError returns nil if err matches ignored, which means that an earlier attempt was applied.
-func ignoreError(err, ignored error) error {
-	if errors.Is(err, ignored) {
-		return nil
-	}
-	return err
-}
-
 func (f *floor) createClients(ctx context.Context) (err error) {
 	if f.executable, err = os.Executable(); err != nil {
 		return err
@@ -159,7 +152,7 @@ func (f *floor) createClients(ctx context.Context) (err error) {
 		return err
 	}
 	return f.sendUntimed(ctx, func(ctx context.Context, server transport.Transport) error {
-		return ignoreError(server.Mkdir(ctx, f.getRemoteDirectory()), fs.ErrExist)
+		return failure.Ignore(server.Mkdir(ctx, f.getRemoteDirectory()), fs.ErrExist)
 	})
 }
 
@@ -196,7 +189,7 @@ func (f *floor) finishRun(ctx context.Context) error {
 	return f.sendUntimed(ctx, func(ctx context.Context, server transport.Transport) error {
 		deletePath := func(ctx context.Context, remotePath string) error {
 			err := retryRequest(ctx, func(ctx context.Context) error { return server.Delete(ctx, remotePath) })
-			return ignoreError(err, fs.ErrNotExist)
+			return failure.Ignore(err, fs.ErrNotExist)
 		}
 		err := f.runForEachPusher(ctx, func(ctx context.Context, index int) error {
 			return deletePath(ctx, f.getRemotePath(index))

@@ -56,7 +56,7 @@ func (r *Remote) AddServer() *Server {
 
 func (r *Remote) dial(url string, onReceive func(int)) (transport.Transport, error) {
 	server := r.Servers[slices.IndexFunc(r.Servers, func(server *Server) bool { return server.Root == url })]
-	opened := connection{local.NewUnsynced(url, transport.Options{OnReceive: onReceive}), server, r.RoundTripTime}
+	opened := newConnection(local.NewUnsynced(url, transport.Options{OnReceive: onReceive}), server, r.RoundTripTime)
 	if r.LacksPipelines {
 		return opened, nil
 	}

@@ -79,9 +79,16 @@ func (s *Server) Restore(backup string) {
 
 // connection is a transport to a Server. Each call takes one round trip.
 type connection struct {
+	RequestFunc
 	local         transport.Transport
 	server        *Server
 	roundTripTime time.Duration
+}
+
+func newConnection(local transport.Transport, server *Server, roundTripTime time.Duration) connection {
+	c := connection{local: local, server: server, roundTripTime: roundTripTime}
+	c.RequestFunc = c.runOne
+	return c
 }
 
 func (c connection) apply(ctx context.Context, request transport.Request) (reply transport.Reply, err error) {
@@ -140,46 +147,6 @@ func (c connection) run(ctx context.Context, requests ...transport.Request) (rep
 func (c connection) runOne(ctx context.Context, request transport.Request) (transport.Reply, error) {
 	replies, err := c.run(ctx, request)
 	return append(replies, transport.Reply{})[0], err
-}
-
-func (c connection) write(ctx context.Context, operation transport.Operation, path string, offset int64, data []byte) error {
-	_, err := c.runOne(ctx, transport.Request{Operation: operation, Path: path, Offset: offset, Data: data})
-	return err
-}
-
-func (c connection) List(ctx context.Context, path string) ([]transport.FileInfo, error) {
-	reply, err := c.runOne(ctx, transport.NewListRequest(path))
-	return reply.Entries, err
-}
-
-func (c connection) Stat(ctx context.Context, path string) (transport.FileInfo, error) {
-	reply, err := c.runOne(ctx, transport.NewStatRequest(path))
-	return reply.Info, err
-}
-
-func (c connection) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
-	reply, err := c.runOne(ctx, transport.NewReadRequest(path, offset, length))
-	return reply.Data, err
-}
-
-func (c connection) Append(ctx context.Context, path string, data []byte) error {
-	return c.write(ctx, transport.OperationAppend, path, 0, data)
-}
-
-func (c connection) Replace(ctx context.Context, path string, data []byte) error {
-	return c.write(ctx, OperationReplace, path, 0, data)
-}
-
-func (c connection) Mkdir(ctx context.Context, path string) error {
-	return c.write(ctx, transport.OperationMkdir, path, 0, nil)
-}
-
-func (c connection) Truncate(ctx context.Context, path string, size int64) error {
-	return c.write(ctx, OperationTruncate, path, size, nil)
-}
-
-func (c connection) Delete(ctx context.Context, path string) error {
-	return c.write(ctx, transport.OperationDeleteFile, path, 0, nil)
 }
 
 func (c connection) Close() error { return c.local.Close() }

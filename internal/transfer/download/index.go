@@ -110,7 +110,7 @@ func (l *lookup) lookUpHashes(ctx context.Context, searched *boundary, index *ob
 	if l.needsEveryCopy {
 		locations, err = index.Lookup(ctx, searched.cursor, hashes)
 	} else {
-		locations, err = index.LookupAny(ctx, searched.cursor, hashes, nil)
+		locations, err = index.LookupAny(ctx, searched.cursor, hashes)
 	}
 	if _, hasGap := errors.AsType[*objectindex.IncompleteError](err); hasGap || errors.Is(err, failure.ErrCorrupt) {
 		searched.index, err = nil, nil

@@ -134,8 +134,5 @@ func checkMkdir(ctx context.Context, server transport.Transport, name string) er
 	if err == nil {
 		return newUnsafeStorageError("mkdir succeeded on an existing directory")
 	}
-	if errors.Is(err, fs.ErrExist) {
-		return nil
-	}
-	return err
+	return failure.Ignore(err, fs.ErrExist)
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -48,10 +49,7 @@ func ComputeServerID(repository codec.ID, index, count int) codec.ID {
 
 // IgnoreAbsence returns nil if err matches fs.ErrNotExist, and otherwise err.
 func IgnoreAbsence(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return failure.Ignore(err, fs.ErrNotExist)
 }
 
 // ReplayLengths replays the length record until visit returns false. With usesCopies, entry copies replace the zeros of a failed fsync.
