@@ -35,7 +35,7 @@ func TestFetchStoresTheClosuresOfTheSelectedRefs(t *testing.T) {
 			}
 			third = lab.saveCommit(third.Commit.String())
 		}
-		expectEqual(t, "the number of local refs", len(MustReturn(GetStore(reader.Repository).ListRefs("remotes/"))), 0)
+		expectEqual(t, "the number of local refs", len(MustReturn(GetStore(reader.Repository).Local.ListRefs("remotes/"))), 0)
 	})
 }
 

@@ -110,7 +110,7 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 			return err
 		}
 		readErr := s.tracker.Remote.CheckReadComplete()
-		commit, found, err := s.tracker.Store.GetRef(s.Name)
+		commit, found, err := s.tracker.Store.Local.GetRef(s.Name)
 		if err != nil || !found {
 			s.result.Status = backend.UpToDate
 			return cmp.Or(err, readErr)
@@ -148,7 +148,7 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 // pushBeforePull pushes a new commit if this clone seems to be its only writer. If every server that
 // answers then has that commit as its head, a pull would change nothing, and the sync is done.
 func (s *syncRun) pushBeforePull(ctx context.Context) (isDone bool, err error) {
-	commit, found, err := s.tracker.Store.GetRef(s.Name)
+	commit, found, err := s.tracker.Store.Local.GetRef(s.Name)
 	if err != nil || !found || s.RequiresPull || !s.remote.IsOnlyWriter(commit) {
 		return false, err
 	}

@@ -29,7 +29,7 @@ import (
 // A lost or incomplete ancestor stays, since a merge with a clone of the original would apply the changes of a rewritten commit twice.
 // The choices depend only on what is readable, so a repeated repair makes the same ones.
 type history struct {
-	*salvage
+	salvage *salvage
 	// refs are those of the member, followed by the new ones.
 	refs []*salvagedRef
 	// gaps has what is certain of each lost commit, and missing the objects without a copy that each other commit adds.
@@ -77,27 +77,27 @@ func (s *salvage) newHistory(records []replica.Record) *history {
 
 // addGaps adds the gaps that the check has found since the last call.
 func (h *history) addGaps() {
-	for _, next := range h.check.gaps[h.gapCount:] {
+	for _, next := range h.salvage.check.gaps[h.gapCount:] {
 		if next.commit == next.hash {
-			h.gaps[next.hash] = new(h.check.findListedGap(next.hash))
+			h.gaps[next.hash] = new(h.salvage.check.findListedGap(next.hash))
 			h.gaps[next.hash].Object = next.hash
 			continue
 		}
-		generation := h.commits[next.commit].Generation
+		generation := h.salvage.commits[next.commit].Generation
 		h.missing[next.commit] = append(h.missing[next.commit], next.hash)
 		h.firstNeed[next.hash] = min(generation, cmp.Or(h.firstNeed[next.hash], generation))
 	}
-	h.gapCount = len(h.check.gaps)
+	h.gapCount = len(h.salvage.check.gaps)
 }
 
 func (h *history) visitCommits(ctx context.Context, commits []object.Hash) error {
 	defer h.addGaps()
-	return h.check.findGaps(ctx, commits)
+	return h.salvage.check.findGaps(ctx, commits)
 }
 
 // getParents returns the certain ancestors for a lost commit.
 func (h *history) getParents(hash object.Hash) []object.Hash {
-	if commit := h.commits[hash]; commit != nil {
+	if commit := h.salvage.commits[hash]; commit != nil {
 		return commit.Parents
 	} else if gap := h.gaps[hash]; gap != nil {
 		return gap.Ancestors
@@ -107,8 +107,8 @@ func (h *history) getParents(hash object.Hash) []object.Hash {
 
 // listNewestFirst returns the visited commits, each readable one before its parents.
 func (h *history) listNewestFirst() []object.Hash {
-	getGeneration := func(hash object.Hash) int64 { return cmp.Or(h.commits[hash], &object.Commit{}).Generation }
-	return slices.SortedFunc(maps.Keys(h.commits), func(a, b object.Hash) int {
+	getGeneration := func(hash object.Hash) int64 { return cmp.Or(h.salvage.commits[hash], &object.Commit{}).Generation }
+	return slices.SortedFunc(maps.Keys(h.salvage.commits), func(a, b object.Hash) int {
 		return cmp.Or(cmp.Compare(getGeneration(b), getGeneration(a)), a.Compare(b))
 	})
 }
@@ -126,10 +126,10 @@ func (h *history) walkAncestors(commits []object.Hash, visit func(object.Hash) b
 }
 
 func (h *history) isAncestor(ancestor, descendant object.Hash) (found bool) {
-	minGeneration := cmp.Or(h.commits[ancestor], &object.Commit{}).Generation
+	minGeneration := cmp.Or(h.salvage.commits[ancestor], &object.Commit{}).Generation
 	h.walkAncestors([]object.Hash{descendant}, func(hash object.Hash) bool {
 		found = found || hash == ancestor
-		return !found && (h.commits[hash] == nil || h.commits[hash].Generation > minGeneration)
+		return !found && (h.salvage.commits[hash] == nil || h.salvage.commits[hash].Generation > minGeneration)
 	})
 	return found
 }
@@ -141,15 +141,15 @@ func (h *history) listHeads() []object.Hash {
 // listNewLosses returns the gaps in the history of heads whose loss has not been accepted. What only a restored object leads to was
 // given up with that object, unless a slice has been damaged since.
 func (h *history) listNewLosses(heads []object.Hash) (gaps []gap) {
-	listed := loss.NewSet(h.copier.Absent.ListEntries()...)
+	listed := loss.NewSet(h.salvage.copier.Absent.ListEntries()...)
 	h.walkAncestors(heads, func(commit object.Hash) bool {
-		wasGivenUp := len(h.damaged) == 0 && listed.IsIncomplete(commit)
+		wasGivenUp := len(h.salvage.damaged) == 0 && listed.IsIncomplete(commit)
 		hashes := h.missing[commit]
-		if h.commits[commit] == nil {
+		if h.salvage.commits[commit] == nil {
 			hashes = []object.Hash{commit}
 		}
 		for _, hash := range hashes {
-			if !wasGivenUp && !h.copier.Absent.HasValue(hash) {
+			if !wasGivenUp && !h.salvage.copier.Absent.HasValue(hash) {
 				gaps = append(gaps, gap{commit, hash})
 			}
 		}
@@ -162,7 +162,7 @@ func (h *history) listNewLosses(heads []object.Hash) (gaps []gap) {
 func (h *history) reportNewLosses() (isComplete bool) {
 	gaps := h.listNewLosses(h.listHeads())
 	for _, next := range gaps {
-		h.addProblem(h.member, "", next.hash, "commit %.12s needs object %s, which has no intact copy; "+
+		h.salvage.addProblem(h.salvage.member, "", next.hash, "commit %.12s needs object %s, which has no intact copy; "+
 			"run `bkv repair` in a clone that has it, or give it up with --accept-loss", next.commit, next.hash)
 	}
 	return len(gaps) == 0
@@ -170,7 +170,7 @@ func (h *history) reportNewLosses() (isComplete bool) {
 
 // isUsable reports whether a ref may have hash as its head: its root node and every object that it adds itself have a copy.
 func (h *history) isUsable(hash object.Hash) bool {
-	commit := h.commits[hash]
+	commit := h.salvage.commits[hash]
 	if commit == nil || h.firstNeed[commit.Tree] > 0 || h.isOmittedCommit(hash) {
 		return false
 	} else if commit.Author == backend.LossAuthor {
@@ -178,22 +178,22 @@ func (h *history) isUsable(hash object.Hash) bool {
 	}
 	// Behind a lost parent or tree node, the check also counts what the commit inherits. An intact upload shows that it adds none of that.
 	return !slices.ContainsFunc(h.missing[hash], func(missing object.Hash) bool { return h.firstNeed[missing] == commit.Generation }) ||
-		slices.ContainsFunc(h.uploads[hash], func(address slice.Address) bool {
-			link, isLinked := h.links[address]
+		slices.ContainsFunc(h.salvage.uploads[hash], func(address slice.Address) bool {
+			link, isLinked := h.salvage.links[address]
 			return (!isLinked || !link.IsPart()) && h.isIntactUpload(address)
 		})
 }
 
 func (h *history) isIntactUpload(address slice.Address) bool {
-	return h.damaged[address] == nil && !h.copier.Absent.IsReplaced(slice.Link{Address: address}) &&
-		!slices.ContainsFunc(h.parts[address], func(part slice.Address) bool { return !h.isIntactUpload(part) })
+	return h.salvage.damaged[address] == nil && !h.salvage.copier.Absent.IsReplaced(slice.Link{Address: address}) &&
+		!slices.ContainsFunc(h.salvage.parts[address], func(part slice.Address) bool { return !h.isIntactUpload(part) })
 }
 
 // isOmittedCommit reports whether hash is unsaved or discarded, and an object of its history is missing for that reason.
 func (h *history) isOmittedCommit(hash object.Hash) bool {
 	isOmitted, isKnown := h.isOmitted[hash]
 	if !isKnown && (h.omitsIncomplete || h.isDiscarded[hash]) {
-		isOmitted = h.commits[hash] == nil || len(h.missing[hash]) > 0 || slices.ContainsFunc(h.getParents(hash), h.isOmittedCommit)
+		isOmitted = h.salvage.commits[hash] == nil || len(h.missing[hash]) > 0 || slices.ContainsFunc(h.getParents(hash), h.isOmittedCommit)
 		h.isOmitted[hash] = isOmitted
 	}
 	return isOmitted
@@ -223,17 +223,17 @@ func (h *history) chooseHeads(ctx context.Context, broken []brokenRef) error {
 	}
 	// An earlier acceptance has kept a tag whose commit is readable.
 	isUnusable := func(ref *salvagedRef) bool {
-		return h.commits[ref.head] == nil || (!ref.record.Ref.IsTag && !h.isUsable(ref.head) && h.mayMoveBack(ref.head, isAffected[ref.name]))
+		return h.salvage.commits[ref.head] == nil || (!ref.record.Ref.IsTag && !h.isUsable(ref.head) && h.mayMoveBack(ref.head, isAffected[ref.name]))
 	}
 	if h.hasLoss = (h.gapCount > 0 && len(broken) > 0) || slices.ContainsFunc(h.refs, isUnusable); !h.hasLoss {
 		return nil
 	}
-	moves, commits := map[*salvagedRef][]commitlog.Move{}, slices.Concat(slices.Collect(maps.Keys(h.uploads)), h.unreachedCommits)
-	for _, damaged := range h.damaged {
+	moves, commits := map[*salvagedRef][]commitlog.Move{}, slices.Concat(slices.Collect(maps.Keys(h.salvage.uploads)), h.salvage.unreachedCommits)
+	for _, damaged := range h.salvage.damaged {
 		commits = append(commits, damaged.commits...)
 	}
 	for _, ref := range h.refs {
-		for move, err := range h.member.IterateMoves(ctx, ref.record.Ref, ref.record.GetMove().Sequence) {
+		for move, err := range h.salvage.member.IterateMoves(ctx, ref.record.Ref, ref.record.GetMove().Sequence) {
 			if err != nil {
 				return err
 			} else if !isAffected[ref.name] && !isUnusable(ref) {
@@ -262,7 +262,7 @@ func (h *history) chooseHeads(ctx context.Context, broken []brokenRef) error {
 // mayMoveBack reports whether a branch may leave head, which is incomplete. Only the acceptance of a loss permits that, so a head that a
 // later push or repair has set stays. Any repair completes an acceptance that has left a broken ref at a discarded head.
 func (h *history) mayMoveBack(head object.Hash, isBroken bool) bool {
-	if !h.request.AcceptsLoss {
+	if !h.salvage.request.AcceptsLoss {
 		return isBroken && h.isDiscarded[head]
 	}
 	return isBroken || h.isDiscarded[head] || len(h.listNewLosses([]object.Hash{head})) > 0
@@ -271,15 +271,15 @@ func (h *history) mayMoveBack(head object.Hash, isBroken bool) bool {
 // inferAncestors gives each lost commit the ancestors that moves, newest first, and its damaged upload prove. Clients follow those as parents.
 func (h *history) inferAncestors(moves map[*salvagedRef][]commitlog.Move) {
 	addAncestor := func(lost, ancestor object.Hash) {
-		if gap := h.gaps[lost]; !h.check.findListedGap(lost).IsGap() && !slices.Contains(gap.Ancestors, ancestor) {
+		if gap := h.gaps[lost]; !h.salvage.check.findListedGap(lost).IsGap() && !slices.Contains(gap.Ancestors, ancestor) {
 			gap.Ancestors = append(gap.Ancestors, ancestor)
 		}
 	}
 	fullHashes := map[codec.ID]object.Hash{}
-	for hash := range h.commits {
+	for hash := range h.salvage.commits {
 		fullHashes[slice.Abbreviate(hash)] = hash
 	}
-	for _, address := range slices.SortedFunc(maps.Keys(h.damaged), catchup.CompareLocations) {
+	for _, address := range slices.SortedFunc(maps.Keys(h.salvage.damaged), catchup.CompareLocations) {
 		if lost, parents, witness := h.inferParents(address, fullHashes); !lost.IsZero() && !h.gaps[lost].IsGap() {
 			h.gaps[lost].Ancestors, h.gaps[lost].Witness = parents, witness
 		}
@@ -294,7 +294,7 @@ func (h *history) inferAncestors(moves map[*salvagedRef][]commitlog.Move) {
 			var lost []object.Hash
 			isReached := false
 			h.walkAncestors([]object.Hash{move.Head}, func(hash object.Hash) bool {
-				commit := h.commits[hash]
+				commit := h.salvage.commits[hash]
 				if isReached = isReached || hash == previous.Head; commit == nil {
 					lost = append(lost, hash)
 				}
@@ -310,36 +310,38 @@ func (h *history) inferAncestors(moves map[*salvagedRef][]commitlog.Move) {
 // inferParents returns the only lost commit of the damaged upload at address, with its parents and its loss.Entry.Witness. Each commit and
 // link of an upload, except for its head, has a child there. If no readable commit is that child, the lost one is.
 func (h *history) inferParents(address slice.Address, fullHashes map[codec.ID]object.Hash) (lost object.Hash, parents []object.Hash, witness object.Hash) {
-	damaged := h.damaged[address]
-	link, isLinked := h.links[address]
-	members := slices.DeleteFunc(slices.Clone(damaged.commits), func(hash object.Hash) bool { return h.commits[hash] == nil })
+	damaged := h.salvage.damaged[address]
+	link, isLinked := h.salvage.links[address]
+	members := slices.DeleteFunc(slices.Clone(damaged.commits), func(hash object.Hash) bool { return h.salvage.commits[hash] == nil })
 	if !damaged.hasTable || len(members) != len(damaged.commits)-1 || (isLinked && link.IsPart()) ||
 		slices.ContainsFunc(damaged.header.Links, func(link slice.Link) bool { return link.IsPart() && link.Address.CommitLength > 0 }) {
 		return lost, nil, witness
 	}
-	lost = damaged.commits[slices.IndexFunc(damaged.commits, func(hash object.Hash) bool { return h.commits[hash] == nil })]
-	slices.SortFunc(members, func(a, b object.Hash) int { return cmp.Compare(h.commits[a].Generation, h.commits[b].Generation) })
+	lost = damaged.commits[slices.IndexFunc(damaged.commits, func(hash object.Hash) bool { return h.salvage.commits[hash] == nil })]
+	slices.SortFunc(members, func(a, b object.Hash) int {
+		return cmp.Compare(h.salvage.commits[a].Generation, h.salvage.commits[b].Generation)
+	})
 	hasChild, isDescendant, newest, hasMerge := map[object.Hash]bool{}, map[object.Hash]bool{lost: true}, lost, false
 	for _, member := range members {
-		for _, parent := range h.commits[member].Parents {
+		for _, parent := range h.salvage.commits[member].Parents {
 			if hasChild[parent] = true; isDescendant[parent] {
 				isDescendant[member], newest = true, member
 			}
 		}
-		hasMerge = hasMerge || len(h.commits[member].Parents) > 1
+		hasMerge = hasMerge || len(h.salvage.commits[member].Parents) > 1
 	}
 	if witness = lost; hasMerge { // A parent of lost may have another child, which a walk from newest then reaches.
 		witness = newest
 	}
 	// An upload that sends old commits again also links to newer ones, which are no parents.
 	childGeneration := int64(math.MaxInt64)
-	for _, commit := range h.commits {
+	for _, commit := range h.salvage.commits {
 		if commit != nil && slices.Contains(commit.Parents, lost) {
 			childGeneration = min(childGeneration, commit.Generation)
 		}
 	}
 	isOlder := func(hash object.Hash) bool {
-		return h.commits[hash] == nil || h.commits[hash].Generation < childGeneration-1
+		return h.salvage.commits[hash] == nil || h.salvage.commits[hash].Generation < childGeneration-1
 	}
 	if slices.ContainsFunc(members, func(hash object.Hash) bool { return !isOlder(hash) && !isDescendant[hash] && !hasChild[hash] }) {
 		return lost, nil, object.Hash{}
@@ -359,8 +361,8 @@ func (h *history) inferParents(address slice.Address, fullHashes map[codec.ID]ob
 func (h *history) addLostHeads(ctx context.Context, heads []backend.Head) (incomplete []backend.Head, _ error) {
 	for _, head := range heads {
 		selected, omitted := h.selectHead(head.Commit, object.Hash{})
-		if !h.request.AcceptsLoss && (selected != head.Commit || len(h.listNewLosses([]object.Hash{head.Commit})) > 0) {
-			if !slices.ContainsFunc(h.copier.Absent.ListEntries(), func(entry loss.Entry) bool { return entry.Ref == head.Name && entry.Commit == head.Commit }) {
+		if !h.salvage.request.AcceptsLoss && (selected != head.Commit || len(h.listNewLosses([]object.Hash{head.Commit})) > 0) {
+			if !slices.ContainsFunc(h.salvage.copier.Absent.ListEntries(), func(entry loss.Entry) bool { return entry.Ref == head.Name && entry.Commit == head.Commit }) {
 				incomplete = append(incomplete, head)
 			}
 			continue
@@ -400,10 +402,10 @@ func (h *history) findRef(name string) *salvagedRef {
 func (h *history) addRecovered(name string, commit object.Hash) {
 	recovered := backend.GetRecoveredName(backend.Head{Name: name, Commit: commit})
 	isKept := slices.ContainsFunc(h.refs, func(ref *salvagedRef) bool {
-		return ref.name == recovered || (ref.head == commit && h.commits[commit].Author == backend.LossAuthor)
+		return ref.name == recovered || (ref.head == commit && h.salvage.commits[commit].Author == backend.LossAuthor)
 	})
 	if !isKept {
-		h.member.Warnf("%s keeps intact commits or values of %s", recovered, name)
+		h.salvage.member.Warnf("%s keeps intact commits or values of %s", recovered, name)
 		h.refs = append(h.refs, &salvagedRef{name: recovered, head: commit})
 	}
 }
@@ -413,20 +415,22 @@ func (h *history) discardCommits(ctx context.Context, name string, base object.H
 	for _, hash := range omitted {
 		h.discarded = append(h.discarded, loss.Entry{Commit: hash, Ref: name})
 	}
-	index := slices.IndexFunc(omitted, func(hash object.Hash) bool { return h.commits[hash] != nil && h.firstNeed[h.commits[hash].Tree] == 0 })
+	index := slices.IndexFunc(omitted, func(hash object.Hash) bool {
+		return h.salvage.commits[hash] != nil && h.firstNeed[h.salvage.commits[hash].Tree] == 0
+	})
 	if index < 0 {
 		return nil
 	}
 	commit := &object.Commit{Tree: tree.EmptyRoot, Generation: 1, Author: backend.LossAuthor, Message: fmt.Sprint("Keep the intact values of commit ", omitted[index])}
-	if parent := h.commits[base]; parent != nil {
+	if parent := h.salvage.commits[base]; parent != nil {
 		commit.Tree, commit.Generation, commit.Parents = parent.Tree, parent.Generation+1, []object.Hash{base}
 	}
-	root, err := h.applyIntactValues(ctx, commit.Tree, h.commits[omitted[index]].Tree)
+	root, err := h.salvage.applyIntactValues(ctx, commit.Tree, h.salvage.commits[omitted[index]].Tree)
 	if err != nil || root == commit.Tree {
 		return err
 	}
 	commit.Tree = root
-	hash, err := h.writeCommit(ctx, commit)
+	hash, err := h.salvage.writeCommit(ctx, commit)
 	if h.addGaps(); err == nil {
 		h.addRecovered(name, hash)
 	}
@@ -441,8 +445,8 @@ func (h *history) recoverCommits(ctx context.Context) (err error) {
 	isReached := map[object.Hash]bool{}
 	markReached := func(head object.Hash) {
 		h.walkAncestors([]object.Hash{head}, func(hash object.Hash) bool {
-			defer func() { isReached[hash] = h.commits[hash] != nil }()
-			return !isReached[hash] && h.commits[hash] != nil
+			defer func() { isReached[hash] = h.salvage.commits[hash] != nil }()
+			return !isReached[hash] && h.salvage.commits[hash] != nil
 		})
 	}
 	for _, ref := range h.refs {
@@ -451,7 +455,7 @@ func (h *history) recoverCommits(ctx context.Context) (err error) {
 		}
 	}
 	for _, hash := range h.listNewestFirst() {
-		if h.hasLoss && !isReached[hash] && h.isUsable(hash) && h.commits[hash].Tree != tree.EmptyRoot {
+		if h.hasLoss && !isReached[hash] && h.isUsable(hash) && h.salvage.commits[hash].Tree != tree.EmptyRoot {
 			markReached(hash)
 			h.addRecovered(h.findOrigin(hash), hash)
 		}
@@ -462,7 +466,7 @@ func (h *history) recoverCommits(ctx context.Context) (err error) {
 			ref.head, ref.isMovedBack, err = object.Hash{}, ref.record.Name != "", cmp.Or(err, h.discardCommits(ctx, ref.name, base, omitted))
 		}
 		if ref.head.IsZero() && err == nil { // A name must not become free, or a tag could name other values.
-			ref.head, err = h.writeCommit(ctx, backend.NewLostHistoryCommit())
+			ref.head, err = h.salvage.writeCommit(ctx, backend.NewLostHistoryCommit())
 		}
 	}
 	return err
@@ -481,18 +485,18 @@ func (h *history) findOrigin(commit object.Hash) string {
 func (h *history) describeLosses() (entries []loss.Entry) {
 	isListed := map[object.Hash]bool{}
 	addObject := func(hash object.Hash) {
-		if !h.copier.Absent.HasValue(hash) && !isListed[hash] {
+		if !h.salvage.copier.Absent.HasValue(hash) && !isListed[hash] {
 			isListed[hash], entries = true, append(entries, loss.Entry{Object: hash})
-			h.member.Warnf("loss accepted: object %s", hash)
+			h.salvage.member.Warnf("loss accepted: object %s", hash)
 		}
 	}
 	var retained []object.Hash
 	maxGenerations := map[object.Hash]int64{}
 	h.walkAncestors(h.listHeads(), func(hash object.Hash) bool {
 		retained = append(retained, hash)
-		generation := cmp.Or(h.commits[hash], &object.Commit{Generation: maxGenerations[hash]}).Generation
+		generation := cmp.Or(h.salvage.commits[hash], &object.Commit{Generation: maxGenerations[hash]}).Generation
 		for _, parent := range h.getParents(hash) {
-			if h.commits[parent] == nil {
+			if h.salvage.commits[parent] == nil {
 				maxGenerations[parent] = max(min(generation-1, cmp.Or(maxGenerations[parent], generation)), 1)
 			}
 		}
@@ -510,7 +514,7 @@ func (h *history) describeLosses() (entries []loss.Entry) {
 		}
 	}
 	for _, entry := range h.discarded {
-		if h.commits[entry.Commit] == nil {
+		if h.salvage.commits[entry.Commit] == nil {
 			addObject(entry.Commit)
 		}
 		for _, hash := range h.missing[entry.Commit] {
@@ -518,9 +522,9 @@ func (h *history) describeLosses() (entries []loss.Entry) {
 		}
 	}
 	// A lost tree node or chunk list hides these from the check.
-	for _, address := range slices.SortedFunc(maps.Keys(h.damaged), catchup.CompareLocations) {
-		for _, hash := range h.damaged[address].hashes {
-			if isRestored, isSearched := h.isRestored[hash]; isSearched && !isRestored && h.hasLoss {
+	for _, address := range slices.SortedFunc(maps.Keys(h.salvage.damaged), catchup.CompareLocations) {
+		for _, hash := range h.salvage.damaged[address].hashes {
+			if isRestored, isSearched := h.salvage.isRestored[hash]; isSearched && !isRestored && h.hasLoss {
 				addObject(hash)
 			}
 		}

@@ -39,7 +39,7 @@ func (a *ancestorSet) containsCommit(ctx context.Context, commit object.Hash) bo
 		return true
 	}
 	var generation int64 // 0 if commit is absent
-	if decoded, err := object.ReadCommit(ctx, a.store.Store, commit); err == nil {
+	if decoded, err := object.ReadCommit(ctx, a.store.Local, commit); err == nil {
 		generation = decoded.Generation
 	}
 	for a.expandAbove(generation); len(a.unread) > 0 && !a.isReached[commit]; a.expandAbove(generation) {
@@ -65,7 +65,7 @@ func (a *ancestorSet) readReached(ctx context.Context) {
 	for _, hash := range a.unread {
 		if a.store.Graph.Contains(hash) {
 			a.indexed = append(a.indexed, hash)
-		} else if commit, err := object.ReadCommit(ctx, a.store.Store, hash); err == nil { // deferred history proves nothing
+		} else if commit, err := object.ReadCommit(ctx, a.store.Local, hash); err == nil { // deferred history proves nothing
 			a.unexpanded = append(a.unexpanded, commit)
 		}
 	}

@@ -86,7 +86,7 @@ func (s *Store) LacksHistoryUntil(ctx context.Context, commits, known []object.H
 	added, _, err := s.Graph.ListNew(WithoutDownloads(ctx), commits, known)
 	if err == nil && len(added) > 0 {
 		var oldest *object.Commit
-		if oldest, err = object.ReadCommit(ctx, s.Store, added[0]); err == nil && len(oldest.Parents) == 0 && !s.isCheapToResend(ctx, added) {
+		if oldest, err = object.ReadCommit(ctx, s.Local, added[0]); err == nil && len(oldest.Parents) == 0 && !s.isCheapToResend(ctx, added) {
 			err = object.ErrMissing // a root commit can lie behind any known head
 		}
 	}
@@ -102,7 +102,7 @@ func (s *Store) LacksHistoryUntil(ctx context.Context, commits, known []object.H
 func (s *Store) isCheapToResend(ctx context.Context, commits []object.Hash) bool {
 	const maxCommitCount = 256
 	return len(commits) <= maxCommitCount && !slices.ContainsFunc(commits, func(commit object.Hash) bool {
-		isStored, err := objectwalk.HasAddedObjects(ctx, s.Store, commit)
+		isStored, err := objectwalk.HasAddedObjects(ctx, s.Local, commit)
 		return !isStored || err != nil
 	})
 }
@@ -149,7 +149,7 @@ func (s *Store) IndexCommits(ctx context.Context, heads ...object.Hash) {
 
 // IndexRefs adds to the commit graph whatever it has lost of the local refs.
 func (s *Store) IndexRefs(ctx context.Context) {
-	refs, _ := s.ListRefs("") // the caller's next read of the store reports the error
+	refs, _ := s.Local.ListRefs("") // the caller's next read of the store reports the error
 	for _, ref := range refs {
 		if !s.Graph.Contains(ref.Hash) {
 			s.IndexCommits(ctx, ref.Hash)

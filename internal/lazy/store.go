@@ -38,9 +38,17 @@ type Config struct {
 	ListOwnHeads func(state store.State) []object.Hash
 }
 
+// localObjects are the methods of the local store that a Store has too.
+type localObjects interface {
+	backend.Store
+	object.Writer
+}
+
 // Store is the local store, which in a lazy clone downloads the objects that it lacks. It is safe for concurrent use.
 type Store struct {
-	*store.Store
+	localObjects
+	// Local never downloads, and also has the refs.
+	Local *store.Store
 	// Graph is the commit graph. It reads commits through the Store, so the caller sets it after NewStore.
 	Graph *graph.Graph
 
@@ -57,7 +65,9 @@ type Store struct {
 }
 
 // NewStore returns a Store on local. It performs no I/O.
-func NewStore(local *store.Store, config Config) *Store { return &Store{Store: local, config: config} }
+func NewStore(local *store.Store, config Config) *Store {
+	return &Store{localObjects: local, Local: local, config: config}
+}
 
 // IsLazy reports whether objects may be absent because they are downloaded on demand.
 func (s *Store) IsLazy() bool {
@@ -89,14 +99,14 @@ func WithoutDownloads(ctx context.Context) context.Context {
 
 // Read implements object.Reader.
 func (s *Store) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
-	kind, body, err := s.Store.Read(ctx, hash)
+	kind, body, err := s.Local.Read(ctx, hash)
 	if !errors.Is(err, object.ErrMissing) || (!s.IsLazy() && !s.hasLosses()) {
 		return kind, body, err
 	}
 	if err := s.Prefetch(ctx, []object.Hash{hash}); err != nil {
 		return 0, nil, err
 	}
-	return s.Store.Read(ctx, hash)
+	return s.Local.Read(ctx, hash)
 }
 
 // Prefetch implements object.Reader.
@@ -139,7 +149,7 @@ func (s *Store) downloadFromAnyRemote(ctx context.Context, absent []object.Hash)
 
 // WriteRecord stores a downloaded object.
 func (s *Store) WriteRecord(hash object.Hash, record []byte) error {
-	if err := s.Store.WriteRecord(hash, record); err != nil {
+	if err := s.Local.WriteRecord(hash, record); err != nil {
 		return err
 	}
 	if size := s.unflushedBytes.Add(int64(len(record))); size >= downloadFlushSize && s.unflushedBytes.CompareAndSwap(size, 1) {
@@ -153,5 +163,5 @@ type downloadCache struct{ *Store }
 
 // Read implements object.Reader, without a download.
 func (c downloadCache) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
-	return c.Store.Store.Read(ctx, hash)
+	return c.Local.Read(ctx, hash)
 }

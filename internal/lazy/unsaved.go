@@ -94,7 +94,7 @@ type safeHeads struct {
 }
 
 func (s *Store) readSafeHeads() (*safeHeads, error) {
-	state, err := s.GetState()
+	state, err := s.Local.GetState()
 	if err != nil {
 		return nil, err
 	}

@@ -123,7 +123,7 @@ func (u *unsavedSearch) partitionCommits(
 		if u.safe.containsCommit(ctx, commit) {
 			continue
 		}
-		switch err := objectwalk.WalkCommit(ctx, u.store.Store, commit, requireLocal); {
+		switch err := objectwalk.WalkCommit(ctx, u.store.Local, commit, requireLocal); {
 		case err == nil:
 			complete = append(complete, commit)
 		case errors.Is(err, object.ErrMissing):
@@ -153,7 +153,7 @@ func (u *unsavedSearch) readLocations(ctx context.Context, commits []object.Hash
 	}
 	maxBatchLength := len(batch) + min(len(u.found), maxReadAheadCount)
 	for index := 0; index < len(batch) && len(batch) < maxBatchLength; index++ {
-		if commit, err := object.ReadCommit(ctx, u.store.Store, batch[index]); err == nil {
+		if commit, err := object.ReadCommit(ctx, u.store.Local, batch[index]); err == nil {
 			addUnread(commit.Parents)
 		}
 	}
@@ -186,7 +186,7 @@ func (u *unsavedSearch) queryRemotes(ctx context.Context, commits []object.Hash)
 
 // readParents returns the parents of commits. It fetches deferred history once the search has become long.
 func (u *unsavedSearch) readParents(ctx context.Context, commits []object.Hash) (parents []object.Hash, err error) {
-	deferred, err := objectwalk.ListAbsent(u.store.Store, commits)
+	deferred, err := objectwalk.ListAbsent(u.store.Local, commits)
 	if err == nil && len(deferred) > 0 && len(u.found) > maxDeferredCount {
 		err = u.store.EnsureHistory(ctx, deferred...)
 	}

@@ -146,7 +146,7 @@ func (m *merger) findSides(ctx context.Context, folded *fold, entries []*contend
 			conflict.Theirs = append(conflict.Theirs, Side{Head: Head{m.getName(head), head}, Value: ref})
 		}
 	}
-	if err := m.readCommits(ctx, []object.Hash{m.ours}); err != nil {
+	if err := m.cache.readCommits(ctx, []object.Hash{m.ours}); err != nil {
 		return nil, err
 	}
 	err := runConcurrently(ctx, len(entries), func(ctx context.Context, index int) (err error) {
@@ -156,7 +156,7 @@ func (m *merger) findSides(ctx context.Context, folded *fold, entries []*contend
 		} else if entry.changes[0].head == m.ours {
 			conflicts[index].Ours = entry.changes[0].value
 		} else {
-			conflicts[index].Ours, _, err = tree.Get(ctx, m.objects, m.getTree(m.ours), []byte(entry.key))
+			conflicts[index].Ours, _, err = tree.Get(ctx, m.cache.objects, m.cache.getTree(m.ours), []byte(entry.key))
 		}
 		for _, change := range entry.changes {
 			addSide(index, change.head, change.value)
@@ -207,12 +207,12 @@ func (m *merger) visitOtherSides(ctx context.Context, folded *fold, entries []*c
 		if err != nil {
 			return err
 		}
-		heads, pairs = append(heads, step.head), append(pairs, tree.RootPair{Base: baseTree, Side: m.getTree(step.head)})
+		heads, pairs = append(heads, step.head), append(pairs, tree.RootPair{Base: baseTree, Side: m.cache.getTree(step.head)})
 	}
 	changes := make([]map[int]value.Ref, len(heads))
 	err := runConcurrently(ctx, len(heads), func(ctx context.Context, headIndex int) error {
 		changes[headIndex] = map[int]value.Ref{}
-		for change, err := range tree.Diff(ctx, m.objects, pairs[headIndex].Base, pairs[headIndex].Side, []byte(prefix)) {
+		for change, err := range tree.Diff(ctx, m.cache.objects, pairs[headIndex].Base, pairs[headIndex].Side, []byte(prefix)) {
 			if err != nil {
 				return err
 			}

@@ -23,7 +23,7 @@ func (m *merger) ignoreDeletions(ctx context.Context, folded *fold, entry *conte
 	for _, pair := range folded.trees {
 		roots = append(roots, pair.Base, pair.Side)
 	}
-	refs, err := tree.GetInTrees(ctx, m.objects, roots, []byte(entry.key))
+	refs, err := tree.GetInTrees(ctx, m.cache.objects, roots, []byte(entry.key))
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (m *merger) readDeletedValue(
 	var commitsWithKey []object.Hash
 	for pending := []object.Hash{head}; len(pending) > 0; pending = pending[1:] {
 		commit := pending[0]
-		ref, err := m.readKey(ctx, commit, key)
+		ref, err := m.cache.readKey(ctx, commit, key)
 		switch {
 		case err != nil:
 			return value.Ref{}, err
@@ -81,7 +81,7 @@ func (m *merger) readDeletedValue(
 			commitsWithKey = append(commitsWithKey, commit)
 		case isUnvisited[commit]:
 			delete(isUnvisited, commit)
-			pending = append(pending, m.commits[commit].Parents...)
+			pending = append(pending, m.cache.commits[commit].Parents...)
 		}
 	}
 	slices.SortFunc(commitsWithKey, object.Hash.Compare)

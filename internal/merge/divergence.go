@@ -90,7 +90,7 @@ func (m *merger) readDivergentCommits(ctx context.Context, members []object.Hash
 	if err != nil {
 		return nil, err
 	}
-	return commits, m.readCommits(ctx, commits)
+	return commits, m.cache.readCommits(ctx, commits)
 }
 
 // mayBeResolved reports whether a merge that some head lacks may have resolved key.
@@ -102,7 +102,7 @@ func (m *merger) mayBeResolved(ctx context.Context, key string) (bool, error) {
 		}
 		m.nested.isResolved = map[string]bool{}
 		for _, hash := range commits {
-			if commit := m.commits[hash]; len(commit.Parents) > 1 {
+			if commit := m.cache.commits[hash]; len(commit.Parents) > 1 {
 				keys, _, isComplete := decodeRecord(commit.MergeRecord)
 				m.nested.mayAllBeResolved = m.nested.mayAllBeResolved || !isComplete
 				for _, key := range keys {
@@ -152,7 +152,7 @@ func (m *merger) findDivergence(ctx context.Context, members []object.Hash) (*di
 	}
 	for _, commit := range slices.Backward(commits) {
 		lacksChild := d.isLacking[commit]
-		for _, parent := range m.commits[commit].Parents {
+		for _, parent := range m.cache.commits[commit].Parents {
 			lacksParent := d.isLacking[parent]
 			for index := range lacksParent {
 				lacksParent[index] = lacksParent[index] && lacksChild[index]
@@ -181,14 +181,14 @@ func (m *merger) listWrites(ctx context.Context, d *divergence, key string) (wri
 		}
 	}
 	for _, commit := range d.unindexed {
-		refs, err := tree.GetInTrees(ctx, m.objects, append([]object.Hash{m.getTree(commit)}, m.listParentTrees(commit)...), []byte(key))
+		refs, err := tree.GetInTrees(ctx, m.cache.objects, append([]object.Hash{m.cache.getTree(commit)}, m.cache.listParentTrees(commit)...), []byte(key))
 		if err != nil {
 			return nil, err
 		}
 		writes = append(writes, keyWrite{commit, refs[0], refs[1:]})
 	}
 	writes = slices.DeleteFunc(writes, func(write keyWrite) bool { return slices.Contains(write.replaced, write.value) })
-	slices.SortFunc(writes, func(a, b keyWrite) int { return m.compareCommits(a.commit, b.commit) })
+	slices.SortFunc(writes, func(a, b keyWrite) int { return m.cache.compareCommits(a.commit, b.commit) })
 	return writes, nil
 }
 

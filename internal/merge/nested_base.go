@@ -18,7 +18,7 @@ import (
 
 // mergeBaseKeys returns each of keys with its value in the merge of several bases that were read.
 func (m *merger) mergeBaseKeys(ctx context.Context, bases []object.Hash, keys []string) ([]tree.Entry, error) {
-	valuesByBase, err := m.readValues(ctx, sliceutil.Map(bases, m.getTree), keys)
+	valuesByBase, err := m.cache.readValues(ctx, sliceutil.Map(bases, m.cache.getTree), keys)
 	entries, values := make([]tree.Entry, len(keys)), make([]value.Ref, len(bases))
 	for index := 0; index < len(keys) && err == nil; index++ {
 		for base := range bases {
@@ -60,12 +60,12 @@ func (m *merger) readCurrentRules(ctx context.Context, d *divergence) (*rules.Se
 		return &set, nil
 	}
 	var ref value.Ref
-	values, err := m.readKeyOfMembers(ctx, d.members, RulesKey)
+	values, err := m.cache.readKeyOfMembers(ctx, d.members, RulesKey)
 	if err == nil {
 		ref, err = m.findCurrentValue(ctx, d, RulesKey, values)
 	}
 	if err == nil && !isSentinel(ref) {
-		set, err = ReadRules(ctx, m.objects, ref)
+		set, err = ReadRules(ctx, m.cache.objects, ref)
 	}
 	if errors.Is(err, failure.ErrInvalid) {
 		err = nil
@@ -123,7 +123,7 @@ func (m *merger) settleBaseConflicts(ctx context.Context, folded *fold) error {
 
 // settleBaseConflict takes contents, which is nil for a key without a rule.
 func (m *merger) settleBaseConflict(ctx context.Context, d *divergence, entry *contendedKey, contents *contentMerger) error {
-	values, err := m.readKeyOfMembers(ctx, d.members, entry.key)
+	values, err := m.cache.readKeyOfMembers(ctx, d.members, entry.key)
 	if err != nil {
 		return err
 	} else if contents == nil {
@@ -151,11 +151,11 @@ func (m *merger) keepsConcurrentResolutions(ctx context.Context, d *divergence, 
 			continue
 		}
 		for commit, isLacking := range d.isLacking {
-			isConcurrent := !isLacking[member] && len(m.commits[commit].Parents) > 1
+			isConcurrent := !isLacking[member] && len(m.cache.commits[commit].Parents) > 1
 			for other := range values {
 				isConcurrent = isConcurrent && (isLacking[other] || values[other] != current)
 			}
-			if resolvedKeys, _, isComplete := decodeRecord(m.commits[commit].MergeRecord); isConcurrent && (!isComplete || slices.Contains(resolvedKeys, key)) {
+			if resolvedKeys, _, isComplete := decodeRecord(m.cache.commits[commit].MergeRecord); isConcurrent && (!isComplete || slices.Contains(resolvedKeys, key)) {
 				return false, err
 			}
 		}

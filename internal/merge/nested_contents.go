@@ -14,7 +14,7 @@ import (
 
 // contentMerger merges the values of one key under its rule. It returns the conflict of nestedState for what has no result.
 type contentMerger struct {
-	*merger
+	merger *merger
 	foldedKey
 	rule *rules.Rule
 }
@@ -57,7 +57,7 @@ func (c *contentMerger) readContents(ctx context.Context, optionalIndex int, ref
 		if isSentinel(ref) || ref.Size > rules.MaxValueSize || ref.IsZero() && index != optionalIndex {
 			return nil, nil
 		} else if !ref.IsZero() {
-			if contents[index], err = value.ReadAll(ctx, c.objects, ref, rules.MaxValueSize); err != nil {
+			if contents[index], err = value.ReadAll(ctx, c.merger.cache.objects, ref, rules.MaxValueSize); err != nil {
 				return nil, err
 			}
 		}
@@ -78,7 +78,7 @@ func findWholeEdit(_ context.Context, before, after value.Ref) (map[string]strin
 
 func (c *contentMerger) findEditedElements(ctx context.Context, before, after value.Ref) (map[string]string, error) {
 	input := ruleInput{c.rules, [3]value.Ref{before, after}}
-	elements, found := c.nested.editedElements[input]
+	elements, found := c.merger.nested.editedElements[input]
 	if found {
 		return elements, nil
 	}
@@ -86,14 +86,14 @@ func (c *contentMerger) findEditedElements(ctx context.Context, before, after va
 	if contents != nil {
 		elements = c.rule.FindEditedElements(contents[0], contents[1])
 	}
-	c.nested.editedElements[input] = elements
+	c.merger.nested.editedElements[input] = elements
 	return elements, err
 }
 
 // mergeValues is a three-way merge.
 func (c *contentMerger) mergeValues(ctx context.Context, base, current, side value.Ref) (value.Ref, error) {
 	input := ruleInput{c.rules, [3]value.Ref{base, current, side}}
-	switch merged, found := c.nested.mergedValues[input]; {
+	switch merged, found := c.merger.nested.mergedValues[input]; {
 	case found:
 		return merged, nil
 	case side == base || side == current:
@@ -101,21 +101,21 @@ func (c *contentMerger) mergeValues(ctx context.Context, base, current, side val
 	case current == base && !isSentinel(base):
 		return side, nil
 	}
-	merged := c.nested.conflict
+	merged := c.merger.nested.conflict
 	contents, err := c.readContents(ctx, 0, base, current, side)
 	if contents != nil {
 		if data, conflictErr := c.rule.Merge(contents[0], contents[1], contents[2]); conflictErr == nil {
-			merged, err = value.WriteBytes(c.objects, data)
+			merged, err = value.WriteBytes(c.merger.cache.objects, data)
 		}
 	}
-	c.nested.mergedValues[input] = merged
+	c.merger.nested.mergedValues[input] = merged
 	return merged, err
 }
 
 // replayEdits applies to one member's value the edits that the member lacks. An edit is a write by a commit with at most
 // one parent, so its base is that parent, and nothing recurses.
 func (c *contentMerger) replayEdits(ctx context.Context, d *divergence, values []value.Ref) (value.Ref, error) {
-	edits, err := c.listWrites(ctx, d, c.key)
+	edits, err := c.merger.listWrites(ctx, d, c.key)
 	if err != nil {
 		return value.Ref{}, err
 	}
@@ -141,14 +141,14 @@ func (c *contentMerger) replayChains(ctx context.Context, d *divergence, values 
 	for _, edit := range edits {
 		elements, err := findEdits(ctx, edit.replaced[0], edit.value)
 		if err != nil || elements == nil {
-			return c.nested.conflict, err
+			return c.merger.nested.conflict, err
 		}
 		isAncestor := map[object.Hash]bool{}
 		for element, oldContent := range elements {
 			if chain := chains[element]; len(chain) > 0 && !isAncestor[chain[len(chain)-1].commit] {
 				previous := chain[len(chain)-1].commit
-				if isAncestor[previous], err = c.indexedGraph.IsAncestor(ctx, previous, edit.commit); err != nil || !isAncestor[previous] {
-					return c.nested.conflict, err
+				if isAncestor[previous], err = c.merger.indexedGraph.IsAncestor(ctx, previous, edit.commit); err != nil || !isAncestor[previous] {
+					return c.merger.nested.conflict, err
 				}
 			}
 			chains[element] = append(chains[element], elementEdit{edit.commit, oldContent})
@@ -168,12 +168,12 @@ func (c *contentMerger) replayChains(ctx context.Context, d *divergence, values 
 	for member, ref := range values {
 		elements, err := findEdits(ctx, ref, merged)
 		if err != nil || elements == nil {
-			return c.nested.conflict, err
+			return c.merger.nested.conflict, err
 		}
 		for element, content := range elements {
 			next := slices.IndexFunc(chains[element], func(edit elementEdit) bool { return d.isLacking[edit.commit][member] })
 			if next < 0 || chains[element][next].oldContent != content {
-				return c.nested.conflict, nil
+				return c.merger.nested.conflict, nil
 			}
 		}
 	}
@@ -195,7 +195,7 @@ func (c *contentMerger) mergeKey(ctx context.Context, d *divergence, values []va
 
 // foldKey merges values in the steps of version 1. The recursion ends at the first level of bases that needs no fold.
 func (c *contentMerger) foldKey(ctx context.Context, d *divergence, values []value.Ref) (merged value.Ref, err error) {
-	steps, err := c.planBaseSteps(ctx, d.members)
+	steps, err := c.merger.planBaseSteps(ctx, d.members)
 	if err != nil {
 		return merged, err
 	}
@@ -218,13 +218,13 @@ func (c *contentMerger) foldKey(ctx context.Context, d *divergence, values []val
 
 // mergeBaseValues returns the key's value in the virtual base of any number of bases.
 func (c *contentMerger) mergeBaseValues(ctx context.Context, bases []object.Hash) (value.Ref, error) {
-	values, err := c.readKeyOfMembers(ctx, bases, c.key)
+	values, err := c.merger.cache.readKeyOfMembers(ctx, bases, c.key)
 	if err != nil || len(bases) == 0 {
 		return value.Ref{}, err
 	} else if areAllEqual(values) {
 		return values[0], nil
 	}
-	d, err := c.findDivergence(ctx, bases)
+	d, err := c.merger.findDivergence(ctx, bases)
 	if err != nil {
 		return value.Ref{}, err
 	}

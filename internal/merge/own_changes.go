@@ -99,12 +99,12 @@ func (m *merger) groupRuns(ctx context.Context, lists ...commitList) ([]commitRu
 		}
 		runStarts[index], needed = starts, slices.AppendSeq(slices.AppendSeq(needed, maps.Keys(starts)), maps.Values(starts))
 	}
-	if err := m.readCommits(ctx, needed); err != nil {
+	if err := m.cache.readCommits(ctx, needed); err != nil {
 		return nil, err
 	}
 	for index, starts := range runStarts {
-		for _, last := range slices.SortedFunc(maps.Keys(starts), m.compareCommits) {
-			grouped[index].runs = append(grouped[index].runs, tree.RootPair{Base: m.getTree(starts[last]), Side: m.getTree(last)})
+		for _, last := range slices.SortedFunc(maps.Keys(starts), m.cache.compareCommits) {
+			grouped[index].runs = append(grouped[index].runs, tree.RootPair{Base: m.cache.getTree(starts[last]), Side: m.cache.getTree(last)})
 		}
 	}
 	return grouped, nil
@@ -165,9 +165,9 @@ func (m *merger) prefetchRuns(ctx context.Context, changes []*ownChanges, destin
 		own := changes[index/2]
 		start, runs := destination, own.runs
 		if index%2 == 1 {
-			start, runs = m.getTree(own.head), own.reverseRuns()
+			start, runs = m.cache.getTree(own.head), own.reverseRuns()
 		}
-		_, _, err := m.applyRuns(ctx, newScratch(m.objects), start, runs)
+		_, _, err := m.applyRuns(ctx, newScratch(m.cache.objects), start, runs)
 		return err
 	})
 }
@@ -183,10 +183,10 @@ func (m *merger) buildNestedBase(ctx context.Context, current step, earlierHeads
 	}
 	otherTree := left
 	if own.head != current.head {
-		otherTree = m.getTree(current.head)
+		otherTree = m.cache.getTree(current.head)
 	}
-	objects := newScratch(m.objects) // the intermediate trees end with this call
-	root, irregularChanges, err := m.applyRuns(ctx, objects, m.getTree(own.head), own.reverseRuns())
+	objects := newScratch(m.cache.objects) // the intermediate trees end with this call
+	root, irregularChanges, err := m.applyRuns(ctx, objects, m.cache.getTree(own.head), own.reverseRuns())
 	if err != nil {
 		return object.Hash{}, err
 	}
@@ -194,13 +194,13 @@ func (m *merger) buildNestedBase(ctx context.Context, current step, earlierHeads
 	if err != nil {
 		return object.Hash{}, err
 	}
-	sides := []object.Hash{otherTree, m.getTree(own.head)}
+	sides := []object.Hash{otherTree, m.cache.getTree(own.head)}
 	for _, changes := range append(m.listChangesOfMerges(ctx, own.merges), irregularChanges, contendedChanges) {
 		for batch, err := range pipeline.Group(changes, maxBaseValueCount/int64(len(current.bases))+1, pipeline.CountOne) {
 			var entries []tree.Entry
 			keys := listChangedKeys(batch)
 			if err == nil {
-				err = m.addSegmentedKeys(ctx, own.isSegmented, sides, keys)
+				err = m.cache.addSegmentedKeys(ctx, own.isSegmented, sides, keys)
 			}
 			if err == nil {
 				entries, err = m.mergeBaseKeys(ctx, current.bases, keys)
@@ -226,11 +226,11 @@ func (m *merger) exposeWrites(ctx context.Context, entries []tree.Entry, own *ow
 	for _, entry := range entries {
 		keys = append(keys, string(entry.Key))
 	}
-	values, err := m.readValues(ctx, []object.Hash{m.getTree(own.head), otherTree}, keys)
+	values, err := m.cache.readValues(ctx, []object.Hash{m.cache.getTree(own.head), otherTree}, keys)
 	for index := 0; index < len(keys) && err == nil; index++ {
 		entry := &entries[index]
 		for run := len(own.runs) - 1; run >= 0 && entry.Value == values[0][keys[index]] && entry.Value != values[1][keys[index]]; run-- {
-			refs, err := tree.GetInTrees(ctx, m.objects, []object.Hash{own.runs[run].Base, own.runs[run].Side}, entry.Key)
+			refs, err := tree.GetInTrees(ctx, m.cache.objects, []object.Hash{own.runs[run].Base, own.runs[run].Side}, entry.Key)
 			if err != nil {
 				return err
 			} else if refs[0] != refs[1] {
@@ -291,16 +291,16 @@ func (m *merger) listChangesOfMerges(ctx context.Context, merges []object.Hash) 
 		if !m.writeSets[commit].hasAllKeys {
 			continue
 		}
-		resolvedKeys, _, isComplete := decodeRecord(m.commits[commit].MergeRecord)
+		resolvedKeys, _, isComplete := decodeRecord(m.cache.commits[commit].MergeRecord)
 		for _, key := range resolvedKeys {
 			isListed[key] = true
 		}
 		if isComplete {
-			sequences = append(sequences, m.listNewValues(ctx, commit))
+			sequences = append(sequences, m.cache.listNewValues(ctx, commit))
 			continue
 		}
-		for _, parentTree := range m.listParentTrees(commit) { // a resolution can give a key the value of any parent
-			sequences = append(sequences, tree.Diff(ctx, m.objects, parentTree, m.getTree(commit), nil))
+		for _, parentTree := range m.cache.listParentTrees(commit) { // a resolution can give a key the value of any parent
+			sequences = append(sequences, tree.Diff(ctx, m.cache.objects, parentTree, m.cache.getTree(commit), nil))
 		}
 	}
 	return append(sequences, func(yield func(tree.Change, error) bool) {

@@ -60,15 +60,15 @@ func (m *merger) planNestedSteps(ctx context.Context, pending []step) ([]step, e
 	for _, candidate := range pending {
 		commits = append(commits, candidate.bases...)
 	}
-	if err := m.readCommits(ctx, commits); err != nil {
+	if err := m.cache.readCommits(ctx, commits); err != nil {
 		return nil, err
 	}
 	getRank := func(candidate step) []int64 {
 		var generation int64
 		for _, base := range candidate.bases {
-			generation = max(generation, m.commits[base].Generation)
+			generation = max(generation, m.cache.commits[base].Generation)
 		}
-		return []int64{generation, int64(len(m.commits[candidate.head].Parents))}
+		return []int64{generation, int64(len(m.cache.commits[candidate.head].Parents))}
 	}
 	first := slices.MaxFunc(pending, func(a, b step) int { return slices.Compare(getRank(a), getRank(b)) })
 	return m.orderSteps(ctx, append([]step{first}, slices.DeleteFunc(pending, func(other step) bool { return other.head == first.head })...))
@@ -99,7 +99,7 @@ func (m *merger) orderSteps(ctx context.Context, pending []step) (_ []step, err 
 		commits = append(commits, bases...)
 		pending = slices.Delete(pending, index, index+1)
 	}
-	return steps, m.readCommits(ctx, append(commits, merged...))
+	return steps, m.cache.readCommits(ctx, append(commits, merged...))
 }
 
 // findBasesAgainstOthers pairs each head with its bases against all the other heads.
@@ -116,7 +116,7 @@ func (m *merger) findBasesAgainstOthers(ctx context.Context, heads []object.Hash
 		steps[0].bases, steps[1].bases = bases, bases
 		return steps, err
 	}
-	if err := m.readCommits(ctx, heads); err != nil {
+	if err := m.cache.readCommits(ctx, heads); err != nil {
 		return nil, err
 	}
 	bases, err := m.graph.FindBasesOfEach(ctx, heads, graph.AllOthers)
@@ -173,7 +173,7 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 	}
 	// The prediction is most exact for the destination, so that is the head which has probably changed the most keys.
 	destination := slices.MaxFunc(steps, func(a, b step) int {
-		left, right := m.commits[a.head], m.commits[b.head]
+		left, right := m.cache.commits[a.head], m.cache.commits[b.head]
 		return cmp.Or(cmp.Compare(len(left.Parents), len(right.Parents)), cmp.Compare(left.Generation, right.Generation))
 	}).head
 	var pairs []tree.RootPair
@@ -196,14 +196,14 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 	}
 	for _, step := range slices.DeleteFunc(sides, func(side step) bool { return side.head == destination }) {
 		if len(step.bases) == 0 {
-			pairs = append(pairs, tree.RootPair{Base: tree.EmptyRoot, Side: m.getTree(step.head)})
+			pairs = append(pairs, tree.RootPair{Base: tree.EmptyRoot, Side: m.cache.getTree(step.head)})
 		}
 		for _, base := range step.bases {
-			pairs = append(pairs, tree.RootPair{Base: m.getTree(base), Side: m.getTree(step.head)})
+			pairs = append(pairs, tree.RootPair{Base: m.cache.getTree(base), Side: m.cache.getTree(step.head)})
 		}
 	}
-	if err := tree.PrefetchMerges(ctx, m.objects, m.getTree(destination), pairs); err != nil {
+	if err := tree.PrefetchMerges(ctx, m.cache.objects, m.cache.getTree(destination), pairs); err != nil {
 		return err
 	}
-	return m.prefetchRuns(ctx, changes, m.getTree(steps[0].head))
+	return m.prefetchRuns(ctx, changes, m.cache.getTree(steps[0].head))
 }

@@ -65,22 +65,22 @@ func (c *foldChecker) checkProvenance(ctx context.Context) error {
 		if len(current.bases) > 1 {
 			checks = append(checks, &stepCheck{
 				index: index, heads: [2][]object.Hash{listHeads(c.folded.steps[:index]), {current.head}}, candidates: map[string]*candidateKey{},
-				roots: [2]object.Hash{c.roots[index-1], c.getTree(current.head)}, base: c.folded.trees[index-1].Base, result: c.roots[index],
+				roots: [2]object.Hash{c.roots[index-1], c.merger.cache.getTree(current.head)}, base: c.folded.trees[index-1].Base, result: c.roots[index],
 			})
 		}
 	}
 	if len(checks) == 0 {
 		return nil
 	}
-	set, _, err := c.getRules(ctx, c.folded)
+	set, _, err := c.merger.getRules(ctx, c.folded)
 	if err == nil {
-		err = c.findCandidates(ctx, c.folded, checks, set)
+		err = c.merger.findCandidates(ctx, c.folded, checks, set)
 	}
 	for _, check := range checks {
 		unwrittenKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(check.candidates)), func(key string) bool {
 			isUnwritten := false
 			if err == nil {
-				isUnwritten, err = c.takesUnwrittenValue(ctx, c.folded, check, key, c.newContentMerger(key, set))
+				isUnwritten, err = c.merger.takesUnwrittenValue(ctx, c.folded, check, key, c.merger.newContentMerger(key, set))
 			}
 			return !isUnwritten
 		})
@@ -110,7 +110,7 @@ func (m *merger) findCandidates(ctx context.Context, folded *fold, checks []*ste
 		// addSearch takes a function that returns the base tree with the writes that follow the tree before.
 		addSearch := func(before object.Hash, applyWrites func(context.Context, *scratch) (object.Hash, error)) {
 			searches = append(searches, func(ctx context.Context) error {
-				objects := newScratch(m.objects)
+				objects := newScratch(m.cache.objects)
 				written, err := applyWrites(ctx, objects)
 				if err != nil || written == check.base {
 					return err
@@ -118,7 +118,7 @@ func (m *merger) findCandidates(ctx context.Context, folded *fold, checks []*ste
 				return check.addCandidates(ctx, objects, &mutex, set, before, written)
 			})
 		}
-		addSearch(check.base, func(context.Context, *scratch) (object.Hash, error) { return m.getTree(check.reference), nil })
+		addSearch(check.base, func(context.Context, *scratch) (object.Hash, error) { return m.cache.getTree(check.reference), nil })
 		for _, run := range commonRuns[index].runs {
 			addSearch(run.Base, func(ctx context.Context, objects *scratch) (object.Hash, error) {
 				return tree.Merge(ctx, objects, run.Base, check.base, run.Side, keepTheirs)
@@ -139,8 +139,8 @@ func (m *merger) findCandidates(ctx context.Context, folded *fold, checks []*ste
 // selectReference sets the reference and the common commits of check. Any base would be correct, so it tries the few that probably lack
 // the fewest commits.
 func (m *merger) selectReference(ctx context.Context, check *stepCheck, bases []object.Hash) (err error) {
-	newest := slices.SortedFunc(slices.Values(bases), func(a, b object.Hash) int { return m.compareCommits(b, a) })
-	widest := slices.MaxFunc(newest, func(a, b object.Hash) int { return len(m.commits[a].Parents) - len(m.commits[b].Parents) })
+	newest := slices.SortedFunc(slices.Values(bases), func(a, b object.Hash) int { return m.cache.compareCommits(b, a) })
+	widest := slices.MaxFunc(newest, func(a, b object.Hash) int { return len(m.cache.commits[a].Parents) - len(m.cache.commits[b].Parents) })
 	choices := []object.Hash{widest}
 	choices = append(choices, slices.DeleteFunc(newest[:min(len(newest), 2)], func(base object.Hash) bool { return base == widest })...)
 	for limit, isListed := 128, false; !isListed && err == nil; limit *= 4 {
@@ -161,7 +161,7 @@ func (m *merger) groupCommonCommits(ctx context.Context, checks []*stepCheck) ([
 	}
 	isUnlisted := func(commit object.Hash) bool { return childCounts[commit] == 0 }
 	// The commits that a reference lacks include all their own children. Those of the oldest usually include all common commits.
-	for _, check := range slices.SortedStableFunc(slices.Values(checks), func(a, b *stepCheck) int { return m.compareCommits(a.reference, b.reference) }) {
+	for _, check := range slices.SortedStableFunc(slices.Values(checks), func(a, b *stepCheck) int { return m.cache.compareCommits(a.reference, b.reference) }) {
 		if count <= maxUngroupedCount || isTried[check.reference] || !slices.ContainsFunc(check.commonCommits, isUnlisted) {
 			continue
 		}
@@ -193,7 +193,7 @@ func (m *merger) applyWritesOfMerge(ctx context.Context, objects *scratch, root,
 		for batch, err := range pipeline.Group(changes, lookupBatchSize, pipeline.CountOne) {
 			var values map[string]value.Ref
 			if err == nil {
-				values, err = tree.GetMany(ctx, objects, m.getTree(commit), listChangedKeys(batch))
+				values, err = tree.GetMany(ctx, objects, m.cache.getTree(commit), listChangedKeys(batch))
 			}
 			if err == nil {
 				root, err = applyEntries(ctx, objects, root, sliceutil.Map(batch, func(change tree.Change) tree.Entry {
@@ -243,7 +243,7 @@ func (m *merger) readCandidates(ctx context.Context, check *stepCheck, set rules
 		return nil
 	}
 	// In version 2, the step usually takes the own side's whole value, to which the own runs lead from the other side's.
-	objects, ownSide, replayed := newScratch(m.objects), 0, tree.EmptyRoot
+	objects, ownSide, replayed := newScratch(m.cache.objects), 0, tree.EmptyRoot
 	own := m.nested.ownChanges[joinHashes(slices.Concat(check.heads[1], check.heads[0]))]
 	if m.isVersion2 {
 		if own.head == check.heads[1][0] {
@@ -274,5 +274,5 @@ func (m *merger) readCandidates(ctx context.Context, check *stepCheck, set rules
 	if refs = slices.DeleteFunc(refs, func(ref value.Ref) bool { return ref.IsZero() || isSentinel(ref) || ref.Size > rules.MaxValueSize }); len(refs) == 0 {
 		return nil
 	}
-	return m.objects.Prefetch(ctx, sliceutil.Map(refs, func(ref value.Ref) object.Hash { return ref.Hash }))
+	return m.cache.objects.Prefetch(ctx, sliceutil.Map(refs, func(ref value.Ref) object.Hash { return ref.Hash }))
 }

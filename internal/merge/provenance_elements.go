@@ -55,7 +55,7 @@ func (m *merger) takesUnwrittenValue(ctx context.Context, folded *fold, check *s
 	}
 	var stepValues []value.Ref
 	if isSentinel(candidate.sides[0]) {
-		if stepValues, reader.err = m.readStepValues(ctx, folded, []byte(key)); reader.err != nil {
+		if stepValues, reader.err = m.cache.readStepValues(ctx, folded, []byte(key)); reader.err != nil {
 			return false, reader.err
 		} else if stepValues = stepValues[1 : 2*check.index]; hasContendedBase(stepValues) {
 			return false, nil // No rule merges the key.
@@ -123,7 +123,7 @@ func (r *elementReader) findLastEditor(ctx context.Context, versions []value.Ref
 
 // writeSearch looks for a commit that has given content to element of key.
 type writeSearch struct {
-	*merger
+	merger *merger
 	*elementReader
 	key, element, content string
 	// base is the key's value in the base tree, which has another content.
@@ -132,7 +132,7 @@ type writeSearch struct {
 
 // hasOwnWrite reports whether such a run or merge is among the ancestors of heads that otherHeads lack.
 func (s writeSearch) hasOwnWrite(ctx context.Context, heads, otherHeads []object.Hash) (bool, error) {
-	own, err := s.findOwnRuns(ctx, heads, otherHeads)
+	own, err := s.merger.findOwnRuns(ctx, heads, otherHeads)
 	if err != nil {
 		return false, err
 	}
@@ -140,7 +140,7 @@ func (s writeSearch) hasOwnWrite(ctx context.Context, heads, otherHeads []object
 	for _, run := range own.runs {
 		roots = append(roots, run.Side, run.Base)
 	}
-	refs, err := tree.GetInTrees(ctx, s.objects, roots, []byte(s.key))
+	refs, err := tree.GetInTrees(ctx, s.merger.cache.objects, roots, []byte(s.key))
 	for pair := range slices.Chunk(refs, 2) {
 		if s.replaces(ctx, pair[0], pair[1], s.base, s.element, s.content) {
 			return true, nil
@@ -173,12 +173,12 @@ func (m *merger) findOwnRuns(ctx context.Context, heads, otherHeads []object.Has
 
 // isDecidedByMerge reports whether the merge commit has the content, and either no parent has that, or a resolution has chosen it.
 func (s writeSearch) isDecidedByMerge(ctx context.Context, commit object.Hash) (bool, error) {
-	resolvedKeys, hasAppliedRule, isComplete := decodeRecord(s.commits[commit].MergeRecord)
-	isResolved, parents := slices.Contains(resolvedKeys, s.key), s.commits[commit].Parents
+	resolvedKeys, hasAppliedRule, isComplete := decodeRecord(s.merger.cache.commits[commit].MergeRecord)
+	isResolved, parents := slices.Contains(resolvedKeys, s.key), s.merger.cache.commits[commit].Parents
 	if isComplete && !hasAppliedRule && !isResolved {
 		return false, nil
 	}
-	refs, err := s.readKeyOfMembers(ctx, append([]object.Hash{commit}, parents...), s.key)
+	refs, err := s.merger.cache.readKeyOfMembers(ctx, append([]object.Hash{commit}, parents...), s.key)
 	if err != nil {
 		return false, err
 	}
@@ -204,12 +204,12 @@ func (s writeSearch) isDecidedByMerge(ctx context.Context, commit object.Hash) (
 // isTakenWithoutResolution reports whether a merge of parent, which has the value ref, and source gives the element the content of source.
 // Both are parents of commit, whose version selects their base.
 func (s writeSearch) isTakenWithoutResolution(ctx context.Context, commit, parent, source object.Hash, ref value.Ref) (bool, error) {
-	earlier := s.earlierMergers[commit]
+	earlier := s.merger.earlierMergers[commit]
 	if earlier == nil {
-		earlier = newMerger(s.objects, object.Hash{}, nil, s.options)
-		earlier.commitCache, earlier.graph, earlier.indexedGraph, earlier.writeSets = s.commitCache, s.graph, s.indexedGraph, s.writeSets
-		earlier.heads, earlier.isVersion2 = s.commits[commit].Parents, s.commits[commit].MergeRecord[0] == nestedVersion
-		earlier.nested.editCache, s.earlierMergers[commit] = s.nested.editCache, earlier
+		earlier = newMerger(s.merger.cache.objects, object.Hash{}, nil, s.merger.options)
+		earlier.cache, earlier.graph, earlier.indexedGraph, earlier.writeSets = s.merger.cache, s.merger.graph, s.merger.indexedGraph, s.merger.writeSets
+		earlier.heads, earlier.isVersion2 = s.merger.cache.commits[commit].Parents, s.merger.cache.commits[commit].MergeRecord[0] == nestedVersion
+		earlier.nested.editCache, s.merger.earlierMergers[commit] = s.merger.nested.editCache, earlier
 	}
 	base, err := earlier.readPairBase(ctx, parent, source, []byte(s.key))
 	contents := s.findContents(ctx, ref, base)
@@ -222,7 +222,7 @@ func (s writeSearch) isTakenWithoutResolution(ctx context.Context, commit, paren
 // isWrittenForAll is the provenance check of a replay. It reports whether each member of d, whose values are values, lacks an edit
 // that gives its content in merged to each element in which that member differs.
 func (c *contentMerger) isWrittenForAll(ctx context.Context, d *divergence, values []value.Ref, merged value.Ref) (bool, error) {
-	writes, err := c.listWrites(ctx, d, c.key)
+	writes, err := c.merger.listWrites(ctx, d, c.key)
 	reader := &elementReader{c.findEditedElements, err}
 	for member, ref := range values {
 		for element, content := range reader.findContents(ctx, merged, ref) {

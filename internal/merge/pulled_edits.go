@@ -17,14 +17,14 @@ import (
 func (m *merger) readChangeSince(ctx context.Context, key string, head, otherHead object.Hash) (change, error) {
 	m.sideMutex.Lock()
 	defer m.sideMutex.Unlock()
-	baseTree, err := tree.EmptyRoot, m.readCommits(ctx, []object.Hash{head})
+	baseTree, err := tree.EmptyRoot, m.cache.readCommits(ctx, []object.Hash{head})
 	if err == nil && !otherHead.IsZero() {
 		baseTree, err = m.findBaseTree(ctx, head, otherHead)
 	}
 	if err != nil {
 		return change{}, err
 	}
-	refs, err := tree.GetInTrees(ctx, m.objects, []object.Hash{baseTree, m.getTree(head)}, []byte(key))
+	refs, err := tree.GetInTrees(ctx, m.cache.objects, []object.Hash{baseTree, m.cache.getTree(head)}, []byte(key))
 	if err != nil {
 		return change{}, err
 	}

@@ -31,11 +31,11 @@ func (c *cellMerger) newReaderWithout(ctx context.Context, rejectedIndexes []int
 	return func(index int) (base, content []byte, _ error) {
 		version := c.versions[index]
 		if position := slices.Index(heads, version.head); position >= 0 && len(bases[position]) == 1 {
-			commit, err := object.ReadCommit(ctx, c.merger.objects, bases[position][0])
+			commit, err := object.ReadCommit(ctx, c.merger.cache.objects, bases[position][0])
 			if err != nil {
 				return nil, nil, err
 			}
-			ref, _, err := tree.Get(ctx, c.merger.objects, commit.Tree, []byte(c.key))
+			ref, _, err := tree.Get(ctx, c.merger.cache.objects, commit.Tree, []byte(c.key))
 			if err != nil {
 				return nil, nil, err
 			} else if ref.Size <= rules.MaxValueSize {

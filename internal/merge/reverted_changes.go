@@ -20,15 +20,15 @@ const lookupBatchSize = 16384
 func (c *foldChecker) checkCoincidentalBases(ctx context.Context, earlier int) error {
 	// Few steps have such a key, so all are first searched concurrently.
 	hasKey := make([]bool, len(c.folded.steps))
-	err := c.runReads(ctx, len(hasKey), func(ctx context.Context, index int) error {
+	err := c.merger.runReads(ctx, len(hasKey), func(ctx context.Context, index int) error {
 		if index <= max(earlier, 1) {
 			return nil
 		}
-		return c.visitCoincidentalBases(ctx, c.folded, earlier, index, func([]byte, value.Ref) error { hasKey[index] = true; return nil })
+		return c.merger.visitCoincidentalBases(ctx, c.folded, earlier, index, func([]byte, value.Ref) error { hasKey[index] = true; return nil })
 	})
 	for index := range hasKey {
 		if err == nil && hasKey[index] {
-			err = c.visitCoincidentalBases(ctx, c.folded, earlier, index, func(key []byte, base value.Ref) error {
+			err = c.merger.visitCoincidentalBases(ctx, c.folded, earlier, index, func(key []byte, base value.Ref) error {
 				return c.checkCoincidentalBase(ctx, earlier, index, key, base)
 			})
 		}
@@ -46,7 +46,7 @@ func (m *merger) visitCoincidentalBases(
 		return err
 	}
 	pair := folded.trees[index-1]
-	objects := newScratch(m.objects)
+	objects := newScratch(m.cache.objects)
 	restored, err := tree.Merge(ctx, objects, sharedRoots[0], pair.Side, pair.Base, keepTheirs)
 	if err != nil {
 		return err
@@ -56,10 +56,10 @@ func (m *merger) visitCoincidentalBases(
 	}
 	// restored differs from the head in the keys that it changes from a value which the first of sharedRoots lacks.
 	for changes, err := range pipeline.Group(tree.Diff(ctx, objects, restored, pair.Side, nil), lookupBatchSize, pipeline.CountOne) {
-		for index, root := range append([]object.Hash{m.getTree(folded.steps[earlier].head)}, sharedRoots[1:]...) {
+		for index, root := range append([]object.Hash{m.cache.getTree(folded.steps[earlier].head)}, sharedRoots[1:]...) {
 			var values map[string]value.Ref
 			if err == nil && len(changes) > 0 {
-				values, err = tree.GetMany(ctx, m.objects, root, listChangedKeys(changes))
+				values, err = tree.GetMany(ctx, m.cache.objects, root, listChangedKeys(changes))
 			}
 			changes = slices.DeleteFunc(changes, func(change tree.Change) bool { return (values[string(change.Key)] == change.Old) != (index == 0) })
 		}
@@ -78,11 +78,11 @@ func (m *merger) visitCoincidentalBases(
 // checkCoincidentalBase makes key contended if step index replaces its value base for good, and the base tree of that step's head
 // against the head of step earlier has another value.
 func (c *foldChecker) checkCoincidentalBase(ctx context.Context, earlier, index int, key []byte, base value.Ref) error {
-	refs, err := tree.GetInTrees(ctx, c.objects, []object.Hash{c.roots[index-1], c.folded.root}, key)
+	refs, err := tree.GetInTrees(ctx, c.merger.cache.objects, []object.Hash{c.roots[index-1], c.folded.root}, key)
 	if err != nil || refs[0] != base || refs[1] == base {
 		return err
 	}
-	shared, err := c.readPairBase(ctx, c.folded.steps[index].head, c.folded.steps[earlier].head, key)
+	shared, err := c.merger.readPairBase(ctx, c.folded.steps[index].head, c.folded.steps[earlier].head, key)
 	if err != nil || shared == base {
 		return err
 	}
@@ -103,11 +103,11 @@ func (m *merger) findSharedTrees(ctx context.Context, folded *fold, head, earlie
 		bases = nil
 	} else if len(bases) == 0 {
 		roots = append(roots, tree.EmptyRoot)
-	} else if err := m.objects.Prefetch(ctx, bases); err != nil {
+	} else if err := m.cache.objects.Prefetch(ctx, bases); err != nil {
 		return nil, err
 	}
 	for _, base := range bases {
-		commit, err := object.ReadCommit(ctx, m.objects, base)
+		commit, err := object.ReadCommit(ctx, m.cache.objects, base)
 		if err != nil {
 			return nil, err
 		}

@@ -66,7 +66,7 @@ func (m *commitCache) containsManifest(ctx context.Context, refs []value.Ref) (b
 // addChangedManifests adds to m.segmentedKeys each key that may have another manifest in target than in base. The current
 // branch can have the content of base in other segments, to which the change does not apply.
 func (m *merger) addChangedManifests(ctx context.Context, base, target object.Hash) error {
-	for change, err := range tree.Diff(ctx, m.objects, m.getTree(base), m.getTree(target), nil) {
+	for change, err := range tree.Diff(ctx, m.cache.objects, m.cache.getTree(base), m.cache.getTree(target), nil) {
 		if err != nil {
 			return err
 		} else if (change.Old.Size == segment.ManifestSize || change.New.Size == segment.ManifestSize) && !segment.IsKey(change.Key) {
@@ -88,16 +88,16 @@ func (m *merger) replaceSegments(ctx context.Context, folded *fold, root object.
 	var edits []tree.Entry
 	addEdit := func(edit tree.Entry) error { edits = append(edits, edit); return nil }
 	for key := range folded.segmentedKeys {
-		source, err := m.findSegmentSource(ctx, commits, root, key)
+		source, err := m.cache.findSegmentSource(ctx, commits, root, key)
 		if err == nil {
-			err = segment.Replace(ctx, m.objects, root, source, key, addEdit)
+			err = segment.Replace(ctx, m.cache.objects, root, source, key, addEdit)
 		}
 		if err != nil {
 			return root, err
 		}
 	}
 	slices.SortFunc(edits, func(a, b tree.Entry) int { return slices.Compare(a.Key, b.Key) })
-	return applyEntries(ctx, m.objects, root, edits)
+	return applyEntries(ctx, m.cache.objects, root, edits)
 }
 
 // findSegmentSource returns the tree of the first of commits in which key is as in the tree root, or else the empty tree.

@@ -51,10 +51,10 @@ func (m *merger) readSide(ctx context.Context, folded *fold, entry *contendedKey
 		return change{}, err
 	}
 	side := change{head: head, base: entry.changes[0].base}
-	if side.value, err = m.readContendedKey(ctx, folded, entry, headTree); err != nil || baseTree.IsZero() {
+	if side.value, err = m.cache.readContendedKey(ctx, folded, entry, headTree); err != nil || baseTree.IsZero() {
 		return side, err
 	}
-	side.base, err = m.readContendedKey(ctx, folded, entry, baseTree)
+	side.base, err = m.cache.readContendedKey(ctx, folded, entry, baseTree)
 	return side, err
 }
 
@@ -83,11 +83,11 @@ func (m *merger) findSideTrees(
 ) (baseTree, headTree object.Hash, err error) {
 	m.sideMutex.Lock()
 	defer m.sideMutex.Unlock()
-	if err := m.readCommits(ctx, []object.Hash{head}); err != nil {
+	if err := m.cache.readCommits(ctx, []object.Hash{head}); err != nil {
 		return baseTree, headTree, err
 	}
 	if usesFoldBases := m.ours.IsZero() || len(folded.steps) == 2 && folded.hasHead(m.ours); !usesFoldBases {
 		baseTree, err = m.findBaseTree(ctx, head, m.ours)
 	}
-	return baseTree, m.getTree(head), err
+	return baseTree, m.cache.getTree(head), err
 }

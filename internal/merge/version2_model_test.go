@@ -565,7 +565,7 @@ func TestReplacedWriteIsNotCurrentAfterAResolutionRestoresItsValue(t *testing.T)
 	restored := f.addCommit(contents{"k": "1"}, f.addCommit(nil, write), f.addCommit(contents{"k": "2"}, write))
 	members, m := []object.Hash{restored, f.addCommit(nil, root)}, newMerger(f.objects, object.Hash{}, nil, Options{})
 	m.graph = f.graph
-	f.check(m.readCommits(t.Context(), members))
+	f.check(m.cache.readCommits(t.Context(), members))
 	d, err := m.findDivergence(t.Context(), members)
 	f.check(err)
 	current, err := m.findCurrentValue(t.Context(), d, "k", []value.Ref{f.writeValue("1"), f.writeValue("0")})

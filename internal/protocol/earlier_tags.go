@@ -21,7 +21,7 @@ func (s *Session) confirmEarlierTags(ctx context.Context) {
 	if !isRepository || !s.IsEveryServerUsable() {
 		return
 	}
-	state, err := objects.GetState()
+	state, err := objects.Local.GetState()
 	if err != nil {
 		return
 	}

@@ -64,8 +64,8 @@ func GetStoreDirectory(repository *bkv.Repository) string {
 func GetBackendConfig(repository *bkv.Repository, remoteName string) backend.Config {
 	options, objects := GetOptions(repository), GetStore(repository)
 	config := backend.Config{
-		Name: remoteName, URLs: MustReturn(repository.GetRemote(remoteName)).URLs, Files: objects.Store, AllowPartial: options.Remote.AllowPartial,
-		Local:       backend.Local{Store: objects.Store, Graph: objects.Graph, Reader: objects, IsLazy: objects.IsLazy()},
+		Name: remoteName, URLs: MustReturn(repository.GetRemote(remoteName)).URLs, Files: objects.Local, AllowPartial: options.Remote.AllowPartial,
+		Local:       backend.Local{Store: objects.Local, Graph: objects.Graph, Reader: objects, IsLazy: objects.IsLazy()},
 		Environment: backend.Environment{Author: options.Author, RetryTimeout: options.Remote.RetryTimeout, OnWarning: options.Remote.OnWarning},
 	}
 	(*getField[func(*backend.Environment)](&options.Remote, "adjustEnvironment"))(&config.Environment)

@@ -27,7 +27,7 @@ func StartMetered(t *testing.T) *Remote {
 	r.Options.Remote.StartUpkeep = func(directory, remoteName string, _ time.Duration) error {
 		repository := MustReturn(bkv.Open(directory, r.Options))
 		defer repository.Close()
-		store := GetStore(repository).Store
+		store := GetStore(repository).Local
 		runner := maintenance.Runner{
 			Store:        store,
 			TransferLock: tracking.GetLockName(remoteName),

@@ -28,7 +28,7 @@ func TestLongUploadStopsTreatingEarlyStoredValuesAsOld(t *testing.T) {
 	for revision := range commitCount {
 		MustReturn(GetStore(lab).Write(object.KindBlob, []byte(GetRevision(size, revision))))
 	}
-	store := &countingStore{Store: GetStore(lab).Store}
+	store := &countingStore{Store: GetStore(lab).Local}
 	finder := reuse.NewFinder(store, GetStore(lab))
 	for revision := range commitCount {
 		store.readCount.Store(0)

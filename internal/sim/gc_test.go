@@ -59,7 +59,7 @@ func (w *world) startLocalGC(c *client) *process {
 		options.MaxSize, c.isLazy, c.fetched = drawElement[int64](w, 1, 1, 30_000), true, nil
 	}
 	p := w.startCommand(c, "gc", func(p *process, r *bkv.Repository) error {
-		local := remotetest.GetStore(r).Store
+		local := remotetest.GetStore(r).Local
 		used := listUsedObjects(p.ctx, local)
 		result, err := r.CollectGarbage(p.ctx, options)
 		freed, listErr := objectwalk.ListAbsent(local, used)

@@ -14,7 +14,7 @@ import (
 // ListDiscardedHeads returns the heads that keepDiscardedHead has kept. The clone may have values of those that the clone
 // which has accepted their loss lacked.
 func (s *Session) ListDiscardedHeads() ([]backend.Head, error) {
-	state, err := s.Store.GetState()
+	state, err := s.Store.Local.GetState()
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +25,7 @@ func (s *Session) ListDiscardedHeads() ([]backend.Head, error) {
 
 // ListDiscardedTags returns the local tags whose commits an accepted loss has discarded.
 func (s *Session) ListDiscardedTags() (tags []backend.Head, err error) {
-	state, err := s.Store.GetState()
+	state, err := s.Store.Local.GetState()
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (r *recovery) keepDiscardedHead(ctx context.Context, head backend.MissingHe
 	}
 	r.warnOfHead(head, "that loss has been accepted, and this clone keeps it as "+kept.Name+
 		"; `bkv repair --accept-loss` in this clone restores what only it has")
-	return r.Store.UpdateRefs(updates)
+	return r.Store.Local.UpdateRefs(updates)
 }
 
 // listCompleteAncestors returns the newest ancestors of head that the refs of fetched lack, and that can be pushed.

@@ -21,7 +21,7 @@ func TestTransferWaitsOnlyForARunningHolderOfTheLock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := MustReturn(bkv.Init("/lab", WithFileSystem(bkv.Options{}, vfs.NewMemory())))
 		defer r.Close()
-		lock := tracking.Lock{Store: GetStore(r).Store, RemoteName: bkv.DefaultRemote}
+		lock := tracking.Lock{Store: GetStore(r).Local, RemoteName: bkv.DefaultRemote}
 		time.AfterFunc(5*time.Minute, MustReturn(lock.Acquire(t.Context())))
 		unlock, err := lock.Acquire(t.Context())
 		if err != nil {
@@ -29,7 +29,7 @@ func TestTransferWaitsOnlyForARunningHolderOfTheLock(t *testing.T) {
 		}
 		unlock()
 
-		defer MustReturn(GetStore(r).Lock(t.Context(), tracking.GetLockName(bkv.DefaultRemote)))() // This holder has no heartbeat.
+		defer MustReturn(GetStore(r).Local.Lock(t.Context(), tracking.GetLockName(bkv.DefaultRemote)))() // This holder has no heartbeat.
 		if _, err := lock.Acquire(t.Context()); !errors.Is(err, bkv.ErrUnreachable) {
 			t.Errorf("Acquire behind a paused transfer returned %v, expected %v", err, bkv.ErrUnreachable)
 		}
@@ -40,7 +40,7 @@ func TestQueueOfShortTransfersIsNotTakenForAPausedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := MustReturn(bkv.Init("/lab", WithFileSystem(bkv.Options{}, vfs.NewMemory())))
 		defer r.Close()
-		lock := tracking.Lock{Store: GetStore(r).Store, RemoteName: bkv.DefaultRemote}
+		lock := tracking.Lock{Store: GetStore(r).Local, RemoteName: bkv.DefaultRemote}
 		var transfers sync.WaitGroup
 		for range 100 {
 			transfers.Go(func() {
@@ -61,7 +61,7 @@ func TestPausedWriterEndsASyncAndSoBlocksNoOtherTransfer(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		lab := r.CloneThrough(NewFastLink())
 		SaveNewCommit(t, r.CloneThrough(NewFastLink()), "remote")
-		unlock := MustReturn(GetStore(lab).Lock(t.Context(), "write")) // This holder has no heartbeat.
+		unlock := MustReturn(GetStore(lab).Local.Lock(t.Context(), "write")) // This holder has no heartbeat.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		if _, err := lab.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrUnreachable) || !strings.Contains(err.Error(), "has been paused") {

@@ -14,12 +14,12 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	if err := s.queueIncompleteTags(); err != nil {
 		return err
 	}
-	state, err := s.Store.GetState()
+	state, err := s.Store.Local.GetState()
 	if err != nil {
 		return err
 	}
 	pending := pendingHeads.listHeads(state, s.RemoteName)
-	expected, err := ListHeads(s.Store.Store, s.RemoteName)
+	expected, err := ListHeads(s.Store.Local, s.RemoteName)
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 
 // queueIncompleteTags moves each tag of incompleteHeads from keptHeads to pendingHeads, as the remote may have its commit again.
 func (s *Session) queueIncompleteTags() error {
-	state, err := s.Store.GetState()
+	state, err := s.Store.Local.GetState()
 	if err != nil {
 		return err
 	}
@@ -51,5 +51,5 @@ func (s *Session) queueIncompleteTags() error {
 	if len(updates) == 0 {
 		return nil
 	}
-	return s.Store.UpdateRefs(updates)
+	return s.Store.Local.UpdateRefs(updates)
 }

@@ -17,7 +17,7 @@ func (s *Session) Push(ctx context.Context, request backend.PushRequest) (backen
 
 // PushThrough is Push with a pusher that belongs to s.Remote.
 func (s *Session) PushThrough(ctx context.Context, pusher backend.Pusher, request backend.PushRequest) (backend.PushResult, error) {
-	state, err := s.Store.GetState()
+	state, err := s.Store.Local.GetState()
 	if err != nil {
 		return backend.PushResult{}, err
 	}

@@ -43,7 +43,7 @@ func expectRestored(t *testing.T, servers *Remote, author *bkv.Repository, expec
 	for index := range servers.Roots {
 		heads := servers.ReadHeads(index)
 		for _, name := range expected {
-			saved, _, _ := GetStore(author).GetRef(strings.Replace(name, "heads/", "remotes/origin/", 1))
+			saved, _, _ := GetStore(author).Local.GetRef(strings.Replace(name, "heads/", "remotes/origin/", 1))
 			if heads[name] != saved || saved.IsZero() {
 				t.Errorf("server %d has %s at %s, expected %s", index, name, heads[name], saved)
 			}
@@ -175,7 +175,7 @@ func TestFetchRestoresALostPushBesideADanglingHead(t *testing.T) {
 
 func expectRefCount(t *testing.T, repository *bkv.Repository, namespace string, expectedCount int) {
 	t.Helper()
-	if refs := MustReturn(GetStore(repository).ListRefs(namespace)); len(refs) != expectedCount {
+	if refs := MustReturn(GetStore(repository).Local.ListRefs(namespace)); len(refs) != expectedCount {
 		t.Errorf("%s holds %v, expected %d refs", namespace, refs, expectedCount)
 	}
 }

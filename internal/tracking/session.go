@@ -28,7 +28,7 @@ type trackingChanges struct {
 }
 
 func (s *Session) newTrackingChanges() (*trackingChanges, error) {
-	state, err := s.Store.GetState()
+	state, err := s.Store.Local.GetState()
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (c *trackingChanges) commitUpdates(options ...store.UpdateOption) error {
 	if len(c.updates) == 0 {
 		return nil
 	}
-	return c.Store.UpdateRefs(c.updates, options...)
+	return c.Store.Local.UpdateRefs(c.updates, options...)
 }
 
 // releaseHead deletes the refs that hold head, which the remote is known to contain.

@@ -51,7 +51,7 @@ func (s *Session) markPublished(state store.State, heads []backend.Head) {
 	if len(options) == 0 {
 		return
 	}
-	if err := s.Store.UpdateRefs(nil, options...); err != nil {
+	if err := s.Store.Local.UpdateRefs(nil, options...); err != nil {
 		s.Warn("cannot record that the tags were pushed: " + err.Error())
 	}
 }
@@ -76,7 +76,7 @@ type tagChanges struct {
 // storeTags updates the local tags from a fetch of patterns. It moves only emptied and unpublished ones. reusedErr matches
 // failure.ErrRefused if the fetch therefore lacks a tag that has replaced a provisional one.
 func (s *Session) storeTags(ctx context.Context, fetched backend.FetchResult, patterns backend.Patterns) (reusedErr, err error) {
-	state, err := s.Store.GetState()
+	state, err := s.Store.Local.GetState()
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (s *Session) storeTags(ctx context.Context, fetched backend.FetchResult, pa
 	if len(changes.updates)+len(changes.options) == 0 {
 		return changes.reusedErr, nil
 	}
-	return changes.reusedErr, s.Store.UpdateRefs(changes.updates, changes.options...)
+	return changes.reusedErr, s.Store.Local.UpdateRefs(changes.updates, changes.options...)
 }
 
 // storeDiscardedCommits sets the discardedTagMetadata of tag if that is emptied. After a failed read, the next fetch tries again.
@@ -197,7 +197,7 @@ func (c *tagChanges) warnOfTag(name, format string, args ...any) {
 // ListSavedTags returns the clone's tags that it has seen on a server of s, except for provisional ones that no unsaved
 // branch contains.
 func (s *Session) ListSavedTags(ctx context.Context) (tags []backend.Head, err error) {
-	state, err := s.Store.GetState()
+	state, err := s.Store.Local.GetState()
 	if err != nil {
 		return nil, err
 	}

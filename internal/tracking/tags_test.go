@@ -37,7 +37,7 @@ func TestProvisionalTagIsSavedByAFetchThatSeesItOnBothServers(t *testing.T) {
 	reader := pair.OpenClone(false)
 	for _, expectedSource := range []string{"origin", ""} {
 		expectTagAfterFetch(t, reader, tagged)
-		if source := string(MustReturn(GetStore(reader).GetMetadata("provisional/tags/v1"))); source != expectedSource {
+		if source := string(MustReturn(GetStore(reader).Local.GetMetadata("provisional/tags/v1"))); source != expectedSource {
 			t.Errorf("the tag is provisional on remote %q, expected %q", source, expectedSource)
 		}
 		MustReturn(author.Push(t.Context(), bkv.PushOptions{Tags: true}))

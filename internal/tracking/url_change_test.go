@@ -39,7 +39,7 @@ func TestRebuildAtNewURLsRestoresTheSavedTags(t *testing.T) {
 				}
 			}
 			MustReturn(archive.Fetch(t.Context(), bkv.FetchOptions{Tags: true}))
-			if pending := MustReturn(GetStore(archive).GetState()).ListRefs("pending/"); len(pending) > 0 {
+			if pending := MustReturn(GetStore(archive).Local.GetState()).ListRefs("pending/"); len(pending) > 0 {
 				t.Errorf("pending refs after a fetch = %v, expected none", pending)
 			}
 		})

@@ -13,7 +13,7 @@ import (
 
 // runRandomAction runs a few commands. It returns an error only if the client cannot continue.
 func (c *client) runRandomAction(ctx context.Context) error {
-	if len(c.Features) > 0 && c.getOldRelease(c.BKVPath) == "" && c.random.IntN(3) == 0 {
+	if len(c.recorder.Features) > 0 && c.recorder.getOldRelease(c.BKVPath) == "" && c.random.IntN(3) == 0 {
 		return c.runFeatureAction(ctx)
 	}
 	switch choice := c.random.IntN(100); {
@@ -48,7 +48,7 @@ func (c *client) chooseServers(singleProbability float64) []int {
 	if c.random.Float64() < singleProbability && !c.evictsValues() {
 		return []int{c.random.IntN(len(c.urls))}
 	}
-	return c.allServers
+	return c.recorder.allServers
 }
 
 // commitOn commits to a few of the keys that only this client writes on branch. Low indexes are
@@ -78,7 +78,7 @@ func (c *client) commitAndPush(ctx context.Context, branch string) error {
 	push := &history.Operation{Kind: history.KindPush, Servers: c.chooseServers(0.15)}
 	args := []string{"push", c.getRemote(push.Servers), branch}
 	if c.random.IntN(12) == 0 {
-		name := "atomic/" + c.generateName()
+		name := "atomic/" + c.recorder.generateName()
 		commit, err := c.resolveRevision(ctx, branch)
 		if err := errors.Join(err, c.runLocal(ctx, "branch", name)); err != nil {
 			return err
@@ -90,12 +90,12 @@ func (c *client) commitAndPush(ctx context.Context, branch string) error {
 }
 
 func (c *client) pull(ctx context.Context) error {
-	_, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindPull, Servers: c.allServers}, "pull", "origin", c.branch)
+	_, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindPull, Servers: c.recorder.allServers}, "pull", "origin", c.branch)
 	return err
 }
 
 func (c *client) sync(ctx context.Context) error {
-	operation, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindSync, Servers: c.allServers}, "sync", "origin")
+	operation, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindSync, Servers: c.recorder.allServers}, "sync", "origin")
 	if err != nil || operation.ExitCode != bench.ExitConflict {
 		return err
 	}
@@ -110,7 +110,7 @@ func (c *client) syncBranches(ctx context.Context, expectedExitCode *int) error 
 			return err
 		}
 		operation := &history.Operation{
-			Kind: history.KindSync, Servers: c.allServers, ExpectedExitCode: expectedExitCode,
+			Kind: history.KindSync, Servers: c.recorder.allServers, ExpectedExitCode: expectedExitCode,
 		}
 		if _, err := c.runOnBranch(ctx, operation, "sync", "origin"); err != nil {
 			return err
@@ -129,7 +129,7 @@ func (c *client) commitAndSync(ctx context.Context) error {
 // chooseBranch returns the shared branch, or that of a random client.
 func (c *client) chooseBranch() string {
 	if c.random.IntN(2) == 0 {
-		return c.clients[c.random.IntN(len(c.clients))].getOwnBranch()
+		return c.recorder.clients[c.random.IntN(len(c.recorder.clients))].getOwnBranch()
 	}
 	return sharedBranch
 }
@@ -145,7 +145,7 @@ func (c *client) fetchAndExport(ctx context.Context) error {
 
 // newVisitor returns a client whose repository does not exist yet, and which the caller deletes.
 func (c *client) newVisitor() *client {
-	visitor := c.newClient(c.environment.Root, c.generateName())
+	visitor := c.recorder.newClient(c.recorder.environment.Root, c.recorder.generateName())
 	visitor.receivesSignals, visitor.durations = true, c.durations
 	visitor.BKVPath, visitor.urls = c.BKVPath, c.urls
 	return visitor
@@ -156,7 +156,7 @@ func (c *client) newVisitor() *client {
 func (c *client) tagAndPush(ctx context.Context) error {
 	visitor := c.newVisitor()
 	defer os.RemoveAll(visitor.Directory)
-	clone, err := visitor.clone(ctx, c.allServers, nil)
+	clone, err := visitor.clone(ctx, c.recorder.allServers, nil)
 	if err != nil || len(clone.Received) == 0 {
 		return err
 	}
@@ -165,7 +165,7 @@ func (c *client) tagAndPush(ctx context.Context) error {
 		return err
 	}
 	sent := []history.Head{{Branch: history.TagPrefix + name, Commit: clone.Received[0].Commit}}
-	_, err = visitor.runOnBranch(ctx, &history.Operation{Kind: history.KindPush, Servers: c.allServers, Sent: sent}, "push", "origin", "--tags")
+	_, err = visitor.runOnBranch(ctx, &history.Operation{Kind: history.KindPush, Servers: c.recorder.allServers, Sent: sent}, "push", "origin", "--tags")
 	return err
 }
 
@@ -175,7 +175,7 @@ func (c *client) cloneAndExport(ctx context.Context) error {
 	visitor.isLazy = c.random.IntN(3) == 0
 	defer os.RemoveAll(visitor.Directory)
 	clone, err := visitor.clone(ctx, c.chooseServers(0.6), nil)
-	if err != nil && visitor.isLazy && len(clone.Servers) < len(c.urls) && c.DiskLoss {
+	if err != nil && visitor.isLazy && len(clone.Servers) < len(c.urls) && c.recorder.DiskLoss {
 		return nil // Its only server has lost a head that was never saved. The failures are on record.
 	}
 	if err != nil || len(clone.Received) == 0 {
@@ -189,9 +189,9 @@ func (c *client) cloneAndExport(ctx context.Context) error {
 
 // repeatMerge merges the parents of a recent merge commit again, in random order.
 func (c *client) repeatMerge(ctx context.Context) error {
-	c.mutex.Lock()
-	merges := c.merges[max(0, len(c.merges)-200):]
-	c.mutex.Unlock()
+	c.recorder.mutex.Lock()
+	merges := c.recorder.merges[max(0, len(c.recorder.merges)-200):]
+	c.recorder.mutex.Unlock()
 	if len(merges) == 0 {
 		return nil
 	}
@@ -200,7 +200,7 @@ func (c *client) repeatMerge(ctx context.Context) error {
 		return nil // This repository has not fetched that commit.
 	}
 	first := c.random.IntN(2)
-	if err := c.switchBranch(ctx, "repeat/"+c.generateName(), merge.Parents[first]); err != nil {
+	if err := c.switchBranch(ctx, "repeat/"+c.recorder.generateName(), merge.Parents[first]); err != nil {
 		return err
 	}
 	other := merge.Parents[1-first]

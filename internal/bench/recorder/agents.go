@@ -30,10 +30,10 @@ func (r *recorder) startAgents(ctx context.Context) {
 }
 
 func (c *client) startAgent(ctx context.Context, args ...string) *agent {
-	a := &agent{client: c.newClient(c.RepositoryDirectory, c.name+"-agent"), args: args, lifetime: ctx}
+	a := &agent{client: c.recorder.newClient(c.recorder.RepositoryDirectory, c.name+"-agent"), args: args, lifetime: ctx}
 	a.Directory, a.BKVPath = c.Directory, c.BKVPath
 	a.startProcess()
-	c.environment.AddCleanup(func() { a.process.Stop() })
+	c.recorder.environment.AddCleanup(func() { a.process.Stop() })
 	return a
 }
 
@@ -50,7 +50,7 @@ func (a *agent) checkRunning() error {
 // injectFaults kills and pauses the agent at random until deadline, and leaves it running.
 func (a *agent) injectFaults(ctx context.Context, deadline time.Time) error {
 	for {
-		err := errors.Join(a.sleepRandomly(ctx, 2*a.LockTimeout), a.checkRunning())
+		err := errors.Join(a.sleepRandomly(ctx, 2*a.recorder.LockTimeout), a.checkRunning())
 		if err != nil || time.Now().After(deadline) {
 			return err
 		}
@@ -65,13 +65,13 @@ func (a *agent) injectFaults(ctx context.Context, deadline time.Time) error {
 func (a *agent) injectFault(ctx context.Context) error {
 	fault := &history.Operation{Kind: history.KindAgent}
 	a.begin(fault)
-	defer a.endFault(fault)
+	defer a.recorder.endFault(fault)
 	if a.random.IntN(2) == 0 {
 		fault.Fault = history.FaultPaused
-		return errors.Join(a.process.Pause(), a.sleepRandomly(ctx, 3*a.LockTimeout/2), a.process.Resume())
+		return errors.Join(a.process.Pause(), a.sleepRandomly(ctx, 3*a.recorder.LockTimeout/2), a.process.Resume())
 	}
 	fault.Fault = history.FaultKilled
 	a.process.Stop()
 	defer a.startProcess()
-	return a.sleepRandomly(ctx, a.LockTimeout/4)
+	return a.sleepRandomly(ctx, a.recorder.LockTimeout/4)
 }

@@ -45,7 +45,7 @@ func (r *recorder) runAudit(ctx context.Context) error {
 
 // listLocks records the entries that remain in the server's locks directory.
 func (c *client) listLocks(ctx context.Context, server int) error {
-	connection, err := bench.OpenTransport(c.urls[server], c.environment.GetVariable)
+	connection, err := bench.OpenTransport(c.urls[server], c.recorder.environment.GetVariable)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (c *client) listLocks(ctx context.Context, server int) error {
 	if operation.End = time.Now(); err != nil {
 		operation.Problems = []string{err.Error()}
 	}
-	c.writer.Write(operation)
+	c.recorder.writer.Write(operation)
 	return nil
 }
 
@@ -86,6 +86,6 @@ func (c *client) auditServer(ctx context.Context, server int) error {
 		if name, isTag := strings.CutPrefix(heads[index].Branch, history.TagPrefix); isTag {
 			revision = name
 		}
-		return c.newClient(c.environment.Root, c.name).export(ctx, heads[index].Commit, "--at", revision)
+		return c.recorder.newClient(c.recorder.environment.Root, c.name).export(ctx, heads[index].Commit, "--at", revision)
 	})
 }

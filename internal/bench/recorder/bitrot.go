@@ -51,12 +51,12 @@ func (c *client) flipBit(path string) error {
 // own commands, until it succeeds. Only its author may have an object that was never saved.
 func (c *client) repairFromClones(ctx context.Context) error {
 	// A repair can convert its clone, which an earlier release then refuses.
-	clients := slices.DeleteFunc(slices.Clone(c.clients), func(other *client) bool { return other.BKVPath != c.environment.BKVPath })
+	clients := slices.DeleteFunc(slices.Clone(c.recorder.clients), func(other *client) bool { return other.BKVPath != c.recorder.environment.BKVPath })
 	index := c.random.IntN(len(clients))
 	return bench.WaitUntil(ctx, setupTimeout, func() error {
 		index++
-		operation := &history.Operation{Kind: history.KindRepair, Servers: c.allServers}
-		defer c.writer.Write(operation)
+		operation := &history.Operation{Kind: history.KindRepair, Servers: c.recorder.allServers}
+		defer c.recorder.writer.Write(operation)
 		return c.execute(operation, clients[index%len(clients)].newAdministrationCommand(ctx, "repair", "origin")).Err()
 	})
 }

@@ -28,7 +28,7 @@ var anyExitCode = new(int)
 // client is one repository. It runs one command at a time.
 type client struct {
 	*bench.Client
-	*recorder
+	recorder *recorder
 	// urls are the servers' addresses at the client's site.
 	urls            []string
 	name, branch    string
@@ -96,7 +96,7 @@ func (c *client) open(ctx context.Context) error {
 		if err := os.RemoveAll(c.Directory); err != nil {
 			return err
 		}
-		clone, err := c.clone(ctx, c.allServers, nil)
+		clone, err := c.clone(ctx, c.recorder.allServers, nil)
 		if err == nil && len(clone.Received) == 0 {
 			return fmt.Errorf("clone: exit code %d, no branch: %s", clone.ExitCode, clone.Diagnostics)
 		}
@@ -122,13 +122,13 @@ func (c *client) open(ctx context.Context) error {
 
 // begin records the start of operation.
 func (c *client) begin(operation *history.Operation) {
-	operation.ID, operation.Client, operation.Lazy, operation.Start = c.generateName(), c.name, c.isLazy, time.Now()
+	operation.ID, operation.Client, operation.Lazy, operation.Start = c.recorder.generateName(), c.name, c.isLazy, time.Now()
 	if operation.ExpectedExitCode == anyExitCode {
 		operation.ExpectedExitCode = nil
-	} else if operation.ExpectedExitCode == nil && !c.hasFaults {
+	} else if operation.ExpectedExitCode == nil && !c.recorder.hasFaults {
 		operation.ExpectedExitCode = new(bench.ExitOK)
 	}
-	c.writer.Write(operation)
+	c.recorder.writer.Write(operation)
 }
 
 // execute records the start of operation, and runs command, possibly with a signal. The caller
@@ -138,10 +138,10 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 	operation.AllowsPartial = len(operation.Servers) == 1
 	if c.receivesSignals {
 		operation.AllowsPartial = c.random.IntN(5) == 0
-		command.Env = append(command.Env, "BKV_RETRY_TIMEOUT="+c.RetryTimeout.String())
+		command.Env = append(command.Env, "BKV_RETRY_TIMEOUT="+c.recorder.RetryTimeout.String())
 	}
 	command.Env = append(command.Env, fmt.Sprint("BKV_ALLOW_PARTIAL=", operation.AllowsPartial))
-	operation.OldRelease = c.getOldRelease(command.Args[0])
+	operation.OldRelease = c.recorder.getOldRelease(command.Args[0])
 	operation.MovesRefsSeparately = len(operation.Sent) > 1
 	c.begin(operation)
 	process := bench.StartProcess(command)
@@ -190,7 +190,7 @@ func (c *client) classifyServers(operation *history.Operation, stderr string) {
 // injectSignal may kill or pause process at a random time within its typical duration.
 func (c *client) injectSignal(process *bench.Process, typicalDuration time.Duration) (fault string) {
 	choice := c.random.Float64()
-	if choice >= c.KillRate+c.PauseRate {
+	if choice >= c.recorder.KillRate+c.recorder.PauseRate {
 		return ""
 	}
 	select {
@@ -198,11 +198,11 @@ func (c *client) injectSignal(process *bench.Process, typicalDuration time.Durat
 		return ""
 	case <-time.After(time.Duration(c.random.Float64() * float64(max(typicalDuration, 100*time.Millisecond)))):
 	}
-	if choice < c.KillRate && process.Kill() == nil {
+	if choice < c.recorder.KillRate && process.Kill() == nil {
 		return history.FaultKilled
 	}
-	if choice >= c.KillRate && process.Pause() == nil {
-		time.Sleep(time.Duration((1.5 + 1.5*c.random.Float64()) * float64(c.LockTimeout)))
+	if choice >= c.recorder.KillRate && process.Pause() == nil {
+		time.Sleep(time.Duration((1.5 + 1.5*c.random.Float64()) * float64(c.recorder.LockTimeout)))
 		_ = process.Resume() // An error means that the process exited before the pause took effect.
 		return history.FaultPaused
 	}
@@ -223,14 +223,14 @@ func (c *client) runRequired(ctx context.Context, kind history.Kind, args ...str
 		if err == nil || ctx.Err() != nil || result.ExitCode == bench.ExitNotFound && args[0] == "rev-parse" {
 			return result, ctx.Err()
 		}
-		c.writer.Write(&history.Operation{
-			ID: c.generateName(), Client: c.name, Kind: kind, Lazy: c.isLazy, OldRelease: c.getOldRelease(c.BKVPath),
+		c.recorder.writer.Write(&history.Operation{
+			ID: c.recorder.generateName(), Client: c.name, Kind: kind, Lazy: c.isLazy, OldRelease: c.recorder.getOldRelease(c.BKVPath),
 			Start: result.Start, End: result.End, ExitCode: result.ExitCode, Diagnostics: err.Error(),
 		})
 		isTransient := c.isLazy && (result.ExitCode == bench.ExitUnreachable || result.ExitCode == bench.ExitCorrupt)
-		if c.isLazy && c.Upgrade && bytes.Contains(result.Stderr, []byte("upgrade bkv")) {
-			if isTransient = true; c.isUpgraded.Load() {
-				c.BKVPath = c.environment.BKVPath
+		if c.isLazy && c.recorder.Upgrade && bytes.Contains(result.Stderr, []byte("upgrade bkv")) {
+			if isTransient = true; c.recorder.isUpgraded.Load() {
+				c.BKVPath = c.recorder.environment.BKVPath
 			}
 		}
 		if !isTransient || time.Now().After(deadline) {
@@ -249,9 +249,9 @@ func (c *client) resolveRevision(ctx context.Context, revision string) (string, 
 		return "", err
 	}
 	commit := string(bytes.TrimSpace(result.Stdout))
-	c.mutex.Lock()
-	isKnown := c.knownCommits[commit]
-	c.mutex.Unlock()
+	c.recorder.mutex.Lock()
+	isKnown := c.recorder.knownCommits[commit]
+	c.recorder.mutex.Unlock()
 	if isKnown {
 		return commit, nil
 	}
@@ -259,7 +259,7 @@ func (c *client) resolveRevision(ctx context.Context, revision string) (string, 
 		return "", err
 	}
 	commits, err := bench.DecodeJSONLines[history.Commit](result.Stdout)
-	c.addCommits(&history.Operation{ID: c.generateName(), Client: c.name, Kind: history.KindLog, Start: result.Start, End: result.End}, commits)
+	c.recorder.addCommits(&history.Operation{ID: c.recorder.generateName(), Client: c.name, Kind: history.KindLog, Start: result.Start, End: result.End}, commits)
 	return commit, err
 }
 

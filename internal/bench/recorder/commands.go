@@ -20,7 +20,7 @@ func (c *client) newJSONCommand(ctx context.Context, args ...string) *exec.Cmd {
 
 // newAdministrationCommand is newJSONCommand for repair and verify, which only the build under test may run.
 func (c *client) newAdministrationCommand(ctx context.Context, args ...string) *exec.Cmd {
-	return c.environment.NewCommand(ctx, c.environment.BKVPath, append([]string{"-C", c.Directory, "--json"}, args...)...)
+	return c.recorder.environment.NewCommand(ctx, c.recorder.environment.BKVPath, append([]string{"-C", c.Directory, "--json"}, args...)...)
 }
 
 // switchBranch changes the current branch. With a start revision, it creates the branch there.
@@ -50,7 +50,7 @@ func (c *client) runCommandOnBranch(ctx context.Context, operation *history.Oper
 	}
 	c.execute(operation, command)
 	if operation.After, err = c.resolveRevision(ctx, c.branch); err == nil {
-		c.writer.Write(operation)
+		c.recorder.writer.Write(operation)
 	}
 	return err
 }
@@ -62,13 +62,13 @@ func (c *client) commitKeys(ctx context.Context, keys ...string) error {
 	for _, key := range keys {
 		random := c.random
 		if c.random.IntN(4) > 0 {
-			random = bench.NewRandom(c.Seed, key)
+			random = bench.NewRandom(c.recorder.Seed, key)
 		}
 		size := bench.GenerateSize(random, meanValueSize)
 		if random.IntN(100) == 0 {
 			size *= 100
 		}
-		records = append(records, bench.Record{Key: key, Value: c.generateName() + "\n" + string(c.corpus.GenerateValue(random, size))})
+		records = append(records, bench.Record{Key: key, Value: c.recorder.generateName() + "\n" + string(c.recorder.corpus.GenerateValue(random, size))})
 	}
 	// A deletion always accompanies a new value, so that no commit is empty.
 	if len(records) > 2 && records[0].Key != records[len(records)-1].Key {
@@ -88,7 +88,7 @@ func (c *client) commitKeys(ctx context.Context, keys ...string) error {
 
 // commitRecords commits records, whose effect edits describes.
 func (c *client) commitRecords(ctx context.Context, records []bench.Record, edits map[string]string) error {
-	operation := &history.Operation{Kind: history.KindCommit, Message: c.generateName(), Edits: edits}
+	operation := &history.Operation{Kind: history.KindCommit, Message: c.recorder.generateName(), Edits: edits}
 	var input bytes.Buffer
 	if err := bench.WriteRecords(&input, slices.Values(append(records, bench.Record{Commit: operation.Message}))); err != nil {
 		return err
@@ -104,7 +104,7 @@ func (c *client) commitRecords(ctx context.Context, records []bench.Record, edit
 // export records the digest of a commit's content. flags select it, if it is not the current one.
 func (c *client) export(ctx context.Context, commit string, flags ...string) error {
 	operation := &history.Operation{Kind: history.KindExport, Revision: commit}
-	defer c.writer.Write(operation)
+	defer c.recorder.writer.Write(operation)
 	result := c.execute(operation, c.NewCommand(ctx, append([]string{"export", "-"}, flags...)...))
 	if result.ExitCode != bench.ExitOK {
 		return nil
@@ -126,10 +126,10 @@ func hasReadHeads(result bench.Result) bool {
 
 func (c *client) listRemote(ctx context.Context, servers []int, listsTags bool) (*history.Operation, error) {
 	operation := &history.Operation{Kind: history.KindList, Servers: servers, ListsTags: listsTags}
-	defer c.writer.Write(operation)
+	defer c.recorder.writer.Write(operation)
 	command := c.newJSONCommand(ctx, "ls-remote", "origin")
 	if len(servers) == 1 {
-		command = c.environment.NewCommand(ctx, c.BKVPath, "--json", "ls-remote", c.urls[servers[0]])
+		command = c.recorder.environment.NewCommand(ctx, c.BKVPath, "--json", "ls-remote", c.urls[servers[0]])
 	}
 	var prefix string
 	if listsTags {
@@ -164,7 +164,7 @@ func (c *client) receive(ctx context.Context, operation *history.Operation, comm
 			}
 		}
 	}
-	c.writer.Write(operation)
+	c.recorder.writer.Write(operation)
 	return nil
 }
 
@@ -199,5 +199,5 @@ func (c *client) verify(ctx context.Context, servers []int) {
 	for _, problem := range report.Problems[:min(len(report.Problems), 5)] {
 		operation.Problems = append(operation.Problems, string(problem))
 	}
-	c.writer.Write(operation)
+	c.recorder.writer.Write(operation)
 }

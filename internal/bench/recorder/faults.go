@@ -46,51 +46,51 @@ func (r *recorder) endFault(fault *history.Operation) {
 
 // injectOutage pauses or kills a server for a while.
 func (c *client) injectOutage(ctx context.Context, index int) error {
-	server := c.servers[index]
+	server := c.recorder.servers[index]
 	fault := &history.Operation{Kind: history.KindOutage, Servers: []int{index}}
 	c.begin(fault)
-	defer c.endFault(fault)
+	defer c.recorder.endFault(fault)
 	if c.random.IntN(3) == 0 {
 		fault.Fault = history.FaultPaused
-		return errors.Join(server.Pause(), c.sleepRandomly(ctx, c.LockTimeout), server.Resume())
+		return errors.Join(server.Pause(), c.sleepRandomly(ctx, c.recorder.LockTimeout), server.Resume())
 	}
 	fault.Fault = history.FaultKilled
 	server.Stop()
-	return errors.Join(c.sleepRandomly(ctx, c.LockTimeout/2), server.Restart(ctx))
+	return errors.Join(c.sleepRandomly(ctx, c.recorder.LockTimeout/2), server.Restart(ctx))
 }
 
 // injectPartition disconnects the first site from server index, and the second site from the other server, for longer than a command retries.
 func (c *client) injectPartition(ctx context.Context, index int) error {
 	fault := &history.Operation{Kind: history.KindOutage, Fault: history.FaultPartition, Servers: []int{index, 1 - index}}
 	c.begin(fault)
-	defer c.endFault(fault)
-	first, second := c.servers[index].(*sftpServer).routes[0], c.servers[1-index].(*sftpServer).routes[1]
+	defer c.recorder.endFault(fault)
+	first, second := c.recorder.servers[index].(*sftpServer).routes[0], c.recorder.servers[1-index].(*sftpServer).routes[1]
 	first.Stop()
 	second.Stop()
-	return errors.Join(bench.Sleep(ctx, c.RetryTimeout), c.sleepRandomly(ctx, c.RetryTimeout), first.Restart(ctx), second.Restart(ctx))
+	return errors.Join(bench.Sleep(ctx, c.recorder.RetryTimeout), c.sleepRandomly(ctx, c.recorder.RetryTimeout), first.Restart(ctx), second.Restart(ctx))
 }
 
 // injectPowerLoss discards the unsynced writes of server index, or sometimes of every server.
 func (c *client) injectPowerLoss(ctx context.Context, index int) (err error) {
 	fault := &history.Operation{Kind: history.KindOutage, Fault: history.FaultPowerLoss, Servers: []int{index}}
 	if c.random.IntN(3) == 0 {
-		fault.Servers = c.allServers
+		fault.Servers = c.recorder.allServers
 	}
 	c.begin(fault)
-	defer c.endFault(fault)
+	defer c.recorder.endFault(fault)
 	runStep := func(step string, server int) {
-		err = errors.Join(err, bench.StartProcess(c.environment.NewCommand(ctx, c.PowerCommand, step, c.getServerRoot(server))).Wait().Err())
+		err = errors.Join(err, bench.StartProcess(c.recorder.environment.NewCommand(ctx, c.recorder.PowerCommand, step, c.recorder.getServerRoot(server))).Wait().Err())
 	}
 	for _, server := range fault.Servers {
 		runStep("hold", server)
 	}
-	err = errors.Join(err, c.sleepRandomly(ctx, c.LockTimeout/8))
+	err = errors.Join(err, c.sleepRandomly(ctx, c.recorder.LockTimeout/8))
 	for _, server := range fault.Servers {
-		c.servers[server].Stop()
+		c.recorder.servers[server].Stop()
 		runStep("discard", server)
 	}
 	for _, server := range fault.Servers {
-		err = errors.Join(err, c.servers[server].Restart(ctx))
+		err = errors.Join(err, c.recorder.servers[server].Restart(ctx))
 	}
 	return err
 }
@@ -105,13 +105,13 @@ func (r *recorder) selectLossServer(index int) int {
 }
 
 func (c *client) injectBitRot(ctx context.Context, index int) error {
-	index = c.selectLossServer(index)
+	index = c.recorder.selectLossServer(index)
 	fault := &history.Operation{Kind: history.KindBitRot, Servers: []int{index}}
 	c.begin(fault)
-	c.servers[index].Stop()
-	flipped, err := c.flipBits(c.getServerRoot(index))
+	c.recorder.servers[index].Stop()
+	flipped, err := c.flipBits(c.recorder.getServerRoot(index))
 	fault.Diagnostics = strings.Join(flipped, " ")
-	if err := errors.Join(err, c.servers[index].Restart(ctx), c.sleepRandomly(ctx, c.LockTimeout)); err != nil {
+	if err := errors.Join(err, c.recorder.servers[index].Restart(ctx), c.sleepRandomly(ctx, c.recorder.LockTimeout)); err != nil {
 		return err
 	}
 	return c.recoverFromLoss(ctx, fault)
@@ -120,25 +120,25 @@ func (c *client) injectBitRot(ctx context.Context, index int) error {
 // injectDiskLoss replaces a server's directory with, in turn, an empty one, an atomic backup and a
 // non-atomic backup.
 func (c *client) injectDiskLoss(ctx context.Context, index int) (err error) {
-	index = c.selectLossServer(index)
-	server, root := c.servers[index], c.getServerRoot(index)
-	backup := c.environment.GetPath("backup")
+	index = c.recorder.selectLossServer(index)
+	server, root := c.recorder.servers[index], c.recorder.getServerRoot(index)
+	backup := c.recorder.environment.GetPath("backup")
 	fault := &history.Operation{Kind: history.KindOldDisk, Servers: []int{index}}
-	switch c.diskLossCount % 3 {
+	switch c.recorder.diskLossCount % 3 {
 	case 0:
 		fault.Kind = history.KindEmptyDisk
 	case 1:
 		fault.Fault = history.FaultAtomicBackup
 		server.Stop()
-		err = errors.Join(c.copyFiles(ctx, root, backup, 0), server.Restart(ctx), c.sleepRandomly(ctx, c.LockTimeout))
+		err = errors.Join(c.copyFiles(ctx, root, backup, 0), server.Restart(ctx), c.sleepRandomly(ctx, c.recorder.LockTimeout))
 	default:
 		fault.Fault = history.FaultNonAtomicBackup
-		err = c.copyFiles(ctx, root, backup, 2*c.LockTimeout)
+		err = c.copyFiles(ctx, root, backup, 2*c.recorder.LockTimeout)
 	}
 	if err != nil {
 		return err
 	}
-	c.diskLossCount++
+	c.recorder.diskLossCount++
 	if fault.Kind == history.KindOldDisk && c.random.IntN(2) == 0 {
 		fault.Diagnostics = announcedRestore
 		if err := c.renameStore(backup); err != nil {
@@ -147,7 +147,7 @@ func (c *client) injectDiskLoss(ctx context.Context, index int) (err error) {
 	}
 	c.begin(fault)
 	server.Stop()
-	err = errors.Join(replaceDirectory(ctx, root, backup), server.Restart(ctx), c.sleepRandomly(ctx, c.LockTimeout/2))
+	err = errors.Join(replaceDirectory(ctx, root, backup), server.Restart(ctx), c.sleepRandomly(ctx, c.recorder.LockTimeout/2))
 	if err != nil {
 		return err
 	}

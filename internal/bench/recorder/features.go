@@ -14,7 +14,7 @@ import (
 
 // runFeatureAction runs the command of a random one of Features, if that has one.
 func (c *client) runFeatureAction(ctx context.Context) error {
-	switch c.Features[c.random.IntN(len(c.Features))] {
+	switch c.recorder.Features[c.random.IntN(len(c.recorder.Features))] {
 	case featureDates:
 		return c.resolveDates(ctx, 3)
 	case featurePatterns:
@@ -27,7 +27,7 @@ func (c *client) runFeatureAction(ctx context.Context) error {
 
 // evictsValues reports whether the client limits its size. It has no remote of one server, on which nothing would count as saved.
 func (c *client) evictsValues() bool {
-	return c.isLazy && c.hasFeature(featureCollection) || slices.Contains(c.services, c)
+	return c.isLazy && c.recorder.hasFeature(featureCollection) || slices.Contains(c.recorder.services, c)
 }
 
 func (c *client) collectGarbage(ctx context.Context, isRemote bool) {
@@ -42,24 +42,24 @@ func (c *client) collectGarbage(ctx context.Context, isRemote bool) {
 		EvictedCount int64 `json:"evicted_count"`
 	}
 	_ = json.Unmarshal(c.runOnRemote(ctx, history.KindCollect, args...).Stdout, &report) // A killed command has no report.
-	if c.evictedCount.Add(report.EvictedCount); isRemote {
-		c.freedRemoteBytes.Add(report.FreedBytes)
+	if c.recorder.evictedCount.Add(report.EvictedCount); isRemote {
+		c.recorder.freedRemoteBytes.Add(report.FreedBytes)
 	}
 }
 
 // resolveDates fetches a random branch, and records its head at dateCount random times of the run.
 func (c *client) resolveDates(ctx context.Context, dateCount int) error {
 	branch := c.chooseBranch()
-	fetch, err := c.fetch(ctx, c.allServers, branch)
+	fetch, err := c.fetch(ctx, c.recorder.allServers, branch)
 	for index := 0; index < dateCount && len(fetch.Received) > 0; index++ {
-		c.resolveDate(ctx, branch, c.startTime.Add(time.Duration(c.random.Int64N(int64(time.Since(c.startTime))))))
+		c.resolveDate(ctx, branch, c.recorder.startTime.Add(time.Duration(c.random.Int64N(int64(time.Since(c.recorder.startTime))))))
 	}
 	return err
 }
 
 func (c *client) resolveDate(ctx context.Context, branch string, date time.Time) {
-	operation := &history.Operation{Kind: history.KindDate, Servers: c.allServers, Branches: []string{branch}, Date: date, ExpectedExitCode: anyExitCode}
-	defer c.writer.Write(operation)
+	operation := &history.Operation{Kind: history.KindDate, Servers: c.recorder.allServers, Branches: []string{branch}, Date: date, ExpectedExitCode: anyExitCode}
+	defer c.recorder.writer.Write(operation)
 	result := c.execute(operation, c.NewCommand(ctx, "rev-parse", fmt.Sprintf("origin/%s@{%s}", branch, date.Format(time.RFC3339Nano))))
 	if commit := bytes.TrimSpace(result.Stdout); hasReadHeads(result) && len(commit) > 0 {
 		operation.Received = []history.Head{{Branch: branch, Commit: string(commit)}}
@@ -70,8 +70,8 @@ func (c *client) resolveDate(ctx context.Context, branch string, date time.Time)
 
 // fetchPattern fetches the clients' own branches, by a pattern or as part of all branches.
 func (c *client) fetchPattern(ctx context.Context) error {
-	operation := &history.Operation{Kind: history.KindFetch, Servers: c.allServers}
-	for _, other := range c.clients {
+	operation := &history.Operation{Kind: history.KindFetch, Servers: c.recorder.allServers}
+	for _, other := range c.recorder.clients {
 		operation.Branches = append(operation.Branches, other.getOwnBranch())
 	}
 	pattern := []string{"lab/*", "*"}[c.random.IntN(2)]
@@ -103,10 +103,10 @@ func (r *recorder) copyUnderLoad(ctx context.Context, deadline time.Time) error 
 }
 
 func (c *client) copyRemote(ctx context.Context) ([]history.Head, error) {
-	operation := &history.Operation{Kind: history.KindCopy, Servers: c.allServers, ExpectedExitCode: anyExitCode}
-	defer c.writer.Write(operation)
-	c.execute(operation, c.newJSONCommand(ctx, "remote", "copy", "origin", c.getCopyPath()))
-	refs, err := c.List(ctx, "ls-remote", c.getCopyPath())
+	operation := &history.Operation{Kind: history.KindCopy, Servers: c.recorder.allServers, ExpectedExitCode: anyExitCode}
+	defer c.recorder.writer.Write(operation)
+	c.execute(operation, c.newJSONCommand(ctx, "remote", "copy", "origin", c.recorder.getCopyPath()))
+	refs, err := c.List(ctx, "ls-remote", c.recorder.getCopyPath())
 	for _, ref := range refs {
 		operation.Received = append(operation.Received, history.Head{Branch: ref.Name, Commit: ref.Commit})
 	}
@@ -116,9 +116,9 @@ func (c *client) copyRemote(ctx context.Context) ([]history.Head, error) {
 // auditCopy updates the copy, verifies it, and exports each of its heads from a clone.
 func (c *client) auditCopy(ctx context.Context) error {
 	heads, err := c.copyRemote(ctx)
-	reader := c.newClient(c.environment.Root, c.generateName())
-	_, cloneErr := reader.Clone(ctx, []string{c.getCopyPath()})
-	if err := errors.Join(err, cloneErr, c.runLocal(ctx, "verify", c.getCopyPath())); err != nil {
+	reader := c.recorder.newClient(c.recorder.environment.Root, c.recorder.generateName())
+	_, cloneErr := reader.Clone(ctx, []string{c.recorder.getCopyPath()})
+	if err := errors.Join(err, cloneErr, c.runLocal(ctx, "verify", c.recorder.getCopyPath())); err != nil {
 		return err
 	}
 	for _, head := range heads {

@@ -17,8 +17,8 @@ func (c *client) drawMove() (records []bench.Record) {
 		c.movedKeys = nil
 	}
 	if operation != "delete" {
-		key := fmt.Sprint("moved/", c.generateName())
-		content := bench.GenerateCSV(bench.NewRandom(c.Seed, "moved/"+c.name), meanValueSize)
+		key := fmt.Sprint("moved/", c.recorder.generateName())
+		content := bench.GenerateCSV(bench.NewRandom(c.recorder.Seed, "moved/"+c.name), meanValueSize)
 		records, c.movedKeys = append(records, bench.Record{Key: key, Value: string(content)}), append(c.movedKeys, key)
 	}
 	return records

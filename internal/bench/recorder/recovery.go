@@ -16,14 +16,14 @@ const healingClientCount = 2
 // recoverFromLoss does what an operator does after a server has lost data. With SelfHeal that is
 // nothing, except to admit an empty or renamed directory, and the fault lasts until the end of the heal phase.
 func (c *client) recoverFromLoss(ctx context.Context, fault *history.Operation) error {
-	if c.SelfHeal {
-		c.unhealedLosses = append(c.unhealedLosses, fault)
+	if c.recorder.SelfHeal {
+		c.recorder.unhealedLosses = append(c.recorder.unhealedLosses, fault)
 		if fault.Kind == history.KindEmptyDisk || fault.Diagnostics == announcedRestore {
 			return c.runFromNewRepository(ctx, history.KindAdmit, "repair", "origin", "--start")
 		}
 		return nil
 	}
-	defer c.endFault(fault)
+	defer c.recorder.endFault(fault)
 	if fault.Kind == history.KindBitRot {
 		return c.repairFromClones(ctx)
 	}
@@ -40,8 +40,8 @@ func (c *client) runFromNewRepository(ctx context.Context, kind history.Kind, ar
 
 // runOnRemote records a command that uses all servers and moves no local branch.
 func (c *client) runOnRemote(ctx context.Context, kind history.Kind, args ...string) bench.Result {
-	operation := &history.Operation{Kind: kind, Servers: c.allServers}
-	defer c.writer.Write(operation)
+	operation := &history.Operation{Kind: kind, Servers: c.recorder.allServers}
+	defer c.recorder.writer.Write(operation)
 	return c.execute(operation, c.newJSONCommand(ctx, args...))
 }
 

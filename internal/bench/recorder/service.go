@@ -36,7 +36,7 @@ type serviceStatus struct {
 }
 
 func (c *client) getServiceBranch() string {
-	if c == c.services[0] {
+	if c == c.recorder.services[0] {
 		return sharedBranch
 	}
 	return c.getOwnBranch()
@@ -77,8 +77,8 @@ func (c *client) waitForStatus(ctx context.Context, timeout time.Duration, isDon
 func (c *client) saveFile(ctx context.Context) error {
 	name, temporaryPath := fmt.Sprint(c.random.IntN(4)), filepath.Join(c.Directory, "next")
 	key := fmt.Sprintf("service/%s/%s", c.name, name)
-	value := c.generateName() + "\n" + string(c.corpus.GenerateValue(c.random, 10*meanValueSize))
-	sync := &history.Operation{Kind: history.KindSync, Servers: c.allServers, Branch: c.branch}
+	value := c.recorder.generateName() + "\n" + string(c.recorder.corpus.GenerateValue(c.random, 10*meanValueSize))
+	sync := &history.Operation{Kind: history.KindSync, Servers: c.recorder.allServers, Branch: c.branch}
 	c.begin(sync)
 	var err error
 	if sync.Before, err = c.resolveRevision(ctx, "HEAD"); err == nil {
@@ -98,28 +98,28 @@ func (c *client) saveFile(ctx context.Context) error {
 	if err := errors.Join(err, json.Unmarshal(result.Stdout, &commit)); err != nil {
 		return err
 	}
-	c.writer.Write(&history.Operation{
-		ID: c.generateName(), Client: c.name, Kind: history.KindCommit, Start: sync.Start, End: time.Now(),
+	c.recorder.writer.Write(&history.Operation{
+		ID: c.recorder.generateName(), Client: c.name, Kind: history.KindCommit, Start: sync.Start, End: time.Now(),
 		Message: commit.Hash, Edits: map[string]string{key: history.DigestValue(value)},
 	})
-	status, err := c.waitForStatus(ctx, c.RetryTimeout, func(status serviceStatus) bool { return status.Saved })
+	status, err := c.waitForStatus(ctx, c.recorder.RetryTimeout, func(status serviceStatus) bool { return status.Saved })
 	if sync.Sent, sync.End = []history.Head{{Branch: c.branch, Commit: commit.Hash}}, time.Now(); err != nil {
 		sync.ExitCode = bench.ExitUnreachable
 	}
 	sync.After, err = c.resolveRevision(ctx, status.Commit)
-	c.writer.Write(sync)
+	c.recorder.writer.Write(sync)
 	return err
 }
 
 // auditService requires that the watcher becomes healthy without faults, and records its exported directory.
 func (c *client) auditService(ctx context.Context) error {
-	fetch, err := c.fetch(ctx, c.allServers, sharedBranch)
+	fetch, err := c.fetch(ctx, c.recorder.allServers, sharedBranch)
 	if err := errors.Join(err, c.switchBranch(ctx, c.getServiceBranch())); err != nil || len(fetch.Received) == 0 {
 		return err
 	}
 	export := &history.Operation{Kind: history.KindExport, Revision: fetch.Received[0].Commit}
 	c.begin(export)
-	defer c.endFault(export)
+	defer c.recorder.endFault(export)
 	defer c.startAgent(ctx, watchArgs...).process.Stop()
 	_, err = c.waitForStatus(ctx, setupTimeout, func(status serviceStatus) bool {
 		return status.Saved && status.Healthy && status.Watch[1].Commit == export.Revision

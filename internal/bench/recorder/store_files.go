@@ -25,7 +25,7 @@ func (c *client) renameStore(backup string) error {
 	if err != nil || len(stores) != 1 {
 		return fmt.Errorf("the backup has the store directories %q, expected one", stores)
 	}
-	return os.Rename(stores[0], filepath.Join(backup, "store-"+c.generateName()))
+	return os.Rename(stores[0], filepath.Join(backup, "store-"+c.recorder.generateName()))
 }
 
 // findTornPack returns an error if a pack with a lock ends in an incomplete slice. A pack whose owner may append again keeps its lock.

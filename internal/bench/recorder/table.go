@@ -43,7 +43,7 @@ func (c *client) commitRowAndSync(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	row, lines := c.name+","+c.generateName()+"\n", slices.Collect(strings.Lines(string(table.Stdout)))
+	row, lines := c.name+","+c.recorder.generateName()+"\n", slices.Collect(strings.Lines(string(table.Stdout)))
 	if index := slices.IndexFunc(lines, func(line string) bool { return getRowKey(line) == getRowKey(row) }); index >= 0 {
 		lines[index] = row
 	} else {

@@ -120,7 +120,7 @@ func appendUpload(r *Remote, head bkv.Hash, generation int64, records []slice.Re
 // listAddedRecords returns the standalone records of commit and of the objects that it adds.
 func listAddedRecords(t *testing.T, author *bkv.Repository, commit bkv.Hash) (records []slice.Record) {
 	addObject := func(hash object.Hash, kind object.Kind) error {
-		records = append(records, slice.Record{Hash: hash, Kind: kind, Data: MustReturn(GetStore(author).ReadRecord(hash))})
+		records = append(records, slice.Record{Hash: hash, Kind: kind, Data: MustReturn(GetStore(author).Local.ReadRecord(hash))})
 		return nil
 	}
 	MustSucceed(errors.Join(objectwalk.WalkCommit(t.Context(), GetStore(author), commit, addObject), addObject(commit, object.KindCommit)))

@@ -138,7 +138,7 @@ func TestRepairRestoresEveryHeadThatVerifyExpects(t *testing.T) {
 		SaveNewCommit(t, lab, "first")
 		restoreBackups := servers.TakeBackups()
 		SaveNewCommit(t, lab, "second")
-		MustSucceed(GetStore(lab).UpdateRefs([]store.RefUpdate{{Name: "remotes/origin/main"}}))
+		MustSucceed(GetStore(lab).Local.UpdateRefs([]store.RefUpdate{{Name: "remotes/origin/main"}}))
 		restoreBackups()
 		expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 		expectCorruptRemote(t, lab)

@@ -133,10 +133,10 @@ func TestRepairDiscardsACorruptLocalObjectOnlyWhileNothingRefersToIt(t *testing.
 	CorruptValue(t, MustReturn(filepath.Glob(filepath.Join(GetStoreDirectory(lab), "packs/*"))), value)
 	expectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
 
-	MustSucceed(GetStore(lab).UpdateRefs([]store.RefUpdate{{Name: "heads/draft"}}))
+	MustSucceed(GetStore(lab).Local.UpdateRefs([]store.RefUpdate{{Name: "heads/draft"}}))
 	expectRepair(t, lab, bkv.RepairOptions{}, nil)
 	MustReturn(lab.Verify(ctx))
-	MustSucceed(GetStore(lab).UpdateRefs([]store.RefUpdate{{Name: "heads/draft", New: draft}}))
+	MustSucceed(GetStore(lab).Local.UpdateRefs([]store.RefUpdate{{Name: "heads/draft", New: draft}}))
 	if _, err := lab.Verify(ctx); !errors.Is(err, bkv.ErrCorrupt) {
 		t.Errorf("verify = %v after the object has got a ref again, expected ErrCorrupt", err)
 	}

@@ -50,7 +50,7 @@ func pushTable(t *testing.T) (servers *Remote, author *bkv.Repository, record []
 	table, author = table[:200_000], servers.CloneFrom()
 	CommitKey(t, author, "table", string(table))
 	ExpectPush(t, author, bkv.PushSaved, nil)
-	if record = MustReturn(GetStore(author).ReadRecord(object.ComputeHash(object.KindBlob, table))); !pack.IsColumnar(record) {
+	if record = MustReturn(GetStore(author).Local.ReadRecord(object.ComputeHash(object.KindBlob, table))); !pack.IsColumnar(record) {
 		t.Fatal("the clone has stored a plain record")
 	}
 	return servers, author, record

@@ -75,7 +75,7 @@ func TestDownloadReturnsTheErrorOfARequestIfNoRequiredObjectIsMissing(t *testing
 	defer session.Close()
 	isFailing.Store(true)
 	base := object.ComputeHash(object.KindBlob, []byte("base")).Abbreviate()
-	err := session.NewDownloader(GetStore(clone).Store).Prefetch(t.Context(), []object.Hash{base})
+	err := session.NewDownloader(GetStore(clone).Local).Prefetch(t.Context(), []object.Hash{base})
 	if !errors.Is(err, transport.ErrRejected) {
 		t.Errorf("Prefetch = %v, expected %v", err, transport.ErrRejected)
 	}

@@ -73,8 +73,8 @@ func (f *fixture) adoptLab(repository *bkv.Repository) *lab {
 	f.t.Cleanup(func() { MustSucceed(repository.Close()) })
 	objects := GetStore(repository)
 	return &lab{repository, f, backend.Config{
-		Name: "origin", URLs: f.URLs, Environment: f.Environment, Files: objects.Store, IsExclusive: true,
-		Local: backend.Local{Store: objects.Store, Graph: objects.Graph, Reader: objects},
+		Name: "origin", URLs: f.URLs, Environment: f.Environment, Files: objects.Local, IsExclusive: true,
+		Local: backend.Local{Store: objects.Local, Graph: objects.Graph, Reader: objects},
 	}}
 }
 

@@ -41,8 +41,8 @@ func newLab(t *testing.T, remote *replicatest.Remote) *lab {
 	t.Cleanup(func() { MustSucceed(l.Close()) })
 	objects := GetStore(l.Repository)
 	l.config = backend.Config{
-		Name: "origin", URLs: remote.URLs, Environment: remote.Environment, Files: objects.Store, IsExclusive: true,
-		Local: backend.Local{Store: objects.Store, Graph: objects.Graph, Reader: objects},
+		Name: "origin", URLs: remote.URLs, Environment: remote.Environment, Files: objects.Local, IsExclusive: true,
+		Local: backend.Local{Store: objects.Local, Graph: objects.Graph, Reader: objects},
 	}
 	l.config.Environment.Now = func() time.Time { return time.Now().Add(l.clockOffset) }
 	return l

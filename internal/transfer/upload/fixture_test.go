@@ -147,7 +147,7 @@ func interruptLargePush(t *testing.T, servers *Remote) *bkv.Repository {
 
 // readPushState returns the file in which the pushes of lab keep their uploads and their read-backs.
 func readPushState(lab *bkv.Repository) (state upload.State) {
-	MustSucceed(json.Unmarshal(MustReturn(GetStore(lab).ReadFile(fmt.Sprint("push-", codec.ComputeDigest([]byte(bkv.DefaultRemote))))), &state))
+	MustSucceed(json.Unmarshal(MustReturn(GetStore(lab).Local.ReadFile(fmt.Sprint("push-", codec.ComputeDigest([]byte(bkv.DefaultRemote))))), &state))
 	return state
 }
 
