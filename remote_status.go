@@ -89,7 +89,7 @@ const (
 // lost or unreachable is a status, not an error. With one URL of a pair, it returns that status with ErrPartial.
 func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) (statuses []ServerStatus, err error) {
 	err = runOnURLs(ctx, urls, options, func(ctx context.Context, session backend.Session) (err error) {
-		statuses, err = readServerStatuses(ctx, session, nil)
+		statuses, err = convertServerStatuses(session.ReadStatus(ctx, nil))
 		return err
 	})
 	return statuses, err
@@ -97,20 +97,31 @@ func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) 
 
 // GetRemoteStatus describes the servers of the named remote. Each is ServerLost if none has a saved head that this clone
 // has seen. Locally it stores only the evidence of a data loss.
-func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) (statuses []ServerStatus, err error) {
+func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) ([]ServerStatus, error) {
+	return r.readRemoteStatus(ctx, remoteName, backend.Inspector.ReadStatus)
+}
+
+// GetQuickRemoteStatus is GetRemoteStatus for frequent monitoring. Above 256 refs, it checks only the packs of the newest pushes,
+// searches for none of this clone's heads, and leaves the counts of packs, locks and their bytes at zero.
+func (r *Repository) GetQuickRemoteStatus(ctx context.Context, remoteName string) ([]ServerStatus, error) {
+	return r.readRemoteStatus(ctx, remoteName, backend.Inspector.ReadQuickStatus)
+}
+
+type statusReader func(backend.Inspector, context.Context, []backend.Head) ([]backend.ServerStatus, error)
+
+func (r *Repository) readRemoteStatus(ctx context.Context, remoteName string, read statusReader) (statuses []ServerStatus, err error) {
 	expected, err := r.remotes.listExpectedHeads(remoteName)
 	if err != nil {
 		return nil, err
 	}
 	err = r.remotes.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
-		statuses, err = readServerStatuses(ctx, session, expected)
+		statuses, err = convertServerStatuses(read(session, ctx, expected))
 		return err
 	})
 	return statuses, err
 }
 
-func readServerStatuses(ctx context.Context, session backend.Session, expected []backend.Head) (converted []ServerStatus, err error) {
-	statuses, err := session.ReadStatus(ctx, expected)
+func convertServerStatuses(statuses []backend.ServerStatus, err error) (converted []ServerStatus, _ error) {
 	for _, status := range statuses {
 		converted = append(converted, ServerStatus{
 			URL: status.URL, Health: status.Health, Reason: status.Reason, Format: status.Format, Epoch: status.Epoch,

@@ -13,6 +13,8 @@ type Inspector interface {
 	// ReadStatus returns a status for each of Config.URLs. A server that cannot be used is a status, not an error. Each is Lost if
 	// none has a saved head, among expected and the seen ones. With one URL of a pair, the status comes with failure.ErrPartial.
 	ReadStatus(ctx context.Context, expected []Head) ([]ServerStatus, error)
+	// ReadQuickStatus is ReadStatus up to 256 refs. With more, it checks only the newest pushes, ignores expected, and counts no packs.
+	ReadQuickStatus(ctx context.Context, expected []Head) ([]ServerStatus, error)
 	// Verify checks every server, and writes to none: its records, every object against its hash, and the closure of every head.
 	// The error matches failure.ErrCorrupt if there are problems, and otherwise failure.ErrPartial if a server of a pair was not read.
 	Verify(ctx context.Context, request VerifyRequest) (VerifyResult, error)

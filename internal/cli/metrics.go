@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -101,18 +102,20 @@ func (s *metricSet) addClone(ctx context.Context, repository *bkv.Repository) er
 }
 
 func (s *metricSet) addRemote(ctx context.Context, repository *bkv.Repository, remoteName string) error {
-	servers, statusErr := repository.GetRemoteStatus(ctx, remoteName)
-	if statusErr != nil && !errors.Is(statusErr, bkv.ErrPartial) {
+	var branches []bkv.BranchStatus
+	var err error
+	var listing sync.WaitGroup
+	listing.Go(func() { branches, err = repository.ListBranchStatuses(ctx, remoteName) })
+	servers, statusErr := repository.GetQuickRemoteStatus(ctx, remoteName)
+	if listing.Wait(); statusErr != nil && !errors.Is(statusErr, bkv.ErrPartial) {
 		return statusErr
 	}
 	isInService := false
 	for _, server := range servers {
 		isInService = s.addServer(server) || isInService
 	}
-	var branches []bkv.BranchStatus
-	var err error
-	if isInService {
-		branches, err = repository.ListBranchStatuses(ctx, remoteName)
+	if !isInService {
+		branches, err = nil, nil
 	}
 	for _, status := range branches {
 		labels := metricLabels{"branch": status.Name}
@@ -140,8 +143,10 @@ func (s *metricSet) addServer(server bkv.ServerStatus) (isInService bool) {
 		return false
 	}
 	s.add("server_behind_refs", "Branches and tags that are newer on the other server.", float64(len(server.BehindRefs)), labels)
-	s.add("server_committed_bytes", "Size of the stored uploads.", float64(server.CommittedBytes), labels)
-	s.add("server_uncommitted_bytes", "Size of the uploads that are in progress or interrupted.", float64(server.UncommittedBytes), labels)
+	if server.PackCount > 0 {
+		s.add("server_committed_bytes", "Size of the stored uploads.", float64(server.CommittedBytes), labels)
+		s.add("server_uncommitted_bytes", "Size of the uploads that are in progress or interrupted.", float64(server.UncommittedBytes), labels)
+	}
 	s.addTime("server_last_scrub", "When a scrub of the server last completed.", server.LastScrubTime, labels)
 	if server.FreeBytes != nil {
 		s.add("server_free_bytes", "Free space of the server's file system.", float64(*server.FreeBytes), labels)

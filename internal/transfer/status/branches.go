@@ -1,18 +1,21 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"maps"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
@@ -52,61 +55,84 @@ func (r Reporter) SendHeartbeat(ctx context.Context, name string, heartbeat back
 func (r Reporter) ListBranchStatuses(ctx context.Context) (statuses []backend.BranchStatus, _ error) {
 	s := r.session
 	err := s.RunOperation(ctx, func(ctx context.Context) error {
-		refs, err := s.ReadRefs(ctx, backend.Patterns{backend.BranchPrefix + "*"})
+		reader := &branchReader{refs: replica.Refs{}, files: map[*replica.Member][]transport.FileInfo{}, heartbeats: map[string]backend.BranchStatus{}}
+		err := s.Refresh(ctx, reader.readShare)
 		if err == nil {
 			err = s.CheckLosses(ctx)
+		}
+		// Both servers get each heartbeat, so this pass reads only those that one has missed, or has not delivered.
+		for _, m := range s.ListUsable() {
+			if err == nil {
+				err = s.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) error {
+					return reader.readHeartbeats(ctx, m, reader.files[m])
+				})
+			}
 		}
 		if err != nil {
 			return err
 		}
-		byDigest := map[string]*backend.BranchStatus{}
-		for _, name := range refs.ListNames() {
+		statuses = nil
+		for _, name := range reader.refs.ListNames() {
 			var last commitlog.Move
 			for _, m := range s.ListUsable() {
-				if move := refs[m][name].GetMove(); move.Sequence > last.Sequence {
+				if move := reader.refs[m][name].GetMove(); move.Sequence > last.Sequence {
 					last = move
 				}
 			}
-			byDigest[commitlog.GetRefID(name).Digest.String()] = &backend.BranchStatus{
-				Head: backend.Head{Name: name, Commit: last.Head}, Author: last.Author, Time: time.Unix(last.EarliestTime+last.ClockLead, 0),
+			if status := reader.heartbeats[commitlog.GetRefID(name).Digest.String()]; last.Sequence > 0 {
+				status.Head, status.Author, status.Time = backend.Head{Name: name, Commit: last.Head}, last.Author, time.Unix(last.EarliestTime+last.ClockLead, 0)
+				statuses = append(statuses, status)
 			}
 		}
-		// Both servers get each heartbeat, so the second is read only for those that the first has missed.
-		for _, m := range s.ListUsable() {
-			if err := s.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) error { return readHeartbeats(ctx, m, byDigest) }); err != nil {
-				return err
-			}
-		}
-		statuses = nil
-		for status := range maps.Values(byDigest) {
-			statuses = append(statuses, *status)
-		}
-		slices.SortFunc(statuses, func(a, b backend.BranchStatus) int { return a.Compare(b.Head) })
 		return nil
 	})
 	return statuses, err
 }
 
-func readHeartbeats(ctx context.Context, m *replica.Member, byDigest map[string]*backend.BranchStatus) error {
-	files, err := m.Client.List(ctx, m.GetPath(heartbeatDirectory))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+// branchReader collects the branches of each server, and the heartbeats by their file names.
+type branchReader struct {
+	mutex      sync.Mutex
+	refs       replica.Refs
+	files      map[*replica.Member][]transport.FileInfo
+	heartbeats map[string]backend.BranchStatus
+}
+
+// readShare reads the branches of m, and concurrently half of its heartbeats.
+func (r *branchReader) readShare(ctx context.Context, m *replica.Member) error {
+	var records map[string]replica.Record
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		records, err = m.ReadRefs(ctx, backend.Patterns{backend.BranchPrefix + "*"})
 		return err
-	}
-	var mutex sync.Mutex
-	files = slices.DeleteFunc(files, func(file transport.FileInfo) bool {
-		return byDigest[file.Name] == nil || file.ModTime.Before(byDigest[file.Name].HeartbeatTime.Add(time.Minute))
 	})
+	files, err := m.Client.List(ctx, m.GetPath(heartbeatDirectory))
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = r.readHeartbeats(ctx, m, slices.DeleteFunc(slices.Clone(files), func(file transport.FileInfo) bool { return (file.Name < "8") == (m.GetIndex() > 0) }))
+	}
+	err = cmp.Or(group.Wait(), err)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.refs[m], r.files[m] = records, files
+	return err
+}
+
+// readHeartbeats reads those of files that are at least a minute newer than the known heartbeat.
+func (r *branchReader) readHeartbeats(ctx context.Context, m *replica.Member, files []transport.FileInfo) error {
 	return replica.RunParallel(ctx, files, func(ctx context.Context, file transport.FileInfo) error {
-		data, err := m.Client.ReadReplaceable(ctx, m.GetPath(path.Join(heartbeatDirectory, file.Name)), 0, maxHeartbeatSize)
-		var heartbeat backend.Heartbeat
-		if errors.Is(err, fs.ErrNotExist) || (err == nil && json.Unmarshal(data, &heartbeat) != nil) {
+		r.mutex.Lock()
+		status := r.heartbeats[file.Name]
+		r.mutex.Unlock()
+		if _, isDigest := codec.ParseID(file.Name); !isDigest || file.ModTime.Before(status.HeartbeatTime.Add(time.Minute)) {
 			return nil
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err == nil {
-			byDigest[file.Name].Heartbeat, byDigest[file.Name].HeartbeatTime = heartbeat, file.ModTime
+		data, err := m.Client.ReadReplaceable(ctx, m.GetPath(path.Join(heartbeatDirectory, file.Name)), 0, maxHeartbeatSize)
+		if status = (backend.BranchStatus{HeartbeatTime: file.ModTime}); err == nil && json.Unmarshal(data, &status.Heartbeat) == nil {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.heartbeats[file.Name] = status
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
-		return err
+		return nil
 	})
 }

@@ -2,7 +2,9 @@ package status_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -151,5 +153,27 @@ func TestStatusListsTheServersThatHaveLostASavedHead(t *testing.T) {
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
 	if status := MustReturn(lab.GetStatus(ctx, "")); !status.IsSaved {
 		t.Errorf("the status after a sync is %+v, expected a saved commit", status.SaveStatus)
+	}
+}
+
+func TestQuickStatusOfManyRefsCountsNoPackAndFindsTheLossOfANewOne(t *testing.T) {
+	pair, ctx := startPairWithoutMaintenance(t), t.Context()
+	lab := pair.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	if status := MustReturn(lab.GetQuickRemoteStatus(ctx, ""))[0]; status.PackCount == 0 {
+		t.Errorf("with one ref, the status is %+v, expected the counts of packs", status)
+	}
+	var names []string
+	for index := range 256 {
+		names = append(names, fmt.Sprint("main:lab/", index))
+	}
+	MustReturn(lab.Push(ctx, bkv.PushOptions{Branches: names}))
+	SaveNewCommit(t, lab, "second")
+	for _, directory := range MustReturn(filepath.Glob(filepath.Join(pair.Roots[1], "store-*", "packs", "???"))) {
+		MustSucceed(os.RemoveAll(directory))
+	}
+	statuses := MustReturn(lab.GetQuickRemoteStatus(ctx, ""))
+	if intact := statuses[0]; intact.Health != bkv.ServerHealthy || intact.RefCount != 257 || intact.PackCount != 0 || statuses[1].Health != bkv.ServerLost {
+		t.Errorf("the statuses are %+v, expected a healthy server with 257 refs and no count of packs, and a lost one", statuses)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
 	"github.com/cuvela/bkv/internal/transfer/fetch"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
@@ -34,8 +36,18 @@ type Reporter struct{ session *replica.Session }
 func NewReporter(session *replica.Session) Reporter { return Reporter{session} }
 
 // ReadStatus implements backend.Inspector.
-func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (statuses []backend.ServerStatus, _ error) {
-	s := r.session
+func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) ([]backend.ServerStatus, error) {
+	return r.readStatus(ctx, expected, math.MaxInt)
+}
+
+// ReadQuickStatus implements backend.Inspector.
+func (r Reporter) ReadQuickStatus(ctx context.Context, expected []backend.Head) ([]backend.ServerStatus, error) {
+	return r.readStatus(ctx, expected, quickRefCount)
+}
+
+// readStatus checks only the last pushes of the refs that have moved last, if there are more than maxRefCount.
+func (r Reporter) readStatus(ctx context.Context, expected []backend.Head, maxRefCount int) (statuses []backend.ServerStatus, _ error) {
+	s, isSample := r.session, false
 	err := s.RunOperation(ctx, func(ctx context.Context) error {
 		statuses = make([]backend.ServerStatus, len(s.Members))
 		refs, err := s.ReadRefs(ctx, backend.Patterns{"*"})
@@ -49,11 +61,12 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 			return err
 		}
 		listings := make([]packListing, len(s.Members))
+		isSample = len(refs.ListNames()) > maxRefCount
 		err = cmp.Or(s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *replica.Member) (err error) {
 			index := slices.Index(s.Members, m)
 			status := &statuses[index]
 			if status.RefCount = len(refs[m]); m.GetError() == nil {
-				status.Usage, err = r.readUsage(ctx, m, refs[m], &listings[index])
+				status.Usage, err = r.readUsage(ctx, m, slices.Collect(maps.Values(refs[m])), isSample, &listings[index])
 			}
 			if err == nil && m.GetIndex() >= 0 {
 				status.RepairProgress, err = heal.ReadProgress(ctx, m, m.GetError() != nil || len(status.BehindRefs) > 0 || len(s.Members) < len(s.GetSnapshot().Members))
@@ -63,7 +76,7 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 			}
 			return err
 		}), err)
-		if err != nil || len(s.ListUsable()) < 2 {
+		if err != nil || isSample || len(s.ListUsable()) < 2 {
 			return err
 		}
 		return r.compareListings(ctx, listings, statuses)
@@ -74,7 +87,7 @@ func (r Reporter) ReadStatus(ctx context.Context, expected []backend.Head) (stat
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	var lost []backend.MissingHead
-	if s.IsEveryServerUsable() {
+	if s.IsEveryServerUsable() && !isSample {
 		lost, _ = fetch.NewClient(s).ListLostHeads(ctx, expected) // a failure shows as the error of a member
 	}
 	for index, m := range s.Members {
@@ -153,9 +166,14 @@ func (r Reporter) compareRefs(ctx context.Context, refs replica.Refs, statuses [
 	return err
 }
 
-// defaultCheckedMoveCount is the number of moves whose slices a status compares with the listing. With more moves, it also compares the
-// listings of a pair with each other.
-const defaultCheckedMoveCount = 8192
+const (
+	// defaultCheckedMoveCount is the number of moves whose slices a status compares with the listing. With more moves, it also compares
+	// the listings of a pair with each other.
+	defaultCheckedMoveCount = 8192
+	// Above quickRefCount refs, a quick status checks only the last moves of sampledRefCount.
+	quickRefCount   = 256
+	sampledRefCount = 64
+)
 
 // packListing has the bucket digest of each pack directory of a server. isChecked is set if the slices of all moves have been found.
 type packListing struct {
@@ -182,16 +200,23 @@ func (r Reporter) compareListings(ctx context.Context, listings []packListing, s
 }
 
 // readUsage lists the packs. Only a walk of all moves could tell an upload that was never saved, so only torn slices count as uncommitted.
-func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[string]replica.Record, listing *packListing) (usage backend.Usage, _ error) {
+// With isSample, it lists only the directories of the newest moves, and returns no counts of packs and their bytes.
+func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records []replica.Record, isSample bool, listing *packListing) (usage backend.Usage, _ error) {
 	packs, environment := m.GetPacks(), r.session.Config.Environment
 	moveCount := cmp.Or(environment.Sizes.StatusMoveCount, defaultCheckedMoveCount)
-	addresses, isComplete, err := heal.ListRecentSlices(ctx, r.session, m, slices.Collect(maps.Values(records)), moveCount)
+	if isSample {
+		slices.SortFunc(records, func(a, b replica.Record) int { return cmp.Compare(b.GetMove().Order, a.GetMove().Order) })
+		records, moveCount = records[:min(len(records), sampledRefCount)], 0
+	}
+	addresses, isComplete, err := heal.ListRecentSlices(ctx, r.session, m, records, moveCount)
 	if *listing = (packListing{digests: map[string]codec.ID{}, isChecked: isComplete}); err != nil {
 		return usage, err
 	}
-	directories, err := packs.ListDirectoryNames(ctx)
-	if err != nil {
-		return usage, err
+	directories := sliceutil.RemoveDuplicates(sliceutil.Map(addresses, func(a slice.Address) string { return packstore.GetDirectoryName(a.Pack) }))
+	if !isSample {
+		if directories, err = packs.ListDirectoryNames(ctx); err != nil {
+			return usage, err
+		}
 	}
 	locks, err := packs.ListLocks(ctx)
 	if err != nil {
@@ -236,6 +261,9 @@ func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records map[
 	}
 	if usage.MissingBytes, err = checkSlices(ctx, m, slices.Concat(slices.Collect(maps.Values(uncovered))...), dataSizes); err != nil {
 		return usage, err
+	}
+	if isSample {
+		usage, locks = backend.Usage{MissingBytes: usage.MissingBytes}, nil
 	}
 	// Each clone keeps its pack open between its pushes, so only a torn end is a push in progress.
 	if err := replica.RunParallel(ctx, locks, func(ctx context.Context, packID codec.ID) error {
