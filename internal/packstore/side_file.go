@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,10 +38,13 @@ func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address
 			}
 			return nil
 		}
+		var attemptStart atomic.Pointer[time.Time]
+		attemptStart.Store(new(time.Now()))
 		err := checkSize()
 		if err == nil {
 			err = s.replaceFileWhile(ctx, filePath, data, func() error {
-				sizer.RecordInterruption(len(data))
+				sizer.RecordInterruption(len(data), *attemptStart.Load())
+				attemptStart.Store(new(time.Now()))
 				return checkSize()
 			})
 		}

@@ -13,8 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // ErrDisplaced means that an acknowledged append does not count: the slice is not at its address, or the pack has or may have had a seal.
@@ -59,7 +61,12 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 	}
 	start := time.Now()
 	replies, err := s.Client.RunBatch(ctx, 0, requests...)
-	if len(replies) > 0 && len(requests) == 1 {
+	if isNew && len(replies) == 0 && len(requests) > 1 && len(next.Data) >= minCheckedCopySize && reliable.IsInterruption(err) {
+		// The batch may not have begun, and the side file would be sent before its directory is found to be missing.
+		if mkdirErr := s.Client.Mkdir(ctx, path.Dir(dataPath)); errors.Is(mkdirErr, failure.ErrUnreachable) {
+			err = mkdirErr
+		}
+	} else if len(replies) > 0 && len(requests) == 1 {
 		group.Go(func() error {
 			_, _ = s.Client.RunBatch(ctx, 0, index)
 			return nil

@@ -4,17 +4,22 @@ import (
 	"cmp"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/cuvela/bkv/internal/slice"
 )
 
-// WriteSizer estimates the size of the writes that a link carries between two interruptions. Its limit falls by a quarter with each
+// WriteSizer estimates what the link to one server carries between two interruptions. Its limit of one write falls by a quarter with each
 // interruption, and rises by 1/32 with each success. It thus settles where one write in ten fails, and grows without bound if failures
 // are rarer. A link that fails more writes whatever their size would drive it to the minimum, so it only rises while that is
 // evident. The zero value is ready for concurrent use.
 type WriteSizer struct {
 	mutex sync.Mutex
 	limit int
+	// intervalBytes have been acknowledged since lastReset, and peakBytes is the decaying maximum of that.
+	intervalBytes, peakBytes int
+	lastReset                time.Time
+	isIndependent            bool
 	// These sums over the writes, the interrupted ones, and those that follow another interruption, decay with each write.
 	writeCount, totalSize, failureCount, failedLogSize, repeatedCount float64
 	// runLength counts the latest consecutive interruptions, which may mean that the link has changed.
@@ -33,18 +38,42 @@ func (w *WriteSizer) RecordSuccess(size int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	divisor := 32
-	if w.addWrite(size, 0) {
+	if w.isIndependent = w.addWrite(size, 0); w.isIndependent {
 		divisor = 8
 	}
-	w.limit = min(w.limit+w.limit/divisor, slice.MaxLength)
+	w.limit, w.intervalBytes = min(w.limit+w.limit/divisor, slice.MaxLength), w.intervalBytes+size
 }
 
-// RecordInterruption records that the connection has failed during a write of size bytes.
-func (w *WriteSizer) RecordInterruption(size int) {
+// GetIntervalSize returns about the most bytes that have recently been acknowledged between two interruptions. isLimited is false
+// before the first one, and while failures do not depend on size.
+func (w *WriteSizer) GetIntervalSize() (byteCount int, isLimited bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.addWrite(size, 1) {
-		w.limit = max(min(cmp.Or(w.limit, size), size)*3/4, minFragmentSize)
+	return max(w.peakBytes, w.intervalBytes), w.limit > 0 && !w.isIndependent
+}
+
+// RecordInterruption records that the connection has failed during a write of size bytes, which began at startTime. A reset fails all
+// writes in flight, so one that began before the last interruption lowers the limit only to what a connection has carried.
+func (w *WriteSizer) RecordInterruption(size int, startTime time.Time) {
+	// The peak is bounded, so that it soon follows a link which has been reliable for long.
+	const maxPeakWriteCount, decayDivisor = 64, 16
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	limit := min(cmp.Or(w.limit, size), size) * 3 / 4
+	if startTime.Before(w.lastReset) {
+		limit = max(limit, min(w.limit, w.peakBytes))
+	} else {
+		if w.intervalBytes == 0 {
+			w.peakBytes -= w.peakBytes / 4
+		}
+		if w.runLength >= 2 && limit > w.peakBytes { // The size is far too large.
+			limit = limit * 2 / 3
+		}
+		w.peakBytes = max(w.peakBytes-w.peakBytes/decayDivisor, min(w.intervalBytes, maxPeakWriteCount*size))
+		w.intervalBytes, w.lastReset = 0, time.Now()
+	}
+	if w.isIndependent = w.addWrite(size, 1); !w.isIndependent {
+		w.limit = max(limit, minFragmentSize)
 	}
 }
 
@@ -53,6 +82,10 @@ func (w *WriteSizer) RecordInterruption(size int) {
 // That holds only while failures are isolated: a reset fails all writes in flight, and too large a size fails every one.
 func (w *WriteSizer) addWrite(size int, failureCount float64) (isIndependent bool) {
 	const decay, minEvidence, maxRepeatedShare, maxRunLength = 0.998, 6, 0.3, 2
+	if w.writeCount == 0 && failureCount > 0 { // The first sizes may be far beyond any connection, and would dominate the mean.
+		w.runLength++
+		return false
+	}
 	w.repeatedCount, w.runLength = w.repeatedCount*decay+min(w.runLength, 1)*failureCount, (w.runLength+1)*failureCount
 	w.writeCount, w.totalSize = w.writeCount*decay+1, w.totalSize*decay+float64(size)
 	w.failureCount, w.failedLogSize = w.failureCount*decay+failureCount, w.failedLogSize*decay+failureCount*math.Log(float64(size))

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 func TestSizeIndependentFailureSuspendsTheInterruptionLimit(t *testing.T) {
@@ -22,7 +23,7 @@ func TestSizeIndependentFailureSuspendsTheInterruptionLimit(t *testing.T) {
 			for range writeCount {
 				size := min(sizer.GetLimit(), maxSize)
 				if totalSize += size; random.Float64() < test.getFailureRate(float64(size)) {
-					sizer.RecordInterruption(size)
+					sizer.RecordInterruption(size, time.Now())
 				} else {
 					sizer.RecordSuccess(size)
 				}

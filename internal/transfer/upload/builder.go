@@ -61,10 +61,9 @@ func (b *sliceBuilder) addRecord(ctx context.Context, record slice.Record) error
 	return context.Cause(ctx)
 }
 
-// startPart starts the write of a part, once the window has room for it. A record that is large for the link goes alone, since an
-// interruption wastes every part in flight.
+// startPart starts the write of a part, once the queue has room for it.
 func (b *sliceBuilder) startPart(ctx context.Context, part content) error {
-	for len(b.inFlight) > 0 && (b.countBytesInFlight()+part.size > b.sizer.getWindowSize() || part.size > b.sizer.GetLimit()*3/2) {
+	for len(b.inFlight) > 0 && countBytes(b.inFlight)+part.size > b.sizer.getQueueSize() {
 		if err := b.finishOldestPart(ctx); err != nil {
 			return err
 		}
@@ -82,8 +81,8 @@ func (b *sliceBuilder) startPart(ctx context.Context, part content) error {
 	return err
 }
 
-func (b *sliceBuilder) countBytesInFlight() (byteCount int) {
-	for _, next := range b.inFlight {
+func countBytes(writes []*write) (byteCount int) {
+	for _, next := range writes {
 		byteCount += len(next.slice.Data)
 	}
 	return byteCount

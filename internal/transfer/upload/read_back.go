@@ -82,7 +82,7 @@ func (u *Uploader) completeSlice(ctx context.Context, t *target, next *WrittenSl
 		return err
 	}
 	header, entries, _, _ := slice.Decode(next.Address, data) // readSlice has verified it
-	if err := t.Packs.WriteSideFileWithSizer(ctx, next.Address, data, u.sizer.WriteSizer); err != nil {
+	if err := t.Packs.WriteSideFileWithSizer(ctx, next.Address, data, t.sizer); err != nil {
 		return err
 	}
 	u.mutex.Lock()

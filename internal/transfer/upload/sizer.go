@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -16,12 +17,17 @@ const (
 	// upload so far over lossDivisor, but at most maxPartDuration.
 	minPartDuration, maxPartDuration = 200 * time.Millisecond, 15 * time.Second
 	partRoundTripCount, lossDivisor  = 6, 50
+	// After an interruption, the window has resetWindowPartCount parts, or up to maxResetPartCount older and smaller ones. A server may then
+	// be queuedWindowCount windows ahead, and so use the link while the other one logs in again. See journal/bad-links.md.
+	resetWindowPartCount, maxResetPartCount, queuedWindowCount = 4, 7, 16
+	minResetDivisor, maxResetDivisor                           = 3.5, 10
+	unlimitedSize                                              = math.MaxInt32
 )
 
 // partSizer chooses the size of slices from the rate of the link, and from how often transfers are interrupted. It is safe
 // for concurrent use.
 type partSizer struct {
-	*packstore.WriteSizer
+	servers [maxServerCount]packstore.WriteSizer
 	// singleSize is the size up to which an upload is one slice.
 	maxSize, singleSize int
 	startTime           time.Time
@@ -29,10 +35,12 @@ type partSizer struct {
 	timedSize atomic.Int64
 	// latency is the time.Duration of an empty part, or 0 until a part has been timed.
 	latency atomic.Int64
+	// durations has the smoothed time.Duration of an append to each server.
+	durations [maxServerCount]atomic.Int64
 }
 
 func newPartSizer(maxSize int, bytesPerSecond int64) *partSizer {
-	p := &partSizer{WriteSizer: &packstore.WriteSizer{}, maxSize: maxSize, singleSize: maxSize, startTime: time.Now()}
+	p := &partSizer{maxSize: maxSize, singleSize: maxSize, startTime: time.Now()}
 	if p.timedSize.Store(initialPartSize); bytesPerSecond > 0 {
 		p.singleSize = p.clampSize(int64(float64(bytesPerSecond) * maxPartDuration.Seconds()))
 		p.timedSize.Store(int64(float64(bytesPerSecond) * minPartDuration.Seconds() / 2))
@@ -44,24 +52,62 @@ func (p *partSizer) clampSize(size int64) int {
 	return int(min(max(size, minPartSize), int64(p.maxSize)))
 }
 
+// getResetWindow returns the bytes that may be in flight to the server at index, which an interruption wastes. Their share
+// of what a long connection carries is largest while round trips leave the link idle, and falls as writes queue behind each other.
+func (p *partSizer) getResetWindow(index int) int {
+	if byteCount, isLimited := p.servers[index].GetIntervalSize(); isLimited {
+		queueFactor := float64(p.durations[index].Load()) / float64(max(p.latency.Load(), 1))
+		return int(float64(byteCount) / min(max(2*queueFactor, minResetDivisor), maxResetDivisor))
+	}
+	return unlimitedSize
+}
+
+func (p *partSizer) getSmallestResetWindow() int {
+	return min(p.getResetWindow(0), p.getResetWindow(1))
+}
+
 func (p *partSizer) getPartSize() int {
-	return p.clampSize(min(p.timedSize.Load(), int64(p.GetLimit())))
+	return p.clampSize(min(p.timedSize.Load(), int64(p.getSmallestResetWindow()/resetWindowPartCount)))
+}
+
+// getQueueSize returns the bytes that may be in flight or waiting.
+func (p *partSizer) getQueueSize() int {
+	if resetWindow := p.getSmallestResetWindow(); resetWindow < unlimitedSize {
+		return min(queuedWindowCount*min(p.getWindowSize(), resetWindow), windowPartCount*p.maxSize)
+	}
+	return p.getWindowSize()
 }
 
 // getWindowSize returns the bytes that may be in flight. That is half the window until a part has shown that the link carries it.
 func (p *partSizer) getWindowSize() int {
 	if p.latency.Load() == 0 {
-		return windowPartCount / 2 * p.getPartSize()
+		return windowPartCount / 2 * p.clampSize(p.timedSize.Load())
 	}
-	return windowPartCount * p.getPartSize()
+	return windowPartCount * p.clampSize(p.timedSize.Load())
 }
 
 // getInterval returns the least time between the starts of two parts.
-func (p *partSizer) getInterval() time.Duration { return time.Duration(p.latency.Load()) / 2 }
+func (p *partSizer) getInterval() time.Duration {
+	if p.getSmallestResetWindow() < p.getWindowSize() {
+		return 0
+	}
+	return time.Duration(p.latency.Load()) / 2
+}
+
+// recordAppend records that the server at index has taken size bytes within elapsed, which may include a login.
+func (p *partSizer) recordAppend(index, size int, elapsed time.Duration) {
+	p.servers[index].RecordSuccess(size)
+	mean := p.durations[index].Load()
+	p.durations[index].Add((min(int64(elapsed), 2*max(mean, p.latency.Load())) - mean) / 8)
+}
 
 // recordDuration records that every server has taken a part of size bytes within elapsed. An empty part would have taken latency.
 func (p *partSizer) recordDuration(size int, elapsed, latency, roundTripTime time.Duration) {
 	intended := min(max(minPartDuration+partRoundTripCount*roundTripTime, time.Since(p.startTime)/lossDivisor), maxPartDuration)
 	p.latency.Store(int64(max(latency, 1)))
-	p.timedSize.Store(int64(transport.EstimateRate(int64(size), elapsed, latency) * transport.GetTransferTime(intended, latency).Seconds()))
+	timedSize := int64(transport.EstimateRate(int64(size), elapsed, latency) * transport.GetTransferTime(intended, latency).Seconds())
+	if p.getSmallestResetWindow() < unlimitedSize { // The part may have waited for a login.
+		timedSize = max(timedSize, p.timedSize.Load()*7/8)
+	}
+	p.timedSize.Store(timedSize)
 }

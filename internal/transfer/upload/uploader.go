@@ -74,7 +74,7 @@ type Uploader struct {
 	cleanUps    sync.WaitGroup
 	stopCleanUp context.CancelFunc
 
-	// mutex guards the fields below, everything that state points to, and the last three fields of each target.
+	// mutex guards the fields below, everything that state points to, and the last five fields of each target.
 	mutex      sync.Mutex
 	writeEnded sync.Cond
 	state      *State
@@ -91,11 +91,14 @@ type Uploader struct {
 type target struct {
 	Server
 	index int
+	sizer *packstore.WriteSizer
 	// ctx ends at the server's first failure. cleanUpContext does not, as a full disk still needs its rollback.
 	ctx, cleanUpContext context.Context
 	fail, abandon       context.CancelCauseFunc
-	// writeCount is the number of writes in progress.
+	// writeCount is the number of writes in progress. queue has those that wait for room in the window, and activeSizes the others.
 	writeCount      int
+	activeSizes     map[*write]int
+	queue           []*write
 	isStalled       bool
 	appendedLengths map[codec.ID]int64
 }
@@ -118,7 +121,7 @@ func New(ctx context.Context, config Config, state *State, verified Verified) *U
 	maps.Copy(verified, state.ReadBack)
 	ctx, u.stopCleanUp = context.WithCancel(ctx)
 	for index, server := range config.Servers {
-		t := &target{Server: server, index: index, appendedLengths: map[codec.ID]int64{}}
+		t := &target{Server: server, index: index, sizer: &u.sizer.servers[index], activeSizes: map[*write]int{}, appendedLengths: map[codec.ID]int64{}}
 		t.cleanUpContext, t.abandon = context.WithCancelCause(ctx)
 		t.ctx, t.fail = context.WithCancelCause(t.cleanUpContext)
 		if server.Err != nil {

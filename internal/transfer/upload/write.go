@@ -45,7 +45,11 @@ type writeResult struct {
 	target  *target
 	err     error
 	elapsed time.Duration
+	// isAppended is false for a side file.
+	isAppended bool
 }
+
+func compareDurations(a, b writeResult) int { return cmp.Compare(a.elapsed, b.elapsed) }
 
 // startWrite encodes a slice, plans one address for all servers, and starts its transfer to each.
 func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *write, err error) {
@@ -74,19 +78,22 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 	}
 	w.written = &WrittenSlice{Address: w.slice.Address}
 	for _, t := range u.targets {
-		// A stalled server must not make slices pile up in memory. Complete later copies what it has missed.
-		if err := t.getError(); err != nil || t.isStalled && u.getPeer(t).getError() == nil {
-			w.results <- writeResult{t, cmp.Or(err, ErrSkipped), 0}
+		// A stalled server must not make slices pile up in memory. Complete later copies what it has missed, at twice the cost.
+		if err := t.getError(); err != nil || t.isStalled && countBytes(t.queue) >= u.Sizes.Part && u.getPeer(t).getError() == nil {
+			w.results <- writeResult{target: t, err: cmp.Or(err, ErrSkipped)}
 			continue
 		}
 		u.announceBytes(w.slice.Address.Length)
-		t.writeCount++
+		t.writeCount, t.queue = t.writeCount+1, append(t.queue, w)
 		go func() {
-			err := u.writeOn(t, w)
+			u.acquireWindow(t, w, len(w.slice.Data))
+			startTime := time.Now()
+			isAppended, err := u.writeOn(t, w)
 			u.mutex.Lock()
 			defer u.mutex.Unlock()
 			defer u.writeEnded.Broadcast()
 			t.writeCount--
+			delete(t.activeSizes, w)
 			if t.isStalled = false; err == nil {
 				w.written.Acknowledged[t.index] = true
 				u.verified[w.written.Address.Digest] = addServer(u.verified[w.written.Address.Digest], t.index)
@@ -94,10 +101,35 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 			} else {
 				t.fail(err)
 			}
-			w.results <- writeResult{t, err, time.Since(w.startTime)}
+			w.results <- writeResult{t, err, time.Since(startTime), isAppended}
 		}()
 	}
 	return w, nil
+}
+
+// acquireWindow returns once w is the first write in the queue of t, and size bytes fit beside the writes in progress. A record that is
+// large for the link thus goes alone, since an interruption wastes everything in flight.
+func (u *Uploader) acquireWindow(t *target, w *write, size int) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if _, isRepeated := t.activeSizes[w]; isRepeated {
+		t.queue = slices.Insert(t.queue, 0, w)
+		delete(t.activeSizes, w)
+	}
+	hasRoom := func() bool {
+		activeBytes := 0
+		for _, activeSize := range t.activeSizes {
+			activeBytes += activeSize
+		}
+		resetWindow := u.sizer.getResetWindow(t.index)
+		return activeBytes == 0 || activeBytes+size/2 <= resetWindow && (resetWindow == unlimitedSize || len(t.activeSizes) < maxResetPartCount) &&
+			(w.pack != nil || activeBytes+size <= u.sizer.getWindowSize())
+	}
+	for t.queue[0] != w || !hasRoom() {
+		u.writeEnded.Wait()
+	}
+	t.queue, t.activeSizes[w] = slices.Delete(t.queue, 0, 1), size
+	u.writeEnded.Broadcast()
 }
 
 func addServer(set ServerSet, index int) ServerSet {
@@ -106,7 +138,7 @@ func addServer(set ServerSet, index int) ServerSet {
 }
 
 // writeOn makes the slice of w durable on t: by one append, or else as a side file.
-func (u *Uploader) writeOn(t *target, w *write) error {
+func (u *Uploader) writeOn(t *target, w *write) (isAppended bool, _ error) {
 	address, validLength := w.slice.Address, int64(0)
 	if w.pack != nil {
 		u.mutex.Lock()
@@ -114,33 +146,35 @@ func (u *Uploader) writeOn(t *target, w *write) error {
 		u.mutex.Unlock()
 	}
 	err := t.Prepare(t.ctx)
+	startTime := time.Now()
 	if err != nil {
-		return err
+		return false, err
 	} else if validLength == address.Offset {
 		options := packstore.AppendOptions{BytesPerSecond: u.initialRate, OnAppend: t.StartClockReading()}
 		if w.pack != nil && !w.hasParts {
 			options.WindowSize = GetWindowSize(len(w.slice.Data))
 		}
 		if err = t.Packs.Append(t.ctx, w.slice, options); err == nil {
-			u.sizer.RecordSuccess(len(w.slice.Data))
+			u.sizer.recordAppend(t.index, len(w.slice.Data), time.Since(startTime))
 			u.finishAppend(t, w)
-			return nil
+			return true, nil
 		}
 	}
 	u.startRollback(t, address.Pack, validLength)
 	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected) || t.ctx.Err() != nil {
-		return cmp.Or(context.Cause(t.ctx), err)
+		return false, cmp.Or(context.Cause(t.ctx), err)
 	} else if reliable.IsInterruption(err) && !errors.Is(err, packstore.ErrDisplaced) {
-		u.sizer.RecordInterruption(len(w.slice.Data))
+		t.sizer.RecordInterruption(len(w.slice.Data), startTime)
 	}
-	err = t.Packs.WriteSideFileWithSizer(t.ctx, address, w.slice.Data, u.sizer.WriteSizer)
+	u.acquireWindow(t, w, len(w.slice.Data)/2) // A replace sends nothing in the second of its two round trips.
+	err = t.Packs.WriteSideFileWithSizer(t.ctx, address, w.slice.Data, t.sizer)
 	// While a server is down, the other one keeps the pack. Otherwise each push of the outage would have its own.
 	if w.pack != nil && err == nil {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		u.retirePack(w.pack, t)
 	}
-	return err
+	return false, err
 }
 
 // finishAppend follows the acknowledged append of w on t.
@@ -218,7 +252,7 @@ func (u *Uploader) waitForWrite(ctx context.Context, w *write) (err error) {
 				err = ErrSkipped
 			} else if result.err != nil {
 				err = cmp.Or(result.target.getError(), err, result.err)
-			} else if slowest = result; remainingCount > 1 {
+			} else if slowest = slices.MaxFunc([]writeResult{result, slowest}, compareDurations); remainingCount > 1 {
 				go func() {
 					if peer := u.getPeer(result.target); u.IsStalled(peer.index) || peer.Err == nil && peer.Packs.Client.WaitUntilStalled(waitContext, result.target.Packs.Client) == nil {
 						stalled <- peer
@@ -229,6 +263,8 @@ func (u *Uploader) waitForWrite(ctx context.Context, w *write) (err error) {
 	}
 	if slowest.target == nil {
 		return err
+	} else if !slowest.isAppended {
+		return nil // the time of a repeated write does not show the rate of the link
 	}
 	roundTripTime := slowest.target.Packs.Client.GetTiming().GetRoundTripTime()
 	sharedSize := int64(len(w.slice.Data))

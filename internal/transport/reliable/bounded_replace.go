@@ -14,7 +14,9 @@ func (c *Client) ReplaceWhile(ctx context.Context, path string, data []byte, onI
 		err := c.writeOnce(ctx, len(data), func(ctx context.Context, server transport.Transport) error {
 			return server.Replace(ctx, path, data)
 		})
-		if IsInterruption(err) && ctx.Err() == nil {
+		if err == nil && len(data) > smallSize {
+			c.transferCount.Add(1)
+		} else if IsInterruption(err) && ctx.Err() == nil {
 			err = cmp.Or(onInterruption(), err)
 		}
 		return struct{}{}, err
