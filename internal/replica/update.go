@@ -242,7 +242,8 @@ func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, ta
 		}
 		unlock()
 	}
-	hasIntactPeer := slices.ContainsFunc(begun.Members, func(member commitlog.Membership) bool { return member.StaleReasons == 0 })
+	// After a restore in place, targets have no stale reason.
+	hasIntactPeer := len(targets) < len(begun.Members) && slices.ContainsFunc(begun.Members, func(member commitlog.Membership) bool { return member.StaleReasons == 0 })
 	next.Losses = append(next.Losses, commitlog.Loss{UnixTime: max(0, now), Order: order, HadIntactPeer: hasIntactPeer})
 	err := s.publishSnapshot(ctx, next, func() error {
 		// The bases follow the copy, so a disk snapshot from before this check lacks them, and makes the entries void.
