@@ -20,16 +20,18 @@ type RemoteGCOptions struct {
 	DryRun bool
 	// OlderThan keeps the uploads that were written more recently, such as those of pushes in progress.
 	OlderThan time.Duration
+	// IncludeRetained also deletes the uploads that may be the last copy of a push whose entry every server has lost.
+	IncludeRetained bool
 }
 
 // CollectRemoteGarbage deletes the uploads that were never saved, and returns their bytes on all servers. It needs every server
-// in service. It never removes a saved object: a push whose upload it deletes sends that again.
+// in service. Without IncludeRetained it removes no saved object: a push whose upload it deletes sends that again.
 func (r *Repository) CollectRemoteGarbage(ctx context.Context, options RemoteGCOptions) (freedBytes int64, err error) {
 	if options.OlderThan < 0 {
 		return 0, failure.Errorf(ErrInvalid, "OlderThan is %s; it must not be negative", options.OlderThan)
 	}
 	err = r.remotes.runSession(ctx, options.Remote, agent.Background, func(ctx context.Context, remote backend.Session) (err error) {
-		freedBytes, err = remote.CollectGarbage(ctx, backend.CollectRequest{IsDryRun: options.DryRun, MinAge: options.OlderThan})
+		freedBytes, err = remote.CollectGarbage(ctx, backend.CollectRequest{IsDryRun: options.DryRun, MinAge: options.OlderThan, IncludesRetained: options.IncludeRetained})
 		return err
 	})
 	return freedBytes, err

@@ -72,6 +72,8 @@ type CollectRequest struct {
 	IsDryRun bool
 	// MinAge keeps the uploads that have been written more recently.
 	MinAge time.Duration
+	// IncludesRetained also deletes the uploads whose entries may have been lost.
+	IncludesRetained bool
 }
 
 // RepairMode selects how much a repair does.

@@ -29,7 +29,7 @@ func newRemoteGCCommand(a *app) *cobra.Command {
 		})
 	}
 	command := &cobra.Command{
-		Use:   "gc [REMOTE] [--dry-run] [--older-than DURATION]",
+		Use:   "gc [REMOTE] [--dry-run] [--older-than DURATION] [--include-retained]",
 		Short: "Free the uploads that were never saved",
 		Long: `Free the uploads of refused and abandoned pushes, on a remote. No saved object is removed.
 
@@ -42,6 +42,7 @@ free, the pushes in progress send their data again.`,
 	}
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "only count the bytes")
 	command.Flags().DurationVar(&options.OlderThan, "older-than", 24*time.Hour, "keep what was written less than `DURATION` ago")
+	command.Flags().BoolVar(&options.IncludeRetained, "include-retained", false, "also free what may be the last copy of a push that every server has lost")
 	return command
 }
 

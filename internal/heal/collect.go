@@ -2,12 +2,14 @@ package heal
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catalog"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
@@ -50,10 +52,8 @@ func (t *task) collectOnFullDisk(ctx context.Context) error {
 	var isLarge atomic.Bool
 	if err := t.runOn(ctx, t.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 		sizes, err := listRecordSizes(ctx, m)
-		if isLarge.CompareAndSwap(false, t.duration > 0 && !isWalkable(t.session, sizes)); err != nil {
-			return err
-		}
-		return checkWitnesses(ctx, m)
+		isLarge.CompareAndSwap(false, t.duration > 0 && !isWalkable(t.session, sizes))
+		return err
 	}); err != nil || isLarge.Load() {
 		return err
 	}
@@ -67,6 +67,19 @@ func (c *collection) run(ctx context.Context, request backend.CollectRequest, fr
 	}
 	// A new count makes every client send its unsaved uploads again, so a first pass looks whether that frees anything.
 	if err := c.markMoves(ctx, false); err != nil {
+		return err
+	}
+	// The upload of a saved push whose entry is lost looks abandoned.
+	if err := c.runOnAll(ctx, func(ctx context.Context, m *replica.Member) error {
+		err := checkWitnesses(ctx, m)
+		if err == nil {
+			err = checkEveryWitness(ctx, m, math.MaxInt64, m.CheckPosition)
+		}
+		if err == nil && !request.IncludesRetained {
+			err = c.omitRetained(ctx, m)
+		}
+		return err
+	}); err != nil {
 		return err
 	}
 	// The second fenced pass finds a push that links to an entry which has vanished during the first.
@@ -126,6 +139,41 @@ func (c *collection) listPacks(ctx context.Context, m *replica.Member, minAge ti
 		}
 		return err
 	})
+}
+
+// omitRetained removes from the packs of m the unreached ones that may be the last copy of a saved push: those from before a loss
+// without an intact member, and those that the object index shows a move to have reached. A lazy clone can restore a push from them.
+func (c *collection) omitRetained(ctx context.Context, m *replica.Member) error {
+	packs, losses := c.packs[m.GetIndex()], c.session.GetSnapshot().Losses
+	index, err := catalog.OpenIndex(ctx, m, false)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	var retained []codec.ID
+	unreached := slices.DeleteFunc(packs.ListIDs(), func(packID codec.ID) bool { return c.getReachedEnd(packID) > 0 })
+	err = replica.RunParallel(ctx, unreached, func(ctx context.Context, packID codec.ID) error {
+		addresses, err := m.GetPacks().ListSlices(ctx, packID, packs[packID], packstore.Range{To: math.MaxInt64})
+		var isIndexed []bool
+		if err == nil {
+			isIndexed, err = catalog.FindIndexed(ctx, index, addresses)
+		}
+		if slices.Contains(isIndexed, true) || slices.ContainsFunc(losses, func(loss commitlog.Loss) bool {
+			return !loss.HadIntactPeer && packs[packID].FirstModTime.Unix() <= loss.UnixTime+replica.MaxClockSkew
+		}) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			retained = append(retained, packID)
+		}
+		return err
+	})
+	for _, packID := range retained {
+		delete(packs, packID)
+	}
+	if len(retained) > 0 && c.duration == 0 {
+		m.Warnf("%d packs are retained, since they may have the last copy of a lost push; run `bkv repair` in the clones that have seen one", len(retained))
+	}
+	return err
 }
 
 // raiseCollectionCount ends the evidence that clones remember. A push that takes its base after this checks its links again, and

@@ -43,8 +43,10 @@ type Pack struct {
 	Paths     []string
 	ByteCount int64
 	ModTime   time.Time
-	DataSize  int64
-	IsSealed  bool
+	// FirstModTime is the earliest of all its files.
+	FirstModTime time.Time
+	DataSize     int64
+	IsSealed     bool
 }
 
 // Directory is the listing of one pack directory.
@@ -109,6 +111,9 @@ func (s Store) ListDirectory(ctx context.Context, name string) (Directory, error
 			if entry.ModTime.After(p.ModTime) {
 				p.ModTime = entry.ModTime
 			}
+		}
+		if len(p.Paths) == 0 || entry.ModTime.Before(p.FirstModTime) {
+			p.FirstModTime = entry.ModTime
 		}
 		p.Paths, p.ByteCount, p.IsSealed = append(p.Paths, file.Path), p.ByteCount+entry.Size, p.IsSealed || suffix == SealSuffix
 		directory[packID] = p

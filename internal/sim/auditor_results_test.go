@@ -217,7 +217,10 @@ func (w *world) writeBackRecords() {
 
 // checkCollection requires that `remote gc` leaves only packs with a slice that an accepted move reaches on some server.
 func (w *world) checkCollection(operator *client) {
-	w.runCommand(operator, "remote gc", collectGarbage)
+	w.runCommand(operator, "remote gc, without and with the retained packs", func(p *process, r *bkv.Repository) error {
+		_, err := r.CollectRemoteGarbage(p.ctx, bkv.RemoteGCOptions{})
+		return err
+	}, collectGarbage)
 	isKept := map[string]bool{}
 	for _, s := range w.servers {
 		view := w.newStoreView(s.disk, false)

@@ -129,7 +129,7 @@ func (f faultSelection) adjustWorkload(load *workload) {
 }
 
 func collectGarbage(p *process, r *bkv.Repository) error {
-	freedBytes, err := r.CollectRemoteGarbage(p.ctx, bkv.RemoteGCOptions{})
+	freedBytes, err := r.CollectRemoteGarbage(p.ctx, bkv.RemoteGCOptions{IncludeRetained: true})
 	if freedBytes > 0 {
 		p.addCheck(func() { p.world.countEvent("protocol: unsaved upload collected") })
 	}
