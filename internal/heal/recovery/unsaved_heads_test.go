@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -92,4 +93,19 @@ func TestAcceptedLossKeepsTheIntactValuesOfAReplacedUnsavedHead(t *testing.T) {
 		}
 	}
 	MustReturn(servers.CloneFrom().VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}))
+}
+
+func TestKnownIssueHealingMergesNoUnsavedHeadAfterAnAcceptedLoss(t *testing.T) {
+	servers := startRemote(t, 2)
+	author, operator := servers.CloneFrom(), servers.CloneFrom()
+	MustSucceed(SwitchTo(t.Context(), author, "other"))
+	CommitKey(t, author, "result", "a value without a copy")
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	for index := range 2 {
+		CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), "a value without a copy")
+	}
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	healDivergedHeads(t, servers, "offset")
+	_, err := MustReturn(servers.CloneFrom().OpenSnapshot(t.Context(), "main")).Stat(t.Context(), "offset")
+	knownissue.ExpectFailure(t, "LIM12", "not found", err)
 }
