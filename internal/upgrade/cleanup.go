@@ -8,6 +8,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -72,15 +73,21 @@ func (s *server) checkConverted(ctx context.Context) error {
 	})
 }
 
-// emptyDirectory deletes everything in directory, except the marker of the fence.
+// emptyDirectory deletes everything in directory, except the marker of the fence, and the packs that release 0.4 has retained after a loss.
 func (s *server) emptyDirectory(ctx context.Context, directory string) error {
 	entries, err := s.Client.List(ctx, directory)
 	if err != nil {
 		return oldformat.IgnoreAbsence(err)
 	}
+	isRetained := map[string]bool{}
+	for _, entry := range entries {
+		if packID, isMarker := strings.CutSuffix(entry.Name, ".retained"); isMarker {
+			isRetained[packID] = true
+		}
+	}
 	return replica.RunParallel(ctx, entries, func(ctx context.Context, entry transport.FileInfo) error {
 		name := path.Join(directory, entry.Name)
-		if name == oldformat.SyncFailurePath || path.Dir(name) != directory { // a listing is untrusted
+		if name == oldformat.SyncFailurePath || isRetained[strings.TrimSuffix(entry.Name, path.Ext(name))] || path.Dir(name) != directory { // a listing is untrusted
 			return nil
 		} else if entry.IsDir {
 			if err := s.emptyDirectory(ctx, name); err != nil {

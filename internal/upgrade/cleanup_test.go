@@ -37,6 +37,18 @@ func TestOldFilesAreDeletedOnlyWhileFormat3IsIntact(t *testing.T) {
 	}
 }
 
+func TestDeletionOfTheOldFilesKeepsARetainedPack(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, "small-0.4")
+	stem := strings.TrimSuffix(f.GlobFiles(0, "packs/*.data")[0], ".data")
+	MustSucceed(os.Mkdir(stem+".retained", 0o700))
+	MustSucceed(f.upgrade())
+	MustSucceed(f.upgradeWith(bkv.ConvertOptions{DeleteOldFiles: true}))
+	if left := f.GlobFiles(0, "packs/*.*"); !slices.Equal(left, []string{stem + ".data", stem + ".index", stem + ".retained"}) {
+		t.Errorf("the old packs are %q, expected the files of %s", left, stem)
+	}
+}
+
 func TestDeletionOfTheOldFilesKeepsTheFence(t *testing.T) {
 	t.Parallel()
 	f := openFixture(t, "restored-0")
