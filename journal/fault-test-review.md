@@ -547,7 +547,7 @@ All pass, so they hid no fault.
 | dropped: `ReplayDoesNotCombineTwoDisksOfItsSource` | Likewise: `RepairCopiesNoRefusedHeadFromTwoDisksOfItsSource` |
 
 The other dropped tests concern checkpoints, atomic pushes, markers, the lenient replay, earlier writers or deleted code. Three ports stay looser, without a wrong result: `RepeatedPushSucceedsIfARepairOverlapsIt` accepts any success,
-`EntryBeforeARepairDoesNotCountAsSaved` accepts a failure although the head has arrived, and `NoReusePathExcusesAnObjectThatNoAncestorHas` tries one path instead of 2,000, as no check reads it.
+`EntryBeforeARepairDoesNotCountAsSaved` accepts a failure although the head has arrived, and `NoReusePathExcusesAnObjectThatNoAncestorHas` tries one path instead of 2,000, as no check reads it. [The next review](#healing-and-membership-after-70e87758) made all three as strict, and they pass.
 
 ### Fixes that no test forced
 
@@ -576,3 +576,65 @@ The three test changes of f2e3cb51 have the limits of release 0.4 again, and are
 - Renamed fixtures, the simulation's auditor and schedules, and the probes' results inside its fixtures. A probe shows that a fault is injected, and not that it is the intended one.
 - The fix of an export in 3aed09b9, the code of the salvage, the product code of the ten earlier ports, and the items above that concern 8bd131f and `ReportSchedules`.
 - A header, as opposed to an entry, that a new feature makes undecodable; `--replace` in a lazy clone, with a power loss, or on OpenSSH.
+
+## Healing and membership after 70e87758
+
+The verdicts are model-labelled, by a model that wrote none of the reviewed code. Its own fixes have had no second reader. It read the changes of `heal`, `replica`, `catchup`, `gc` and `loss`,
+including the previous review's fixes, and tried each new capability as separate processes. Names omit `Test`.
+
+### Faults of the product
+
+| fault | found by | now | test |
+|---|---|---|---|
+| **`remote gc` deleted the last copy of saved pushes,** after a single server or both of a pair had lost one record. It checked only the newest witness, and after a repair nothing. Release 0.4 retained such packs | asking whether the collection on a full disk can delete a last copy | It checks every witness, and retains packs | `CollectionKeepsTheUploadOfALostRecord`, `…OfARecordFromAnEarlierEpoch` |
+| **After a restore of every server in place, `BRANCH@{DATE}` gave an older head for the lost time.** No member had a stale reason, so the admission recorded an intact peer. That also allowed the collection on a full disk | reading the condition of that collection | The loss has no intact peer. A needless `--admit` thus refuses the dates since each branch's last push | `AdmissionAfterARestoreInPlaceRefusesTheLostDates` |
+| `remote upgrade --delete-old-files` deleted the packs that release 0.4 had retained | looking for the same kind | It keeps them | `DeletionOfTheOldFilesKeepsARetainedPack` |
+| A server never returned to service if the merge of its unsaved head exceeded 64 MiB. Every step and repair exited 2 | reading | The head stays under `recovered/` | Only by hand, with 130 tables of 0.8 MB: a test would need as much |
+| Without a snapshot on a server or in the clone, `repair --admit` advised `repair --admit` | seeds 7000000500159 and 9000000803018. The simulated operator did pass the option, and the clones had lost their state in a power loss. So the product was wrong | `format` identifies the remote | `AdmissionNeedsNoSnapshot` |
+| [KB15](bugs/bug-KB15-truncate-after-restore.md) | | fixed, up to a limit | `TruncateFromBeforeARestoreCutsNoPausedPush` |
+
+Three facts can show that an unreached pack was once saved, and none suffices alone. A witness counts only in its epoch, and an upgrade writes none. The object index lags, and a backup omits it. A loss in the snapshot exists
+only once somebody has noticed it. A record that vanishes unnoticed, from an earlier epoch and without an index, still looks like an abandoned upload. Retaining for good needs an override, which is `--include-retained`.
+
+### The return to service
+
+Two OpenSSH servers had pushes of up to 5.5 MB. One was restored, with or without a rename, and sometimes with one newer directory. Random files of the backup were short, zeroed, overwritten or missing.
+The healer was killed as soon as the snapshot showed the new epoch, and the other server was deleted. A new clone then compared every saved value, and verified the server.
+
+| runs | result |
+|---|---|
+| 90 | No loss. In 2, zeroed old entries left the reflog shorter, since a record gets no entry back |
+| 50, also with side files, range files and offers, and a damaged `state` | No loss |
+| 4 with 70e87758, as the control | 1 loss |
+
+Every store was below 128 MiB, so all of it was hashed.
+
+### The merge of an unsaved head
+
+The healer's merge had the hash of a lab's own merge of both heads, with either server restored. A conflict changed nothing, and a refused push stayed unpublished. The head is proven: it is a move that the window rule has accepted,
+and its closure is hashed first. Its author has been told at most that the push is partial, and a later `sync` would publish the same merge.
+
+### Changed tests
+
+| test | verdict |
+|---|---|
+| `FetchPushesBackWhatEveryServerHasLost` | Equal to that of release 0.4 |
+| `runReturnSchedule` | Its loss is now a parameter, and the old seeds get the same ones |
+| `SavedHeadReplacesADivergedOneOnAStaleServer`, `HeadThatOnlyAStaleMemberHas`, and the former expected failures of ZS1, UG22 and LIM12 | Accepted. Heads that merge no longer reach the replacement, so the first needs a conflict, and the merged case asserts the hash |
+| `IdleStepAndHealingCostNoMoreInALargerStore` | Accepted, as a test of costs with unchanged bounds. It now scales the hash before a return down to its store, and excludes the scrub from the outage. With the defaults, that store is hashed whole. The idle step is still measured with the scrub |
+| `RepeatedCopyCostsOnlyWhatIsNew` | Accepted. The added run takes the scrub, and asserts that nothing is new |
+| `ScrubOfACopyKeepsItsDailyLimit` | Its bound of 2.5 times the limit is loose, but still fails a pass over the whole copy, which is 4 times the limit |
+| `checkMaintenanceAlone` | Stricter. It requires nothing while the status reports missing commits |
+| `AuthorRestoresACorruptPartialPushOfTwoBranches` | Accepted. The head was never saved and has been removed, so that repair has nothing to report. The author must still restore it |
+
+### The rows that are weaker than release 0.4
+
+| row | result |
+|---|---|
+| A single server is restored in place | Deleted. With 0.4, the lazy clone also exits 8, and the author also needs a `repair`. Until then 0.4 gives new clones the old head, with exit code 0 |
+| A vanished pack; the status beyond 8,192 pushes | They stay, by the manual of 0.4, whose checkpoint had every pack's length. The catalog could replace that, but it grows with the history, and names lost slices after a restore |
+| The hash before a return; an abandoned push | They stay. The first is the price of a return within a minute, and the second of invariant I2 |
+
+### Not examined
+
+The changes of `merge`, `ancestry` and the dates; the reads of one slice from both servers; a return of a store above 128 MiB on real servers; the collection on a disk that is really full.

@@ -8,6 +8,8 @@ removes the seal. The push resumes and exits 0, and the truncate then arrives. `
 **Fix.** Another client rolls a pack back only after it has not grown for the lock timeout, so the writer has been without progress for as long. An append that has had no progress for 45 s
 no longer counts, and its slice gets a side file, which no truncate reaches. A process that runs abandons an append after 30 s anyway, so this costs only a paused push anything.
 The time is that of the wall clock, which also runs during a suspend. `TestTruncateFromBeforeARestoreCutsNoPausedPush` failed before.
+Over OpenSSH, a push that was stopped for 61 s inside its append wrote the side file, and one that was stopped for 5 s did not. That run is no proof: the program before the fix
+also wrote one, since it happened to abandon the append after the pause.
 
 | option | result |
 |---|---|
