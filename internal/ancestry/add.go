@@ -23,6 +23,8 @@ var (
 type additions struct {
 	added       []*node
 	addedClocks []byte
+	// Index.mutex also guards addedForks.
+	addedForks []byte
 	// tips has the last position of each chain, or 0 if that is unknown. Only a builder reads those of the files.
 	tips []uint32
 	// isUnstored has commits that the files certainly lack.
@@ -184,13 +186,14 @@ func (x *Index) addCommit(ctx context.Context, commit unindexedCommit) error {
 		return errWrongGeneration
 	}
 	if len(parents) == 1 && x.isTip(parents[0]) {
-		n.chain, n.clock, n.runLength, n.beforeRun = parents[0].chain, parents[0].clock, parents[0].runLength+1, parents[0].beforeRun
+		n.chain, n.clock, n.runLength, n.beforeRun, n.origin = parents[0].chain, parents[0].clock, parents[0].runLength+1, parents[0].beforeRun, parents[0].origin
 	} else if err := x.startRun(ctx, n, parents); err != nil {
 		return err
 	}
 	x.tips[n.chain], x.added, x.maxTime = n.position, append(x.added, n), max(x.maxTime, commit.Time)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.addForks(n, parents)
 	x.nodesByHash[n.hash], x.nodesByPosition[n.position] = n, n
 	return nil
 }
@@ -218,7 +221,11 @@ func (x *Index) startRun(ctx context.Context, n *node, parents []*node) error {
 	} else if chain == len(x.tips) {
 		x.tips = append(x.tips, 0)
 	}
-	n.chain, n.beforeRun = uint32(chain), x.tips[chain]
+	if n.chain, n.beforeRun = uint32(chain), x.tips[chain]; len(parents) > 1 {
+		n.origin = n.position
+	} else if len(parents) == 1 {
+		n.origin = parents[0].position
+	}
 	encoded := ancestors.encode()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()

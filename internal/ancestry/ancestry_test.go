@@ -23,6 +23,8 @@ type history struct {
 	objects object.Memory
 	hashes  []object.Hash
 	commits map[object.Hash]*object.Commit
+	// descendants are further heads whose ancestors end a run.
+	descendants []object.Hash
 }
 
 func (h *history) addCommit(unixTime int64, parents ...object.Hash) object.Hash {
@@ -58,6 +60,7 @@ func newRandomHistory(random *rand.Rand, commitCount int) *history {
 			heads[index] = h.addCommit(unixTime, heads[index])
 		}
 	}
+	h.descendants = heads[:1]
 	return h
 }
 
@@ -108,16 +111,56 @@ func (h *history) walkAnswers(lefts, rights []object.Hash) (expected answers) {
 	return expected
 }
 
+// walkRuns returns the runs of own.
+func (h *history) walkRuns(own, descendants []object.Hash) (runs []Run) {
+	children := map[object.Hash][]object.Hash{}
+	for _, hash := range sliceutil.RemoveDuplicates(slices.AppendSeq(slices.Clone(own), maps.Keys(h.listAncestors(descendants...)))) {
+		for _, parent := range h.commits[hash].Parents {
+			children[parent] = append(children[parent], hash)
+		}
+	}
+	isOrdinary := func(hash object.Hash) bool { return slices.Contains(own, hash) && len(h.commits[hash].Parents) < 2 }
+	isContinued := func(hash object.Hash) bool {
+		return isOrdinary(hash) && len(children[hash]) == 1 && isOrdinary(children[hash][0])
+	}
+	for _, last := range slices.SortedFunc(slices.Values(own), object.Hash.Compare) {
+		if !isOrdinary(last) {
+			runs = append(runs, Run{Last: last, IsMerge: true})
+		} else if !isContinued(last) {
+			parent := last
+			for isFirst := true; isFirst || isContinued(parent); isFirst = false {
+				parent = append(slices.Clone(h.commits[parent].Parents), object.Hash{})[0]
+			}
+			runs = append(runs, Run{Parent: parent, Last: last})
+		}
+	}
+	return runs
+}
+
 // checkAnswers fails t for a wrong answer of pair, and returns the errors of the queries.
 func (h *history) checkAnswers(t testing.TB, pair Pair, lefts, rights []object.Hash, limit int) error {
 	expected := h.walkAnswers(lefts, rights)
 	bases, basesErr := pair.FindMergeBases(t.Context(), lefts, rights)
-	own, isWithinLimit, ownErr := pair.ListOwnCommits(t.Context(), lefts, rights, limit)
+	count, ownErr := pair.CountOwnCommits(t.Context(), lefts, rights, limit)
+	var own []object.Hash
+	isWithinLimit := count <= limit
+	if ownErr == nil && isWithinLimit {
+		own, ownErr = pair.ListOwnCommits(t.Context(), lefts, rights)
+	}
+	for _, descendants := range [][]object.Hash{nil, slices.Concat(lefts, rights, h.descendants)} {
+		if ownErr != nil || !isWithinLimit {
+			break
+		}
+		var runs []Run
+		if runs, ownErr = pair.ListRuns(t.Context(), lefts, rights, descendants); ownErr == nil && !slices.Equal(runs, h.walkRuns(expected.own, descendants)) {
+			t.Errorf("the runs with the descendants %.8s are %v, expected %v", descendants, runs, h.walkRuns(expected.own, descendants))
+		}
+	}
 	areAncestors, ancestorsErr := pair.AreAncestors(t.Context(), sliceutil.Map(lefts, func(left object.Hash) [2]object.Hash { return [2]object.Hash{left, rights[0]} }))
 	if basesErr == nil && !slices.Equal(bases, expected.bases) {
 		t.Errorf("the bases are %.8s, expected %.8s", bases, expected.bases)
 	}
-	if ownErr == nil && (isWithinLimit != (len(expected.own) <= limit) || isWithinLimit && !slices.Equal(own, expected.own)) {
+	if ownErr == nil && (isWithinLimit != (len(expected.own) <= limit) || isWithinLimit && (count != len(own) || !slices.Equal(own, expected.own))) {
 		t.Errorf("the own commits with the limit %d are %.8s, expected %.8s", limit, own, expected.own)
 	}
 	if ancestorsErr == nil && !slices.Equal(areAncestors, expected.areAncestors) {
@@ -348,7 +391,7 @@ func FuzzForgedIndex(f *testing.F) {
 			if segments := decodeManifest(forged.manifest); edits[0] < 200 {
 				forged.forgeBytes(int(edits[0]), int(edits[1])<<8|int(edits[2]), edits[3], true)
 			} else {
-				*segments[int(edits[0])%len(segments)].listFields()[edits[1]%7] = int64(edits[2]) << (edits[3] % 40)
+				*segments[int(edits[0])%len(segments)].listFields()[edits[1]%8] = int64(edits[2]) << (edits[3] % 40)
 				forged.manifest = encodeManifest(segments)
 			}
 		}

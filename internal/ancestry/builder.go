@@ -69,7 +69,7 @@ func (b *Builder) Finish(ctx context.Context) (name string, file, manifest []byt
 	for _, n := range b.added {
 		nodes, next.maxGeneration = appendNode(nodes, n), max(next.maxGeneration, int64(n.generation))
 	}
-	kept, clocks := b.segments, b.addedClocks
+	kept, clocks, forks := b.segments, b.addedClocks, b.addedForks
 	for ; len(kept) > 0; kept = kept[:len(kept)-1] {
 		s, count := kept[len(kept)-1], int64(len(nodes)/nodeSize)
 		if s.commitCount > 2*count || s.commitCount+count > maxMergedCount {
@@ -79,13 +79,14 @@ func (b *Builder) Finish(ctx context.Context) (name string, file, manifest []byt
 		if err != nil {
 			return "", nil, nil, err
 		}
-		nodes, clocks = slices.Concat(columns[:s.commitCount*nodeSize], nodes), slices.Concat(columns[s.commitCount*nodeSize:], clocks)
+		clockStart, forkStart := s.commitCount*nodeSize, s.commitCount*nodeSize+s.clockSize
+		nodes, clocks, forks = slices.Concat(columns[:clockStart], nodes), slices.Concat(columns[clockStart:forkStart], clocks), slices.Concat(columns[forkStart:], forks)
 		next.maxGeneration, next.maxTime = max(next.maxGeneration, s.maxGeneration), max(next.maxTime, s.maxTime)
 	}
 	for _, tip := range b.tips {
 		state = codec.AppendInt(state, int64(tip))
 	}
-	file, err = next.encodeFile(nodes, clocks, codec.AppendBytes(state, b.Progress))
+	file, err = next.encodeFile(nodes, clocks, forks, codec.AppendBytes(state, b.Progress))
 	return next.id.String(), file, encodeManifest(append(slices.Clip(kept), next)), err
 }
 

@@ -141,7 +141,7 @@ func (x *Index) readNodes(ctx context.Context, positions []uint32) ([]*node, err
 	defer x.mutex.Unlock()
 	for extentIndex, data := range encoded {
 		n, s := decodeNode(data, positions[indexes[extentIndex]]), extents[extentIndex].segment
-		if int64(n.chain) >= min(s.chainCount, x.last.chainCount) || n.beforeRun >= n.position || n.runLength == 0 || n.runLength > n.generation ||
+		if int64(n.chain) >= min(s.chainCount, x.last.chainCount) || n.beforeRun >= n.position || n.origin > n.position || n.runLength == 0 || n.runLength > n.generation ||
 			n.clock.length > 8*maxChainCount || n.clock.offset+n.clock.length > s.clockStart+s.clockSize {
 			return nil, &segmentError{s}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"reflect"
 	"slices"
 	"sync"
@@ -47,35 +48,46 @@ func (p Pair) FindMergeBases(ctx context.Context, lefts, rights []object.Hash) (
 	return askBoth(p, func(x *Index) ([]object.Hash, error) { return x.findMergeBases(ctx, lefts, rights) })
 }
 
-// ListOwnCommits downloads and returns the ancestors of heads, inclusive, that others lack, by generation and hash. If those are more
-// than limit, it only reports that.
-func (p Pair) ListOwnCommits(ctx context.Context, heads, others []object.Hash, limit int) (commits []object.Hash, isWithinLimit bool, err error) {
-	var runs [2][]run
-	// The counts are compared first, so that one index cannot cause a long download.
-	count, err := askBoth(p, func(x *Index) (count int, _ error) {
-		found, isWithinLimit, err := x.listOwnRuns(ctx, heads, others, limit)
+// CountOwnCommits returns the number of ancestors of heads, inclusive, that others lack, or math.MaxInt if those are more than limit.
+func (p Pair) CountOwnCommits(ctx context.Context, heads, others []object.Hash, limit int) (int, error) {
+	return askBoth(p, func(x *Index) (count int, _ error) {
+		runs, isWithinLimit, err := x.listOwnRuns(ctx, heads, others, limit)
 		if !isWithinLimit {
-			return -1, err
+			return math.MaxInt, err
 		}
-		for _, r := range found {
+		for _, r := range runs {
 			count += int(r.length)
 		}
-		runs[slices.Index(p[:], x)] = found
 		return count, nil
 	})
-	if err != nil || count < 0 {
-		return nil, false, err
+}
+
+// ListOwnCommits downloads and returns the commits that CountOwnCommits counts, by generation and hash.
+func (p Pair) ListOwnCommits(ctx context.Context, heads, others []object.Hash) ([]object.Hash, error) {
+	// The counts are compared first, so that one index cannot cause a long download.
+	if _, err := p.CountOwnCommits(ctx, heads, others, math.MaxInt); err != nil {
+		return nil, err
 	}
 	var lists [2][]object.Hash
-	for index := range lists { // The second reads only local commits, unless it is wrong.
-		read, err := readRuns(ctx, p[0].commits, runs[index])
-		if err != nil {
-			return nil, false, err
+	for index := 0; index < len(p) && p[index] != nil; index++ { // The second reads only local commits, unless it is wrong.
+		runs, _, err := p[index].listOwnRuns(ctx, heads, others, math.MaxInt)
+		var commits []unindexedCommit
+		if err == nil {
+			commits, err = readRuns(ctx, p[0].commits, runs)
 		}
-		lists[index] = sliceutil.Map(read, func(commit unindexedCommit) object.Hash { return commit.hash })
+		if err != nil {
+			return nil, err
+		}
+		lists[index] = sliceutil.Map(commits, func(commit unindexedCommit) object.Hash { return commit.hash })
 	}
 	if p[1] != nil && !slices.Equal(lists[0], lists[1]) {
-		return nil, false, ErrDisagreement
+		return nil, ErrDisagreement
 	}
-	return lists[0], true, nil
+	return lists[0], nil
+}
+
+// ListRuns returns the runs of the commits that CountOwnCommits counts, and downloads no commit that the index has. The children among
+// the ancestors of descendants end a run, or with nil those among the ancestors of heads.
+func (p Pair) ListRuns(ctx context.Context, heads, others, descendants []object.Hash) ([]Run, error) {
+	return askBoth(p, func(x *Index) ([]Run, error) { return x.listRuns(ctx, heads, others, descendants) })
 }

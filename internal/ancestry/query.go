@@ -93,6 +93,8 @@ func (x *Index) findMergeBases(ctx context.Context, lefts, rights []object.Hash)
 type run struct {
 	*node
 	length uint32
+	// before is the preceding commit on the chain, if the run of the index starts earlier.
+	before *node
 }
 
 // listOwnRuns returns the ancestors of heads that others lack. It reports whether those are at most limit, and otherwise ends early.
@@ -118,9 +120,9 @@ func (x *Index) listOwnRuns(ctx context.Context, heads, others []object.Hash, li
 		}
 		positions = nil
 		for pair := range slices.Chunk(nodes, 2) {
-			next := run{pair[0], pair[0].runLength}
+			next := run{node: pair[0], length: pair[0].runLength}
 			if pair[1].position != next.position && pair[1].position > next.beforeRun {
-				next.length -= pair[1].runLength
+				next.length, next.before = next.length-pair[1].runLength, pair[1]
 			}
 			if next.length == 0 || next.length > next.runLength {
 				return nil, false, errCorrupt

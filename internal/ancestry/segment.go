@@ -15,14 +15,15 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-// A segment is an immutable file with consecutive positions. Its columns are the buckets of a hash table, the nodes, the clocks, and
-// the state of the builder. The file has them in blocks, each with a checksum, so that a reader can verify any range.
+// A segment is an immutable file with consecutive positions. Its columns are the buckets of a hash table, the nodes, the clocks, the forks,
+// and the state of the builder. The file has them in blocks, each with a checksum, so that a reader can verify any range.
 const (
 	payloadSize = 124
 	blockSize   = payloadSize + 4
 	// A bucket is one payload of entries: 3 bytes of the hash, and 3 of the node's index in the segment plus 1.
 	entrySize = 6
-	nodeSize  = 60
+	nodeSize  = 68
+	forkSize  = 12
 	// maxGapBlockCount is the number of unneeded blocks that cost less than another request.
 	maxGapBlockCount = 2
 	maxRequestCount  = 256
@@ -42,16 +43,22 @@ type node struct {
 	// A run is a sequence of commits on one chain, in which each but the first has its predecessor as its only parent. runLength counts
 	// that of this node up to here, and beforeRun is the position that precedes the run on the chain, or 0.
 	runLength, beforeRun uint32
+	// origin is the position of the run's first commit if that is a merge, and otherwise that of its parent, or 0.
+	origin uint32
+	// forkCount is the number of forks whose child has at most this position.
+	forkCount uint32
 	// clock may lack the node's own position, so that a whole run shares it.
 	clock clockRange
 }
+
+func (n *node) isMerge() bool { return n.origin == n.position }
 
 // clockRange is a range of the concatenated clock columns of all segments.
 type clockRange struct{ offset, length int64 }
 
 func appendNode(buffer []byte, n *node) []byte {
 	buffer = append(buffer, n.hash[:]...)
-	for _, field := range []uint32{n.generation, n.chain, n.runLength, n.beforeRun, uint32(n.clock.length)} {
+	for _, field := range []uint32{n.generation, n.chain, n.runLength, n.beforeRun, n.origin, n.forkCount, uint32(n.clock.length)} {
 		buffer = binary.LittleEndian.AppendUint32(buffer, field)
 	}
 	return binary.LittleEndian.AppendUint64(buffer, uint64(n.clock.offset))
@@ -61,27 +68,28 @@ func decodeNode(data []byte, position uint32) *node {
 	getField := func(index int) uint32 { return binary.LittleEndian.Uint32(data[object.HashSize+4*index:]) }
 	return &node{
 		hash: object.Hash(data), position: position, generation: getField(0), chain: getField(1), runLength: getField(2), beforeRun: getField(3),
-		clock: clockRange{int64(binary.LittleEndian.Uint64(data[nodeSize-8:]) & (1<<48 - 1)), int64(getField(4))},
+		origin: getField(4), forkCount: getField(5), clock: clockRange{int64(binary.LittleEndian.Uint64(data[nodeSize-8:]) & (1<<48 - 1)), int64(getField(6))},
 	}
 }
 
 // segment is an entry of the manifest.
 type segment struct {
-	id                                                         codec.ID
-	commitCount, bucketCount, clockSize, stateSize, chainCount int64
+	id                                                                    codec.ID
+	commitCount, bucketCount, clockSize, forkCount, stateSize, chainCount int64
 	// No commit of the segment exceeds maxGeneration or maxTime, so a lookup of a recent commit skips the old segments.
 	maxGeneration, maxTime int64
-	// start is the position before the first, and clockStart the offset of the first clock.
-	start, clockStart int64
+	// start is the position before the first, clockStart the offset of the first clock, and forkStart the number of earlier forks.
+	start, clockStart, forkStart int64
 }
 
 func (s *segment) listFields() []*int64 {
-	return []*int64{&s.commitCount, &s.bucketCount, &s.clockSize, &s.stateSize, &s.chainCount, &s.maxGeneration, &s.maxTime}
+	return []*int64{&s.commitCount, &s.bucketCount, &s.clockSize, &s.forkCount, &s.stateSize, &s.chainCount, &s.maxGeneration, &s.maxTime}
 }
 
 func (s *segment) getNodeOffset() int64  { return s.bucketCount * payloadSize }
 func (s *segment) getClockOffset() int64 { return s.getNodeOffset() + s.commitCount*nodeSize }
-func (s *segment) getStateOffset() int64 { return s.getClockOffset() + s.clockSize }
+func (s *segment) getForkOffset() int64  { return s.getClockOffset() + s.clockSize }
+func (s *segment) getStateOffset() int64 { return s.getForkOffset() + s.forkCount*forkSize }
 
 func (s *segment) getBucketOffset(hash object.Hash) int64 {
 	return int64(binary.BigEndian.Uint64(hash[3:])%uint64(s.bucketCount)) * payloadSize
@@ -92,17 +100,17 @@ func (s *segment) computeChecksum(blockIndex int64, payload []byte) uint32 {
 }
 
 // encodeFile sets the ID and the sizes of s, and returns its file.
-func (s *segment) encodeFile(nodes, clocks, state []byte) ([]byte, error) {
-	s.commitCount, s.clockSize, s.stateSize = int64(len(nodes)/nodeSize), int64(len(clocks)), int64(len(state))
+func (s *segment) encodeFile(nodes, clocks, forks, state []byte) ([]byte, error) {
+	s.commitCount, s.clockSize, s.forkCount, s.stateSize = int64(len(nodes)/nodeSize), int64(len(clocks)), int64(len(forks)/forkSize), int64(len(state))
 	var buckets []byte
 	for s.bucketCount = s.commitCount/8 + 1; ; s.bucketCount += s.bucketCount/8 + 1 {
-		if s.commitCount > maxCommitCount || s.chainCount > maxChainCount || s.clockSize > maxColumnSize || s.bucketCount > s.commitCount+1 {
+		if s.commitCount > maxCommitCount || s.chainCount > maxChainCount || max(len(clocks), len(forks)) > maxColumnSize || s.bucketCount > s.commitCount+1 {
 			return nil, failure.Errorf(failure.ErrInvalid, "%d commits on %d chains exceed a segment of the ancestry index", s.commitCount, s.chainCount)
 		} else if buckets = s.fillBuckets(nodes); buckets != nil {
 			break
 		}
 	}
-	columns := slices.Concat(buckets, nodes, clocks, state)
+	columns := slices.Concat(buckets, nodes, clocks, forks, state)
 	columns = append(columns, make([]byte, payloadSize-len(columns)%payloadSize)...)
 	s.id = codec.ComputeDigest(columns)
 	file := make([]byte, 0, len(columns)/payloadSize*blockSize)
@@ -156,12 +164,12 @@ func decodeManifest(data []byte) (segments []*segment) {
 		return nil
 	}
 	for range decoder.ReadCount(codec.IDSize) {
-		s := &segment{id: decoder.ReadID(), start: previous.start + previous.commitCount, clockStart: previous.clockStart + previous.clockSize}
+		s := &segment{id: decoder.ReadID(), start: previous.start + previous.commitCount, clockStart: previous.clockStart + previous.clockSize, forkStart: previous.forkStart + previous.forkCount}
 		for _, field := range s.listFields() {
 			*field = decoder.ReadInt()
 		}
 		if s.commitCount > maxCommitCount || s.bucketCount == 0 || s.bucketCount > s.commitCount+1 || max(s.clockSize, s.stateSize) > maxColumnSize ||
-			s.chainCount > maxChainCount || s.start > 1<<31 {
+			s.chainCount > maxChainCount || s.forkCount > maxColumnSize/forkSize || s.start > 1<<31 {
 			return nil
 		}
 		segments, previous = append(segments, s), s

@@ -5,9 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 const (
@@ -46,20 +45,14 @@ func (g *Graph) FindBasesOfEach(ctx context.Context, heads []object.Hash, oppone
 	})
 }
 
-// findEach calls find concurrently for each of heads that has opponents. It cancels no call, since a remote index would keep that error.
+// findEach calls find concurrently for each of heads that has opponents.
 func findEach(heads []object.Hash, opponents Opponents, find func(head, others []object.Hash) ([]object.Hash, error)) ([][]object.Hash, error) {
-	bases := make([][]object.Hash, len(heads))
-	group, failure := errgroup.WithContext(context.Background())
-	group.SetLimit(maxConcurrentQueryCount)
-	for index := range heads {
-		group.Go(func() (err error) {
-			if others := opponents.selectHeads(heads, index); len(others) > 0 && failure.Err() == nil {
-				bases[index], err = find(heads[index:index+1], others)
-			}
-			return err
-		})
-	}
-	return bases, group.Wait()
+	return mapConcurrently(sliceutil.ListIndexes(heads), func(index int) ([]object.Hash, error) {
+		if others := opponents.selectHeads(heads, index); len(others) > 0 {
+			return find(heads[index:index+1], others)
+		}
+		return nil, nil
+	})
 }
 
 // headSet has a bit for each head.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // IsAncestor reports whether ancestor is descendant or one of its ancestors. The object ancestor
@@ -218,22 +217,5 @@ func (g *Graph) ListUnindexed(ctx context.Context, heads []object.Hash) ([]objec
 			return nil, err
 		}
 		return history.appendHashes(nil), nil
-	})
-}
-
-// ListParents returns the parents of each of commits. It reads only the commits that are not indexed.
-func (g *Graph) ListParents(ctx context.Context, commits []object.Hash) ([][]object.Hash, error) {
-	return runQuery(g, func(index *snapshot) ([][]object.Hash, error) {
-		parents := make([][]object.Hash, len(commits))
-		for number, hash := range commits {
-			if position, isIndexed := index.findPosition(hash); isIndexed {
-				parents[number] = sliceutil.Map(index.appendParents(nil, position), index.getHash)
-			} else if commit, err := g.readCommit(ctx, hash); err != nil {
-				return nil, err
-			} else {
-				parents[number] = commit.parents
-			}
-		}
-		return parents, nil
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/ancestry"
@@ -77,7 +76,7 @@ func (g *Graph) queryNew(ctx context.Context, pair ancestry.Pair, heads, known [
 		isKnown[hash] = true
 	}
 	known = slices.DeleteFunc(slices.Clone(known), g.reader.(RemoteReader).NeedsDownload)
-	if result.commits, _, err = pair.ListOwnCommits(ctx, heads, known, math.MaxInt); err != nil {
+	if result.commits, err = pair.ListOwnCommits(ctx, heads, known); err != nil {
 		return result, err
 	}
 	for _, hash := range result.commits {
@@ -102,22 +101,4 @@ func (g *Graph) queryNew(ctx context.Context, pair ancestry.Pair, heads, known [
 		result.boundary = append(result.boundary, Boundary{hash, holder})
 	}
 	return result, nil
-}
-
-// ListOwnCommits returns the ancestors of heads, inclusive, that others lack, parents first. Unlike that of ListNew, the result does not
-// depend on what g has indexed. If they are more than limit, it may instead only report that. g must be a fork, as it indexes the arguments.
-func (g *Graph) ListOwnCommits(ctx context.Context, heads, others []object.Hash, limit int) (commits []object.Hash, isWithinLimit bool, err error) {
-	isWithinLimit = true
-	commits, err = runCheapest(ctx, g, func(ctx context.Context) ([]object.Hash, error) {
-		if err := g.Add(ctx, slices.Concat(heads, others)...); err != nil {
-			return nil, err
-		}
-		result, err := g.searchNew(ctx, heads, others, limit)
-		isWithinLimit = len(result.commits) <= limit
-		return result.commits, err
-	}, func(pair ancestry.Pair) (commits []object.Hash, err error) {
-		commits, isWithinLimit, err = pair.ListOwnCommits(ctx, heads, others, limit)
-		return commits, err
-	})
-	return commits, isWithinLimit, err
 }

@@ -124,11 +124,19 @@ func (w *walker) readCommits(ctx context.Context, commits []*unindexedCommit) er
 	return nil
 }
 
+// readParents sets w.parentIDs to the parents of the commit id.
+func (w *walker) readParents(ctx context.Context, id uint32) (err error) {
+	if commit := w.getUnindexed(id); commit == nil {
+		w.parentIDs = w.index.appendParents(w.parentIDs[:0], id)
+	} else {
+		w.parentIDs, err = w.getUnindexedParentIDs(ctx, commit)
+	}
+	return err
+}
+
 // pushParents queues the parents of child with its marks.
-func (w *walker) pushParents(ctx context.Context, child entry) (err error) {
-	if commit := w.getUnindexed(child.getID()); commit == nil {
-		w.parentIDs = w.index.appendParents(w.parentIDs[:0], child.getID())
-	} else if w.parentIDs, err = w.getUnindexedParentIDs(ctx, commit); err != nil {
+func (w *walker) pushParents(ctx context.Context, child entry) error {
+	if err := w.readParents(ctx, child.getID()); err != nil {
 		return err
 	}
 	for _, id := range w.parentIDs {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -62,7 +63,7 @@ func (m *merger) ignoreDeletions(ctx context.Context, folded *fold, entry *conte
 func (m *merger) readDeletedValue(
 	ctx context.Context, head object.Hash, keepingHeads []object.Hash, key string,
 ) (value.Ref, error) {
-	ownCommits, err := m.listOwnCommits(ctx, []object.Hash{head}, keepingHeads)
+	ownCommits, err := m.getIndexedGraph().ListCommits(ctx, graph.Range{Heads: []object.Hash{head}, Others: keepingHeads})
 	if err != nil {
 		return value.Ref{}, err
 	}

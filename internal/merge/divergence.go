@@ -3,7 +3,6 @@ package merge
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/graph"
@@ -64,12 +63,6 @@ func (m *merger) selectVersion(ctx context.Context, steps []step) (err error) {
 	return err
 }
 
-// listOwnCommits returns the ancestors of heads that otherHeads lack, parents first.
-func (m *merger) listOwnCommits(ctx context.Context, heads, otherHeads []object.Hash) ([]object.Hash, error) {
-	commits, _, err := m.getIndexedGraph().ListOwnCommits(ctx, heads, otherHeads, math.MaxInt)
-	return commits, err
-}
-
 // getIndexedGraph returns m.indexedGraph, which it creates at the first call.
 func (m *merger) getIndexedGraph() *graph.Graph {
 	if m.indexedGraph == nil {
@@ -85,7 +78,7 @@ func (m *merger) readDivergentCommits(ctx context.Context, members []object.Hash
 		common, err = m.graph.FindMergeBasesOfSets(ctx, common, members[index:index+1])
 	}
 	if err == nil {
-		commits, err = m.listOwnCommits(ctx, members, common)
+		commits, err = m.getIndexedGraph().ListCommits(ctx, graph.Range{Heads: members, Others: common})
 	}
 	if err != nil {
 		return nil, err

@@ -5,10 +5,12 @@ import (
 	"context"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -46,102 +48,117 @@ func (m *merger) findOwnChanges(ctx context.Context, current step, earlierHeads 
 	if own := m.nested.ownChanges[name]; own != nil {
 		return own, nil
 	}
-	head, commits, err := selectOwnSide(ctx, m.getIndexedGraph(), current, earlierHeads)
+	side, err := selectOwnSide(ctx, m.getIndexedGraph(), current, earlierHeads)
 	if err != nil {
 		return nil, err
 	}
-	grouped, err := m.groupRuns(ctx, commitList{commits: commits})
+	runs, err := m.readRunsOfRange(ctx, side)
+	if err == nil {
+		m.nested.ownChanges[name] = &ownChanges{runs, side.Heads[0], map[string]bool{}}
+	}
+	return m.nested.ownChanges[name], err
+}
+
+func (m *merger) readRunsOfRange(ctx context.Context, commits graph.Range) (commitRuns, error) {
+	lists, err := m.getIndexedGraph().ListRuns(ctx, []graph.Range{commits}, nil)
 	if err != nil {
-		return nil, err
+		return commitRuns{}, err
 	}
-	m.nested.ownChanges[name] = &ownChanges{grouped[0], head, map[string]bool{}}
-	return m.nested.ownChanges[name], nil
+	runs, err := m.cache.readRuns(ctx, lists)
+	return runs[0], err
 }
 
-// commitList has commits, parents first. A run continues only after a commit whose child count is 1. If childCounts is nil, the
-// children among commits count.
-type commitList struct {
-	commits     []object.Hash
-	childCounts map[object.Hash]int
-}
-
-func countChildren(parentLists [][]object.Hash) map[object.Hash]int {
-	childCounts := map[object.Hash]int{}
-	for _, parent := range slices.Concat(parentLists...) {
-		childCounts[parent]++
-	}
-	return childCounts
-}
-
-// groupRuns returns the runs of each of lists. It reads, in one batch, the ends of the runs, and the merges with their parents.
-func (m *merger) groupRuns(ctx context.Context, lists ...commitList) ([]commitRuns, error) {
-	grouped := make([]commitRuns, len(lists))
-	runStarts := make([]map[object.Hash]object.Hash, len(lists)) // the parent of the first commit of each run, by its last commit so far
+// readRuns reads, in one batch, the ends of the runs in lists.
+func (m *commitCache) readRuns(ctx context.Context, lists [][]ancestry.Run) ([]commitRuns, error) {
 	var needed []object.Hash
-	for index, list := range lists {
-		parentLists, err := m.getIndexedGraph().ListParents(ctx, list.commits)
-		if err != nil {
-			return nil, err
-		} else if list.childCounts == nil {
-			list.childCounts = countChildren(parentLists)
-		}
-		starts := map[object.Hash]object.Hash{}
-		for number, commit := range list.commits {
-			parents := append(parentLists[number], object.Hash{})
-			if start, isRun := starts[parents[0]]; len(parents) > 2 {
-				grouped[index].merges, needed = append(grouped[index].merges, commit), append(append(needed, commit), parents...)
-			} else if isRun && list.childCounts[parents[0]] == 1 {
-				starts[commit] = start
-				delete(starts, parents[0])
+	for _, run := range slices.Concat(lists...) {
+		needed = append(needed, run.Parent, run.Last)
+	}
+	grouped, err := make([]commitRuns, len(lists)), m.readCommits(ctx, needed)
+	for index := 0; index < len(lists) && err == nil; index++ {
+		for _, run := range slices.SortedFunc(slices.Values(lists[index]), func(a, b ancestry.Run) int { return m.compareCommits(a.Last, b.Last) }) {
+			if run.IsMerge {
+				grouped[index].merges = append(grouped[index].merges, run.Last)
 			} else {
-				starts[commit] = parents[0]
+				grouped[index].runs = append(grouped[index].runs, tree.RootPair{Base: m.getTree(run.Parent), Side: m.getTree(run.Last)})
 			}
 		}
-		runStarts[index], needed = starts, slices.AppendSeq(slices.AppendSeq(needed, maps.Keys(starts)), maps.Values(starts))
 	}
-	if err := m.cache.readCommits(ctx, needed); err != nil {
-		return nil, err
-	}
-	for index, starts := range runStarts {
-		for _, last := range slices.SortedFunc(maps.Keys(starts), m.cache.compareCommits) {
-			grouped[index].runs = append(grouped[index].runs, tree.RootPair{Base: m.cache.getTree(starts[last]), Side: m.cache.getTree(last)})
-		}
-	}
-	return grouped, nil
+	return grouped, err
 }
 
-// selectOwnSide returns the head and the commits of findOwnChanges. It does not list a far longer side, which may be a fleet's history.
-func selectOwnSide(ctx context.Context, history *graph.Graph, current step, earlierHeads []object.Hash) (object.Hash, []object.Hash, error) {
+// selectOwnSide returns the commits of findOwnChanges. It does not count a far longer side, which may be a fleet's history.
+func selectOwnSide(ctx context.Context, history *graph.Graph, current step, earlierHeads []object.Hash) (graph.Range, error) {
+	sides := []graph.Range{{Heads: []object.Hash{current.head}, Others: current.bases}, {Heads: earlierHeads, Others: current.bases}}
 	if len(earlierHeads) != 1 {
-		commits, _, err := history.ListOwnCommits(ctx, []object.Hash{current.head}, current.bases, math.MaxInt)
-		return current.head, commits, err
+		return sides[0], nil
 	}
+	return selectSmallestRange(ctx, history, sides)
+}
+
+// selectSmallestRange returns the first of ranges with the fewest commits.
+func selectSmallestRange(ctx context.Context, history *graph.Graph, ranges []graph.Range) (graph.Range, error) {
+	counts := make([]int, len(ranges))
 	for limit := 128; ; limit *= 4 {
-		commits, isListed, err := history.ListOwnCommits(ctx, []object.Hash{current.head}, current.bases, limit)
-		if err != nil {
-			return object.Hash{}, nil, err
-		} else if isListed {
-			limit = len(commits) - 1
-		}
-		if otherCommits, isShorter, err := history.ListOwnCommits(ctx, earlierHeads, current.bases, limit); isShorter || err != nil {
-			return earlierHeads[0], otherCommits, err
-		} else if isListed {
-			return current.head, commits, nil
+		err := runOnWorkers(context.WithoutCancel(ctx), len(ranges), len(ranges), func(_ context.Context, index int) (err error) {
+			counts[index], err = history.CountCommits(ctx, ranges[index], limit)
+			return err
+		})
+		if count := slices.Min(counts); count <= limit || err != nil {
+			return ranges[slices.Index(counts, count)], err
 		}
 	}
 }
 
-// prefetchOwnCommits downloads together the commits that findOwnChanges reads for each of steps.
-func (m *merger) prefetchOwnCommits(ctx context.Context, steps []step) error {
-	history, lists := m.getIndexedGraph(), make([]commitList, len(steps))
-	err := m.runReads(ctx, len(steps), func(ctx context.Context, index int) (err error) {
-		if len(steps[index].bases) > 0 {
-			_, lists[index].commits, err = selectOwnSide(ctx, history, steps[index], listHeads(steps[:index]))
+// readRunsOfSteps sets m.commonChanges, and in version 2 memoizes findOwnChanges, for all of steps together.
+func (m *merger) readRunsOfSteps(ctx context.Context, steps []step) error {
+	var ownIndexes, commonIndexes []int
+	for index, current := range steps {
+		if m.isVersion2 && len(current.bases) > 0 {
+			ownIndexes = append(ownIndexes, index)
 		}
+		if len(current.bases) > 1 {
+			commonIndexes = append(commonIndexes, index)
+		}
+	}
+	if len(ownIndexes)+len(commonIndexes) == 0 {
+		return nil
+	}
+	history := m.getIndexedGraph()
+	listRuns := func(indexes []int, descendants []object.Hash, selectRange func(index int) (graph.Range, error)) ([]graph.Range, [][]ancestry.Run, error) {
+		ranges := make([]graph.Range, len(indexes))
+		err := m.runReads(ctx, len(indexes), func(_ context.Context, number int) (err error) {
+			ranges[number], err = selectRange(indexes[number])
+			return err
+		})
+		if err != nil || len(ranges) == 0 {
+			return nil, nil, err
+		}
+		lists, err := history.ListRuns(ctx, ranges, descendants)
+		return ranges, lists, err
+	}
+	var ownRanges []graph.Range
+	var ownLists [][]ancestry.Run
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		ownRanges, ownLists, err = listRuns(ownIndexes, nil, func(index int) (graph.Range, error) {
+			return selectOwnSide(ctx, history, steps[index], listHeads(steps[:index]))
+		})
 		return err
 	})
-	if err == nil {
-		_, err = m.groupRuns(ctx, lists...)
+	commonRanges, commonLists, err := listRuns(commonIndexes, m.heads, func(index int) (graph.Range, error) {
+		return selectSmallestRange(ctx, history, m.cache.listReferences(steps[index].bases))
+	})
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return err
+	}
+	runs, err := m.cache.readRuns(ctx, slices.Concat(ownLists, commonLists))
+	for number, index := range ownIndexes {
+		name := joinHashes(append([]object.Hash{steps[index].head}, listHeads(steps[:index])...))
+		m.nested.ownChanges[name] = &ownChanges{runs[number], ownRanges[number].Heads[0], map[string]bool{}}
+	}
+	for number, index := range commonIndexes {
+		m.commonChanges[index] = commonChanges{runs[len(ownLists)+number], commonRanges[number].Others[0]}
 	}
 	return err
 }

@@ -166,11 +166,6 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 	if len(steps) < 3 && !m.isVersion2 || !m.options.IsLazy {
 		return nil
 	}
-	if m.isVersion2 {
-		if err := m.prefetchOwnCommits(ctx, steps); err != nil {
-			return err
-		}
-	}
 	// The prediction is most exact for the destination, so that is the head which has probably changed the most keys.
 	destination := slices.MaxFunc(steps, func(a, b step) int {
 		left, right := m.cache.commits[a.head], m.cache.commits[b.head]

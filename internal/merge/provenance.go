@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/rules"
@@ -28,12 +29,12 @@ import (
 // a key, so the check cannot change the hash of a clean merge.
 var unwrittenBase = makeSentinel(math.MaxUint64)
 
-// maxUngroupedCount is the number of commits up to which comparing each with its parent costs less than finding their runs. It is a
-// variable so that tests can exceed it.
-var maxUngroupedCount = 128
-
-// commitsPerComparison is the number of commits that can be listed for the cost of one such comparison.
-const commitsPerComparison = 16
+// commonChanges describes the ancestors of a step's bases that reference lacks. A merge has seen a value within a run only if the
+// history forks there, so those runs end at every fork among the ancestors of the heads.
+type commonChanges struct {
+	commitRuns
+	reference object.Hash
+}
 
 // stepCheck is the provenance check of one step.
 type stepCheck struct {
@@ -43,9 +44,7 @@ type stepCheck struct {
 	roots [2]object.Hash
 	// base and result are the base tree, and the tree after the step.
 	base, result object.Hash
-	reference    object.Hash
-	// commonCommits are the ancestors of the step's bases that reference lacks.
-	commonCommits []object.Hash
+	commonChanges
 	// candidates has the keys that may get a value without a write.
 	candidates map[string]*candidateKey
 }
@@ -64,7 +63,7 @@ func (c *foldChecker) checkProvenance(ctx context.Context) error {
 	for index, current := range c.folded.steps {
 		if len(current.bases) > 1 {
 			checks = append(checks, &stepCheck{
-				index: index, heads: [2][]object.Hash{listHeads(c.folded.steps[:index]), {current.head}}, candidates: map[string]*candidateKey{},
+				index: index, heads: [2][]object.Hash{listHeads(c.folded.steps[:index]), {current.head}}, candidates: map[string]*candidateKey{}, commonChanges: c.merger.commonChanges[index],
 				roots: [2]object.Hash{c.roots[index-1], c.merger.cache.getTree(current.head)}, base: c.folded.trees[index-1].Base, result: c.roots[index],
 			})
 		}
@@ -74,7 +73,7 @@ func (c *foldChecker) checkProvenance(ctx context.Context) error {
 	}
 	set, _, err := c.merger.getRules(ctx, c.folded)
 	if err == nil {
-		err = c.merger.findCandidates(ctx, c.folded, checks, set)
+		err = c.merger.findCandidates(ctx, checks, set)
 	}
 	for _, check := range checks {
 		unwrittenKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(check.candidates)), func(key string) bool {
@@ -92,21 +91,14 @@ func (c *foldChecker) checkProvenance(ctx context.Context) error {
 }
 
 // findCandidates sets the candidates of checks.
-func (m *merger) findCandidates(ctx context.Context, folded *fold, checks []*stepCheck, set rules.Set) error {
-	m.getIndexedGraph() // It must exist before the concurrent calls.
-	err := m.runReads(ctx, len(checks), func(ctx context.Context, index int) error {
-		return m.selectReference(ctx, checks[index], folded.steps[checks[index].index].bases)
-	})
-	if err != nil {
-		return err
-	}
-	commonRuns, err := m.groupCommonCommits(ctx, checks)
-	if err != nil {
+func (m *merger) findCandidates(ctx context.Context, checks []*stepCheck, set rules.Set) error {
+	merges := slices.Concat(sliceutil.Map(checks, func(check *stepCheck) []object.Hash { return check.merges })...)
+	if err := m.readWriteSets(ctx, sliceutil.RemoveDuplicates(merges)); err != nil {
 		return err
 	}
 	var mutex sync.Mutex
 	var searches []func(ctx context.Context) error
-	for index, check := range checks {
+	for _, check := range checks {
 		// addSearch takes a function that returns the base tree with the writes that follow the tree before.
 		addSearch := func(before object.Hash, applyWrites func(context.Context, *scratch) (object.Hash, error)) {
 			searches = append(searches, func(ctx context.Context) error {
@@ -119,12 +111,12 @@ func (m *merger) findCandidates(ctx context.Context, folded *fold, checks []*ste
 			})
 		}
 		addSearch(check.base, func(context.Context, *scratch) (object.Hash, error) { return m.cache.getTree(check.reference), nil })
-		for _, run := range commonRuns[index].runs {
+		for _, run := range check.runs {
 			addSearch(run.Base, func(ctx context.Context, objects *scratch) (object.Hash, error) {
 				return tree.Merge(ctx, objects, run.Base, check.base, run.Side, keepTheirs)
 			})
 		}
-		for _, commit := range commonRuns[index].merges {
+		for _, commit := range check.merges {
 			addSearch(check.base, func(ctx context.Context, objects *scratch) (object.Hash, error) {
 				return m.applyWritesOfMerge(ctx, objects, check.base, commit)
 			})
@@ -136,55 +128,13 @@ func (m *merger) findCandidates(ctx context.Context, folded *fold, checks []*ste
 	return m.runReads(ctx, len(checks), func(ctx context.Context, index int) error { return m.readCandidates(ctx, checks[index], set) })
 }
 
-// selectReference sets the reference and the common commits of check. Any base would be correct, so it tries the few that probably lack
-// the fewest commits.
-func (m *merger) selectReference(ctx context.Context, check *stepCheck, bases []object.Hash) (err error) {
-	newest := slices.SortedFunc(slices.Values(bases), func(a, b object.Hash) int { return m.cache.compareCommits(b, a) })
-	widest := slices.MaxFunc(newest, func(a, b object.Hash) int { return len(m.cache.commits[a].Parents) - len(m.cache.commits[b].Parents) })
-	choices := []object.Hash{widest}
-	choices = append(choices, slices.DeleteFunc(newest[:min(len(newest), 2)], func(base object.Hash) bool { return base == widest })...)
-	for limit, isListed := 128, false; !isListed && err == nil; limit *= 4 {
-		for index := 0; index < len(choices) && !isListed && err == nil; index++ {
-			check.reference = choices[index]
-			check.commonCommits, isListed, err = m.indexedGraph.ListOwnCommits(ctx, bases, choices[index:index+1], limit)
-		}
-	}
-	return err
-}
-
-// groupCommonCommits returns the runs of the common commits of each of checks. A merge has seen a value within a run only if the history
-// forks there. So each commit is a run of its own, unless all descendants of the common commits are listed.
-func (m *merger) groupCommonCommits(ctx context.Context, checks []*stepCheck) ([]commitRuns, error) {
-	count, childCounts, isTried := 0, map[object.Hash]int{}, map[object.Hash]bool{}
-	for _, check := range checks {
-		count += len(check.commonCommits)
-	}
-	isUnlisted := func(commit object.Hash) bool { return childCounts[commit] == 0 }
-	// The commits that a reference lacks include all their own children. Those of the oldest usually include all common commits.
-	for _, check := range slices.SortedStableFunc(slices.Values(checks), func(a, b *stepCheck) int { return m.cache.compareCommits(a.reference, b.reference) }) {
-		if count <= maxUngroupedCount || isTried[check.reference] || !slices.ContainsFunc(check.commonCommits, isUnlisted) {
-			continue
-		}
-		isTried[check.reference] = true
-		commits, isListed, err := m.indexedGraph.ListOwnCommits(ctx, m.heads, []object.Hash{check.reference}, count*commitsPerComparison)
-		var parentLists [][]object.Hash
-		if err == nil && isListed {
-			parentLists, err = m.indexedGraph.ListParents(ctx, commits)
-		}
-		if err != nil {
-			return nil, err
-		}
-		listedCounts := countChildren(parentLists)
-		for _, commit := range commits[:len(parentLists)] {
-			childCounts[commit] = listedCounts[commit]
-		}
-	}
-	commonRuns, err := m.groupRuns(ctx, sliceutil.Map(checks, func(check *stepCheck) commitList { return commitList{check.commonCommits, childCounts} })...)
-	if err != nil {
-		return nil, err
-	}
-	merges := slices.Concat(sliceutil.Map(commonRuns, func(grouped commitRuns) []object.Hash { return grouped.merges })...)
-	return commonRuns, m.readWriteSets(ctx, slices.Compact(slices.SortedFunc(slices.Values(merges), object.Hash.Compare)))
+// listReferences returns the common commits for the few of bases that probably lack the fewest. Any base would be a correct reference.
+func (m *commitCache) listReferences(bases []object.Hash) []graph.Range {
+	newest := slices.SortedFunc(slices.Values(bases), func(a, b object.Hash) int { return m.compareCommits(b, a) })
+	widest := slices.MaxFunc(newest, func(a, b object.Hash) int { return len(m.commits[a].Parents) - len(m.commits[b].Parents) })
+	return sliceutil.Map(sliceutil.RemoveDuplicates(append([]object.Hash{widest}, newest[:2]...)), func(reference object.Hash) graph.Range {
+		return graph.Range{Heads: bases, Others: []object.Hash{reference}}
+	})
 }
 
 // applyWritesOfMerge returns the tree root with the values that commit writes or resolves. m.writeSets must have commit.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -159,16 +160,11 @@ func (m *merger) findOwnRuns(ctx context.Context, heads, otherHeads []object.Has
 	if own, found := m.ownRuns[name]; found {
 		return own, nil
 	}
-	commits, err := m.listOwnCommits(ctx, heads, otherHeads)
-	if err != nil {
-		return commitRuns{}, err
+	own, err := m.readRunsOfRange(ctx, graph.Range{Heads: heads, Others: otherHeads})
+	if err == nil {
+		m.ownRuns[name] = own
 	}
-	grouped, err := m.groupRuns(ctx, commitList{commits: commits})
-	if err != nil {
-		return commitRuns{}, err
-	}
-	m.ownRuns[name] = grouped[0]
-	return grouped[0], nil
+	return own, err
 }
 
 // isDecidedByMerge reports whether the merge commit has the content, and either no parent has that, or a resolution has chosen it.
@@ -177,6 +173,8 @@ func (s writeSearch) isDecidedByMerge(ctx context.Context, commit object.Hash) (
 	isResolved, parents := slices.Contains(resolvedKeys, s.key), s.merger.cache.commits[commit].Parents
 	if isComplete && !hasAppliedRule && !isResolved {
 		return false, nil
+	} else if err := s.merger.cache.readCommits(ctx, parents); err != nil {
+		return false, err
 	}
 	refs, err := s.merger.cache.readKeyOfMembers(ctx, append([]object.Hash{commit}, parents...), s.key)
 	if err != nil {

@@ -107,8 +107,8 @@ func TestHeadsWhoseValuesDifferOnlyByTheOrderOfMergesConflict(t *testing.T) {
 				left, right = f.addCommit(nil, left), f.addCommit(nil, right)
 				left, right = f.mustMerge(options, f.addCommit(nil, left), right), f.mustMerge(options, f.addCommit(nil, right), left)
 			}
-			// The length of each lab's run decides which base is the reference, and whether the other's commits are grouped into runs.
-			lengths := [][2]int{{0, 3}, {3, 0}, {maxUngroupedCount, 2 * maxUngroupedCount}}[seed/2%3]
+			// The length of each lab's run decides which base is the reference.
+			lengths := [][2]int{{0, 3}, {3, 0}, {128, 256}}[seed/2%3]
 			first := f.addCommit(format.encode("faulty", fmt.Sprint(seed)), f.addEmptyCommits(left, lengths[0]))
 			second := f.addCommit(format.encode("faulty", fmt.Sprint(seed)), f.addEmptyCommits(right, lengths[1]))
 			revert := f.addCommit(format.encode("ok", fmt.Sprint(seed)), first)
@@ -148,7 +148,7 @@ func TestLastWriteIsNotLostInHistoriesThatLostOne(t *testing.T) {
 func TestValueThatOnlyTheInsideOfRunsHasConflicts(t *testing.T) {
 	t.Parallel()
 	for name, format := range provenanceFormats {
-		for _, length := range []int{0, 1, 2, maxUngroupedCount} {
+		for _, length := range []int{0, 1, 2, 128} {
 			f, options := newFixture(t), Options{Rules: format.rules}
 			root := f.addCommit(format.encode("ok", name))
 			var changes, reverts [2]object.Hash

@@ -390,10 +390,8 @@ func (f *fixture) hasNestedBases(heads []object.Hash) bool {
 // recur in few keys. The history has real merge records.
 func TestVersion2MatchesItsModel(t *testing.T) {
 	defer func(count int) { maxIndexedWriteCount = count }(maxIndexedWriteCount)
-	defer func(count int) { maxUngroupedCount = count }(maxUngroupedCount)
 	counts := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*historyCount/2; seed++ {
-		maxUngroupedCount = []int{0, 128}[seed%2]
 		random, f := rand.New(rand.NewPCG(seed, 3)), newFixture(t)
 		maxIndexedWriteCount = []int{100, 100, 0}[seed%3] // with 0, no commit's writes are indexed
 		set := rules.Set{{Pattern: "json*", Strategy: rules.JSON}}
