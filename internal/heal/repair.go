@@ -197,6 +197,9 @@ func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err e
 	}); err != nil {
 		return err
 	}
+	if err := t.checkSubstitutes(ctx, members); err != nil {
+		return err
+	}
 	// 5. Clear the reasons, unless anything is still missing.
 	for _, m := range members {
 		if peer := getSource(m); t.reportBlocked(m) && peer != nil && isStale(peer) {

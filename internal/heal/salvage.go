@@ -82,6 +82,30 @@ func (t *task) salvage(ctx context.Context, m *replica.Member, c *catchup.Copier
 	return writeDerivedFile(ctx, m, requestedHeadsFileName, incomplete)
 }
 
+// checkSubstitutes checks the closure of members, which have the same moves, if none of them is in service and a slice is listed as
+// replaced. No walk notices that slice, and a loss can have removed the move to its substitute but not the other server's copy of the list.
+func (t *task) checkSubstitutes(ctx context.Context, members []*replica.Member) error {
+	if len(members) < 2 || !isStale(members[0]) || !isStale(members[1]) || len(t.problems) > 0 {
+		return nil
+	}
+	isChecked := false
+	err := t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) error {
+		c, err := t.getCopier(ctx, m)
+		if err != nil || len(c.Absent.ListAddresses(catchup.Replaced)) == 0 {
+			return err
+		} else if isChecked = t.duration == 0; isChecked {
+			_, err = t.runSalvage(ctx, m, nil, nil)
+		} else {
+			t.addProblem(m, m.GetPath(catchup.AbsentPath), object.Hash{}, "the substitute of a replaced slice may be lost; run `bkv repair`")
+		}
+		return err
+	})
+	if err != nil || !isChecked {
+		return err
+	}
+	return t.replicateAll(ctx, members[1:])
+}
+
 // requestedHeadsFileName is the file with the incomplete heads that keep no member out of service: the lost ones of a member in service,
 // and the unsaved ones that a return to service has replaced. Each full repair adds the objects of those that its clone has.
 const requestedHeadsFileName = "requested-heads"
@@ -248,12 +272,14 @@ func (s *salvage) moveRefs(ctx context.Context, h *history, broken []brokenRef, 
 	shared := s.listReplacementLinks(h)
 	writeFallback := sync.OnceValues(func() (slice.Address, error) { return s.writeSlice(ctx, s.member, s.listRootLinks(h), nil) })
 	for _, ref := range slices.Backward(h.refs) {
-		if !needsMove[ref.name] {
+		// A move cannot link to a listed slice, and without that link it would make an incomplete head look complete.
+		last := ref.record.GetMove()
+		if !needsMove[ref.name] || !isSettled && ref.head == last.Head && s.copier.Absent.HasSlice(last.Slice) {
 			continue
 		}
 		// Until the salvage is settled, the fallback link can reach a lost slice. Only a new head, which may need it, then gets one.
 		links := shared
-		if isSettled || ref.head != ref.record.GetMove().Head {
+		if isSettled || ref.head != last.Head {
 			address, err := writeFallback()
 			if links = append(slices.Clip(shared), slice.NewFallbackLink(address)); err != nil {
 				return err

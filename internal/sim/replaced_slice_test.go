@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/cuvela/bkv"
+)
+
+// loseSlices restarts s under a new name, and without the packs with stems.
+func (w *world) loseSlices(s *server, stems ...string) {
+	contents := s.disk
+	for _, stem := range stems {
+		contents = contents.omitFiles(stem)
+	}
+	s.replaceDisk(renameStore(contents, storePrefix+w.drawName()), 0)
+}
+
+// killAfter lands the first request of p that matches, and lets p send no other.
+func (w *world) killAfter(p *process, matches matcher) {
+	held := w.holdRequest(p, matches)
+	w.killProcess(p)
+	w.deliverRequest(held, delivery{})
+	w.runUntilIdle()
+}
+
+// The second server has copied the list of replaced slices, but not yet the move to their substitute, which the first one then loses.
+func TestReturnToServiceNeedsTheSubstituteOfAReplacedSlice(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		w.runUntilIdle()
+		first, second, stem := w.servers[0], w.servers[1], getPackStem(w.servers[0].getHeadAddress(sharedRef).Pack)
+		w.requireStatus(w.startPush(w.addClone(false), 1), bkv.PushSaved)
+		operator := w.addClone(false)
+		w.loseSlices(first, stem)
+		w.loseSlices(second, stem)
+		w.runCommand(operator, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+		backup := first.disk.copyFiles()
+		w.killAfter(w.startCommand(operator, "repair", repairRemote(false)), func(r *request) bool {
+			return r.server == second && matchRequest(operationAppend, "absent")(r)
+		})
+		first.replaceDisk(backup, 0)
+		w.runCommand(operator, "repair --quick, verify", repairRemote(true), verifyRemote)
+	})
+}
+
+// A repair has listed the only move of a branch as broken, and was killed before the removal of that branch. Both servers then lose
+// the shared branch's slice, whose substitute the unsettled salvage must not attach to that branch by a move that looks complete.
+func TestUnsettledSalvageKeepsAListedHeadBroken(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		w.runUntilIdle()
+		first, second, stem := w.servers[0], w.servers[1], getPackStem(w.servers[0].getHeadAddress(sharedRef).Pack)
+		author, operator := w.addClone(false), w.addClone(false)
+		reconnect := w.refuseConnections(author, second)
+		w.requireStatus(w.startCommand(author, "commit, push", switchTo(author.branch), w.commitKeys(1), pushBranch), bkv.PushPartial)
+		reconnect()
+		w.loseSlices(first, getPackStem(first.getHeadAddress("heads/"+author.branch).Pack))
+		w.killAfter(w.startCommand(operator, "repair --quick", repairRemote(true)), matchRequest(operationAppend, "absent"))
+		w.loseSlices(first, stem)
+		w.loseSlices(second, stem)
+		w.requireCorruption(w.startCommand(operator, "repair", repairRemote(false)))
+		w.runCommand(author, "repair, verify", repairRemote(false), verifyRemote)
+	})
+}
