@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/upgrade/spill"
 )
 
 // writeRecords gives each ref on s the moves of that server's own history. Heads that a partial push has left different thus
@@ -25,7 +26,7 @@ func (s *server) writeRecords(ctx context.Context, c *converter) error {
 		return err
 	}
 	return replica.RunParallel(ctx, slices.Sorted(maps.Keys(s.history.refs)), func(ctx context.Context, name string) error {
-		return s.writeRecord(ctx, c, name, s.history.refs[name])
+		return spill.RunGuarded(func() error { return s.writeRecord(ctx, c, name, s.history.refs[name]) })
 	})
 }
 

@@ -127,7 +127,7 @@ func (u *upgrade) reportPhase(description string) {
 func (u *upgrade) runOnServers(ctx context.Context, step func(*server, context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, s := range u.servers {
-		group.Go(func() error { return s.wrapError(step(s, ctx)) })
+		group.Go(func() error { return spill.RunGuarded(func() error { return s.wrapError(step(s, ctx)) }) })
 	}
 	return group.Wait()
 }
@@ -149,7 +149,7 @@ func (u *upgrade) convertRemote(ctx context.Context) error {
 	c := newConverter(u)
 	defer c.arena.Close()
 	if !slices.ContainsFunc(u.servers, func(s *server) bool { return s.format.IsUpgrading || s.history.isFenced }) {
-		err := u.convertBeforeFence(ctx, c)
+		err := spill.RunGuarded(func() error { return u.convertBeforeFence(ctx, c) })
 		if err != nil {
 			_ = u.runOnServers(ctx, (*server).deleteReserve) // the first error is the cause
 			if errors.Is(err, errUnusableHistory) && u.runOnServers(ctx, (*server).inspect) == nil &&
@@ -164,7 +164,7 @@ func (u *upgrade) convertRemote(ctx context.Context) error {
 		return errAlreadyFenced
 	}
 	u.reportPhase("fencing out earlier releases, and writing the refs; nobody can push")
-	if err := u.convertAfterFence(ctx, c); err != nil {
+	if err := spill.RunGuarded(func() error { return u.convertAfterFence(ctx, c) }); err != nil {
 		return fmt.Errorf("%w (clients may be unable to push until `bkv remote upgrade` has been run again)", err)
 	}
 	return nil
@@ -282,8 +282,12 @@ func (u *upgrade) convertAfterFence(ctx context.Context, c *converter) error {
 	for _, h := range u.listHistories() {
 		c.finishMoves(h)
 	}
-	if err := u.runOnServers(ctx, func(s *server, ctx context.Context) error { return s.writeRecords(ctx, c) }); err != nil {
-		return err
+	checkArena := func(s *server, _ context.Context) error { return cmp.Or(s.arena.Check(), c.arena.Check()) }
+	writeRecords := func(s *server, ctx context.Context) error { return s.writeRecords(ctx, c) }
+	for _, step := range []func(*server, context.Context) error{checkArena, writeRecords, checkArena} {
+		if err := u.runOnServers(ctx, step); err != nil {
+			return err
+		}
 	}
 	return u.session.WriteFirstSnapshot(ctx, u.newSnapshot())
 }

@@ -5,14 +5,16 @@
 package spill
 
 import (
+	"fmt"
 	"hash/maphash"
-	"os"
+	"runtime/debug"
 	"strings"
 	"unsafe"
 
 	"github.com/edsrzf/mmap-go"
 
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/staging"
 )
 
 const (
@@ -30,7 +32,7 @@ type Arena struct {
 	// OnError is called once if the file cannot grow. The heap then has the rest.
 	OnError func(error)
 
-	file       *os.File
+	file       *staging.TemporaryFile
 	size       int64
 	fileSize   int64
 	hasFailed  bool
@@ -55,25 +57,53 @@ func (a *Arena) Close() {
 		_ = mapping.Unmap() // no data is needed any more
 	}
 	if a.file != nil {
-		_, _ = a.file.Close(), os.Remove(a.file.Name())
+		_ = a.file.Close()
 	}
 	*a = Arena{}
 }
 
-// mapChunk writes the chunk first, since a full disk would otherwise raise a signal at its first use.
+func newFileError(cause any) error {
+	return fmt.Errorf("the temporary file of the history has failed (%v); set TMPDIR to a directory on a working disk with more free space", cause)
+}
+
+// Check fails if the kernel could not write a page of a, which may be nil. It may since have evicted that page, and read older bytes.
+func (a *Arena) Check() error {
+	if a == nil || len(a.mappings) == 0 {
+		return nil
+	} else if err := a.file.Sync(); err != nil {
+		return newFileError(err)
+	}
+	return nil
+}
+
+// RunGuarded returns the result of step, or an error if an access to an Arena raises a signal in the calling goroutine. A full
+// file system with copy-on-write does that, although the file has been written.
+func RunGuarded(step func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		cause := recover()
+		if _, isFault := cause.(interface{ Addr() uintptr }); isFault {
+			err = newFileError("a page is inaccessible")
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	return step()
+}
+
+// mapChunk writes the chunk first, so that most file systems report a full disk here.
 func (a *Arena) mapChunk(size int64) (_ []byte, err error) {
 	if a.file == nil {
-		if a.file, err = os.CreateTemp(a.Directory, "bkv-upgrade-*"); err != nil {
+		if a.file, err = staging.CreateTemporaryFile(a.Directory); err != nil {
 			return nil, err
 		}
-		_ = os.Remove(a.file.Name()) // a kill then leaves no file, except on Windows
 	}
 	for zeros, offset := make([]byte, minChunkSize), int64(0); offset < size; offset += minChunkSize {
 		if _, err := a.file.Write(zeros); err != nil {
 			return nil, err
 		}
 	}
-	mapping, err := mmap.MapRegion(a.file, int(size), mmap.RDWR, 0, a.fileSize)
+	mapping, err := mmap.MapRegion(a.file.File, int(size), mmap.RDWR, 0, a.fileSize)
 	if err == nil {
 		a.mappings, a.fileSize = append(a.mappings, mapping), a.fileSize+size
 	}
