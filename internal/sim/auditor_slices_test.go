@@ -130,6 +130,10 @@ func (w *world) walkSlices(address slice.Address, isVisited map[slice.Address]bo
 
 func getPackStem(id codec.ID) string { return "packs/" + id.String()[:3] + "/" + id.String() }
 
+func getSideFileName(address slice.Address) string {
+	return fmt.Sprintf("%s.%x-%x", getPackStem(address.Pack), address.Offset, address.Digest[:4])
+}
+
 // hasSlice reports whether the data file, the side file, or a run of range files with one digest has every byte of the slice at address.
 func (v storeView) hasSlice(address slice.Address) bool {
 	stem, expected := getPackStem(address.Pack), v.world.getSlice(address).data
@@ -137,7 +141,7 @@ func (v storeView) hasSlice(address slice.Address) bool {
 		data := v.readFile(name)
 		return offset >= 0 && bytes.HasPrefix(data[min(offset, int64(len(data))):], expected)
 	}
-	if hasBytes(stem+".data", address.Offset) || hasBytes(fmt.Sprintf("%s.%x-%x", stem, address.Offset, address.Digest[:4]), 0) {
+	if hasBytes(stem+".data", address.Offset) || hasBytes(getSideFileName(address), 0) {
 		return true
 	}
 	names := v.listFiles(stem)
