@@ -34,7 +34,11 @@ func (s *Session) ListUnreadable(ctx context.Context, expected []backend.Head, b
 	if usable := s.ListUsable(); len(usable) > 0 && !s.IsEveryServerUsable() && ctx.Err() == nil {
 		return nil, s.NewPartialError(usable[0], "no saved value was freed, because only %s is in service", usable[0].URL)
 	} else if len(lost) > 0 {
-		err = cmp.Or(err, failure.Errorf(failure.ErrCorrupt, "no saved value was freed, because %q no longer has commit %s; run `bkv sync`", lost[0].Name, lost[0].Commit))
+		class := failure.ErrRefused // a power loss may remove an entry that was never acknowledged
+		if slices.ContainsFunc(lost, func(head backend.MissingHead) bool { return head.WasDurable }) {
+			class = failure.ErrCorrupt
+		}
+		err = cmp.Or(err, failure.Errorf(class, "no saved value was freed, because %q no longer has commit %s; run `bkv sync`", lost[0].Name, lost[0].Commit))
 	}
 	return slices.Concat(unreadable...), err
 }

@@ -367,8 +367,8 @@ func (s *Session) reconcile(ctx context.Context) error {
 		// Without write access the copy fails. The member is still in service, by either snapshot.
 		if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error {
 			return m.ExplainAbsence(ctx, m.writeSnapshot(ctx, logView{}, newest, newest.MayOverwrite))
-		}); errors.Is(err, ErrChanged) {
-			return err
+		}); errors.Is(err, ErrChanged) || ctx.Err() != nil {
+			return cmp.Or(context.Cause(ctx), err)
 		} else if !errors.Is(err, transport.ErrRejected) {
 			m.SetError(err)
 		}

@@ -38,13 +38,10 @@ var errLagging = failure.Errorf(failure.ErrUnreachable, "the server is behind, a
 // runCopy runs copyMissing, which copies from the other server to s, within the push's time limit for s. It counts the seconds in
 // which the process runs, so a pause ends no copy.
 func (a *attempt) runCopy(ctx context.Context, s *server, copyMissing func(context.Context) error) error {
-	if a.CopiesWholeBacklog {
-		return copyMissing(ctx)
-	}
 	copyContext, cancel := context.WithCancelCause(ctx)
 	var counter sync.WaitGroup
 	counter.Go(func() {
-		for reliable.Sleep(copyContext, time.Second) == nil {
+		for !a.CopiesWholeBacklog && reliable.Sleep(copyContext, time.Second) == nil {
 			if a.copyDurations[s.index] += time.Second; a.copyDurations[s.index] >= max(maxCopyDuration, a.session.Config.Environment.RetryTimeout) {
 				cancel(errLagging)
 			}

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv"
+)
+
+// No acknowledged data is lost, so the refusal is no corruption.
+func TestGCIsRefusedAfterAProvisionalHeadHasVanished(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		w.runCommand(lab, "commit, push", commitValue("key", strings.Repeat("reading ", 4000)), pushBranch)
+		reader := w.addClone(false)
+		entry := w.abandonUnsyncedEntry(lab, 1)
+		w.runCommand(reader, "fetch", func(p *process, r *bkv.Repository) error {
+			_, err := r.Fetch(p.ctx, bkv.FetchOptions{Branches: []string{sharedBranch}}) // no note names the entry
+			return err
+		})
+		entry.server.losePower(nil, 0)
+		reader.isLazy = true
+		p := w.waitForExit(w.startCommand(reader, "gc", func(p *process, r *bkv.Repository) error {
+			_, err := r.CollectGarbage(p.ctx, bkv.GCOptions{MaxSize: 1})
+			return err
+		}))
+		w.require(errors.Is(p.err, bkv.ErrRefused), "gc ended with %v, expected ErrRefused", p.err)
+	})
+}
