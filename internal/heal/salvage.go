@@ -367,7 +367,7 @@ func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.
 		switch head := current.GetMove(); {
 		case head.Slice == move.Slice:
 			return &commitlog.Update{Name: ref.name, IsRepeat: true, Moves: []commitlog.Move{head}}, nil
-		case head.Head != last.Head: // A push has built on the old head.
+		case head.Head != last.Head || head.Slice != last.Slice: // A push or another salvage has built on the old head.
 			return nil, replica.ErrChanged
 		default:
 			return catchup.NewUpdate(ref.name, head.Sequence, []commitlog.Move{move}), nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/slice"
 )
 
 // loseSlices restarts s under a new name, and without the packs with stems.
@@ -60,5 +61,36 @@ func TestUnsettledSalvageKeepsAListedHeadBroken(t *testing.T) {
 		w.loseSlices(second, stem)
 		w.requireCorruption(w.startCommand(operator, "repair", repairRemote(false)))
 		w.runCommand(author, "repair, verify", repairRemote(false), verifyRemote)
+	})
+}
+
+// The first salvage lacks objects, and resumes after a second one has settled the same head. A server that gets only the last move
+// must find the complete substitute through it.
+func TestPausedSalvageKeepsTheSubstituteOfAnother(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		w.runUntilIdle()
+		s, partial := w.servers[0], w.addClone(false)
+		var stems []string
+		for range 2 {
+			stems = append(stems, getPackStem(s.getHeadAddress(sharedRef).Pack))
+			w.requireStatus(w.startPush(w.addClone(false), 1), bkv.PushSaved)
+		}
+		complete := w.addClone(false)
+		w.runUntilIdle()
+		w.loseSlices(s, stems...)
+		w.runCommand(complete, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+		p := w.startCommand(partial, "repair", repairRemote(false))
+		held := w.holdRequest(p, matchRequest(operationReplace, "packs/"))
+		w.pauseProcess(p, 3*w.lockTimeout)
+		settling := w.startCommand(complete, "repair", repairRemote(false))
+		listing := w.holdRequest(settling, matchRequest(operationAppend, "absent"))
+		w.killProcess(settling)
+		settled, isReached := s.getHeadAddress(sharedRef), map[slice.Address]bool{}
+		w.deliverRequest(listing, delivery{})
+		w.deliverRequest(held, delivery{})
+		w.waitForExit(p)
+		w.walkSlices(s.getHeadAddress(sharedRef), isReached, func(slice.Address) bool { return true })
+		w.require(isReached[settled], "the last move does not reach the settled one")
 	})
 }
