@@ -118,7 +118,7 @@ func runInSession(ctx context.Context, config backend.Config, run sessionFunc) (
 		return backend.Counters{}, err
 	}
 	defer session.Close()
-	if err = upgrade.ConvertClone(ctx, session.Session); err == nil {
+	if err = upgrade.ConvertClone(ctx, session.Replica); err == nil {
 		err = run(ctx, session)
 	}
 	return session.GetCounters(), err

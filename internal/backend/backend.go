@@ -31,10 +31,16 @@ type Session interface {
 	Repairer
 	Maintainer
 	Administrator
+	Servers
+}
 
+// Servers is the part of a Session that concerns its set of servers.
+type Servers interface {
 	// Create makes an empty remote in directories that are absent or empty. It fails with
 	// failure.ErrInvalid for any other directory, or if both URLs lead to one. A missing parent is fs.ErrNotExist.
 	Create(ctx context.Context) error
+	// IsEmpty reports whether every server answers that its directory holds no remote.
+	IsEmpty(ctx context.Context) bool
 	// GetURLs returns Config.URLs.
 	GetURLs() []string
 	// IsEveryServerUsable follows an operation, and reports whether that has used every server of the remote.

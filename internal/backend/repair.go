@@ -21,8 +21,6 @@ type Repairer interface {
 	// AdoptRepair follows a Repair in another session, even a failed one, and stores the new epochs in an exclusive session.
 	// After a successful one without RepairStart, it is an operation that RestoreLostHeads can follow.
 	AdoptRepair(ctx context.Context) error
-	// IsEmpty reports whether every server answers that its directory holds no remote.
-	IsEmpty(ctx context.Context) bool
 	// ReadLosses follows an operation, and returns the losses that an operator has accepted.
 	ReadLosses(ctx context.Context) ([]loss.Entry, error)
 	// DownloadRestored stores the objects of the clone's accepted losses that a server has again.

@@ -16,7 +16,7 @@ import (
 // nothing from an earlier URL counts as lost. So only this fetch makes a later loss of those tags noticed, in a clone that selects none.
 // After a failure, the next transfer tries again.
 func (s *Session) confirmEarlierTags(ctx context.Context) {
-	config := s.Config
+	config := s.Replica.Config
 	objects, isRepository := config.Local.Reader.(*lazy.Store)
 	if !isRepository || !s.IsEveryServerUsable() {
 		return

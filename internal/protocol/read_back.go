@@ -14,15 +14,15 @@ import (
 
 // ListUnreadable implements backend.Administrator.
 func (s *Session) ListUnreadable(ctx context.Context, expected []backend.Head, batches [][]object.Hash) ([]object.Hash, error) {
-	unreadable := make([][]object.Hash, len(s.Members))
-	err := s.RunOperation(ctx, func(ctx context.Context) error {
-		if err := s.Refresh(ctx, nil); err != nil {
+	unreadable := make([][]object.Hash, len(s.Replica.Members))
+	err := s.Replica.RunOperation(ctx, func(ctx context.Context) error {
+		if err := s.Replica.Refresh(ctx, nil); err != nil {
 			return err
-		} else if err := s.CheckLosses(ctx); err != nil || !s.IsEveryServerUsable() {
+		} else if err := s.Replica.CheckLosses(ctx); err != nil || !s.IsEveryServerUsable() {
 			return err
 		}
-		return s.RunOn(ctx, s.Members, func(ctx context.Context, m *replica.Member) (err error) {
-			unreadable[slices.Index(s.Members, m)], err = download.ListUnreadableInBatches(ctx, s.Session, m, nil, slices.Values(batches))
+		return s.Replica.RunOn(ctx, s.Replica.Members, func(ctx context.Context, m *replica.Member) (err error) {
+			unreadable[slices.Index(s.Replica.Members, m)], err = download.ListUnreadableInBatches(ctx, s.Replica, m, nil, slices.Values(batches))
 			return err
 		})
 	})
@@ -31,8 +31,8 @@ func (s *Session) ListUnreadable(ctx context.Context, expected []backend.Head, b
 	if err == nil && s.IsEveryServerUsable() {
 		lost, err = s.ListLostHeads(ctx, expected)
 	}
-	if usable := s.ListUsable(); len(usable) > 0 && !s.IsEveryServerUsable() && ctx.Err() == nil {
-		return nil, s.NewPartialError(usable[0], "no saved value was freed, because only %s is in service", usable[0].URL)
+	if usable := s.Replica.ListUsable(); len(usable) > 0 && !s.IsEveryServerUsable() && ctx.Err() == nil {
+		return nil, s.Replica.NewPartialError(usable[0], "no saved value was freed, because only %s is in service", usable[0].URL)
 	} else if len(lost) > 0 {
 		class := failure.ErrRefused // a power loss may remove an entry that was never acknowledged
 		if slices.ContainsFunc(lost, func(head backend.MissingHead) bool { return head.WasDurable }) {

@@ -19,7 +19,9 @@ import (
 
 // Session implements backend.Session.
 type Session struct {
-	*replica.Session
+	// Servers is Replica, which the other parts share.
+	backend.Servers
+	Replica *replica.Session
 	fetch.Client
 	*push.Pusher
 	reflog.Reader
@@ -36,7 +38,7 @@ func Open(config backend.Config) (*Session, error) {
 		return nil, err
 	}
 	s := &Session{
-		Session: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers), Reader: reflog.NewReader(servers), Healer: heal.New(servers),
+		Servers: servers, Replica: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers), Reader: reflog.NewReader(servers), Healer: heal.New(servers),
 		Reporter: status.NewReporter(servers),
 	}
 	s.HealServer = s.RewriteCorruptions
@@ -50,13 +52,13 @@ func (s *Session) Push(ctx context.Context, request backend.PushRequest) (backen
 			"a remote moves each ref separately, so a push of %d refs cannot be atomic; push without --atomic", len(request.Heads))
 	}
 	s.hasWritten = true
-	return offers.Push(ctx, s.Session, s.Pusher, request)
+	return offers.Push(ctx, s.Replica, s.Pusher, request)
 }
 
 // BeginSync implements backend.Syncer.
 func (s *Session) BeginSync(name string, mergeRules rules.Set) backend.BranchSync {
 	s.hasWritten = true
-	return offers.New(s.Session, s.Pusher, name, mergeRules)
+	return offers.New(s.Replica, s.Pusher, name, mergeRules)
 }
 
 // FinishTransfer implements backend.Maintainer.
