@@ -35,6 +35,8 @@ type Store struct {
 	Client *reliable.Client
 	// Directory is the remote's store directory.
 	Directory string
+	// DurableDirectory is the transport.Request.DurableDirectory of a new pack.
+	DurableDirectory string
 }
 
 // GetPackPath returns the path of the pack's file with suffix.

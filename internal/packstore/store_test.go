@@ -40,7 +40,7 @@ func runOnEachTransport(t *testing.T, test func(t *testing.T, store Store, root 
 			for _, name := range []string{PackDirectory, LockDirectory} {
 				MustSucceed(t, os.MkdirAll(filepath.Join(root, "store", name), 0o777))
 			}
-			test(t, Store{client, "store"}, root)
+			test(t, Store{Client: client, Directory: "store"}, root)
 		})
 	}
 }

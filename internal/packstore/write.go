@@ -37,7 +37,7 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 	dataPath, isNew := s.GetPackPath(address.Pack, DataSuffix), address.Offset == 0
 	requests := []transport.Request{{
 		Operation: transport.OperationAppend, Path: dataPath, Offset: address.Offset, Data: next.Data,
-		CreatesParent: isNew, MustExist: !isNew, HasDurableEntry: !isNew, SyncsEachHandle: true,
+		CreatesParent: isNew, MustExist: !isNew, HasDurableEntry: !isNew, DurableDirectory: s.DurableDirectory, SyncsEachHandle: true,
 		IsBulk: true, BytesPerSecond: options.BytesPerSecond, WindowSize: options.WindowSize,
 	}}
 	// The index file is derived, so a failure of its append is ignored.

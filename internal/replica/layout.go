@@ -71,6 +71,22 @@ func (m *serverFiles) GetWitnessPath() string {
 	return m.GetPath(fmt.Sprintf("%s/witness-%d", FeedDirectory, m.session.GetSnapshot().FeedGeneration))
 }
 
+// getDurableDirectory returns the transport.Request.DurableDirectory of a new file below the layout's directory name. RestoreLayout
+// precedes the snapshot that names a store directory. A backup may omit an empty directory, which another client may just be creating
+// again, but the author of a branch's entry has made those of the branches and the packs durable.
+func (m *serverFiles) getDurableDirectory(name string) string {
+	defer m.lock()()
+	if !m.hasCountingSnapshot() {
+		return ""
+	}
+	for ref, cached := range m.records {
+		if !ref.IsTag && cached.entry.Start > 0 && name != TagDirectory {
+			return path.Join(m.directory, name)
+		}
+	}
+	return m.directory
+}
+
 type formatFile struct {
 	Version    int      `json:"bkv_format"`
 	Repository codec.ID `json:"repository"`
@@ -191,6 +207,11 @@ func (m *serverFiles) ProbeStorage(ctx context.Context) error {
 	if m.isProbed || getProbe == nil || getProbe(m.URL) == nil {
 		return nil
 	}
+	unlock := m.lock()
+	if m.hasCountingSnapshot() { // The creation, upgrade or admission that has named the directory has probed it.
+		ctx = transport.WithProbedStorage(ctx)
+	}
+	unlock()
 	err := getProbe(m.URL)(ctx, m.Client)
 	defer m.lock()()
 	m.isProbed = err == nil

@@ -217,6 +217,7 @@ var errVanished = errors.New("the record has vanished")
 func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRead, note *commitlog.Note, attemptCount int, probes ...*Probe,
 ) (Record, error) {
 	writes, stateRead := []transport.Request{read.newAppend(true)}, m.newStateRead()
+	writes[0].DurableDirectory = m.getDurableDirectory(getRefDirectory(ref.IsTag))
 	var positions []knownPosition
 	if note != nil {
 		m.waitForWitness(ctx)

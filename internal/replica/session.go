@@ -223,7 +223,7 @@ func (m *serverFiles) GetPath(name string) string { return path.Join(m.GetDirect
 
 // GetPacks returns the packs in the store directory.
 func (m *serverFiles) GetPacks() packstore.Store {
-	return packstore.Store{Client: m.Client, Directory: m.GetDirectory()}
+	return packstore.Store{Client: m.Client, Directory: m.GetDirectory(), DurableDirectory: m.getDurableDirectory(packstore.PackDirectory)}
 }
 
 // Warnf reports a problem of m that does not make the operation fail.

@@ -25,15 +25,15 @@ func (s *server) createParent(r *request) error {
 	return s.disk.setEntry(parent, &file{isDirectory: true, hasUnsyncedEntry: true}, s.getTime())
 }
 
-// syncEntries follows an fsync of each directory above name. Among the siblings of name, only the results of a replace count on that.
-func (d disk) syncEntries(name string) {
+// syncEntries follows an fsync of each directory above name, up to one of durableDirectories. Among the siblings of name, only the results of a replace count on that.
+func (d disk) syncEntries(name string, durableDirectories ...string) {
 	directory := path.Dir(name)
 	for sibling, f := range d {
 		if f.hasUnsyncedEntry && f.isReplacement && path.Dir(sibling) == directory {
 			f.hasUnsyncedEntry = false
 		}
 	}
-	for ; directory != "."; directory = path.Dir(directory) {
+	for ; directory != "." && !slices.Contains(durableDirectories, directory); directory = path.Dir(directory) {
 		if f := d[directory]; f != nil {
 			f.hasUnsyncedEntry = false
 		}

@@ -42,6 +42,8 @@ type request struct {
 	replies         chan reply
 	// skipsEntrySync makes an append sync its file, but not the file's directory entry.
 	skipsEntrySync bool
+	// durableDirectory is the first directory above the file whose entry an append does not sync, or "".
+	durableDirectory string
 	// mustExist keeps an append from creating its file.
 	mustExist bool
 	// isOnFile makes an operationMkdir create an empty file, unless that exists.

@@ -28,7 +28,7 @@ func (c serialConnection) RunPipeline(ctx context.Context, requests []transport.
 		}
 		first = c.prepareRequest(ctx, &request{
 			operation: operation, isOnFile: isOnFile, path: next.Path, offset: next.Offset, length: next.Length,
-			data: bytes.Clone(next.Data), mustExist: next.MustExist, skipsEntrySync: next.HasDurableEntry, next: first,
+			data: bytes.Clone(next.Data), mustExist: next.MustExist, skipsEntrySync: next.HasDurableEntry, durableDirectory: next.DurableDirectory, next: first,
 			createsParent: next.CreatesParent, isUnsynced: next.IsUnsynced || isUnsyncedCreation, syncsEachPiece: next.SyncsEachHandle, isBulk: next.IsBulk,
 		})
 	}

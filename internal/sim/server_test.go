@@ -185,7 +185,7 @@ func (s *server) syncAppend(r *request) error {
 	r.file.durableLength = max(r.file.durableLength, min(r.endOffset, len(r.file.data)))
 	if !r.skipsEntrySync || r.initialSize == 0 {
 		if r.file.hasUnsyncedEntry = false; s.disk[r.path] == r.file {
-			s.disk.syncEntries(r.path)
+			s.disk.syncEntries(r.path, r.durableDirectory)
 		}
 	}
 	return nil

@@ -31,3 +31,28 @@ func TestFailedReadOfAnOpenFileIsUnreadable(t *testing.T) {
 	_, _, err := s.readRange(t.Context(), "file", 0, 10)
 	ExpectError(t, err, transport.ErrUnreadable)
 }
+
+// A read that reaches a bad sector returns the bytes before it, as one that reaches the end of the file does.
+func TestShortExactReadIsUnreadableIfTheFileIsLonger(t *testing.T) {
+	s := newSession(transport.Options{OnReceive: func(int) {}})
+	s.hasPredictableHandles = true
+	opened := request{packetType: typeHandle, data: appendString(nil, predictedHandles[1])}
+	size := request{packetType: typeAttributes, data: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, hasSize), 10)}
+	prefix := request{packetType: typeData, data: appendString(nil, "abc")}
+	closed := request{packetType: typeStatus, data: binary.BigEndian.AppendUint32(nil, statusOK)}
+	replyReader, replyWriter := io.Pipe()
+	defer replyReader.Close()
+	go s.receiveReplies(replyReader)
+	go func() {
+		id := uint32(0)
+		for _, replies := range [][]request{{opened, prefix, closed}, {opened, size, prefix, closed}} {
+			<-s.outgoing
+			for _, next := range replies {
+				_, _ = replyWriter.Write(appendRequest(nil, next, id, ""))
+				id++
+			}
+		}
+	}()
+	_, err := new(Transport).finishPipeline(t.Context(), s, pipeline{}, []transport.Request{transport.NewReadRequest("file", 0, 8)})
+	ExpectError(t, err, transport.ErrUnreadable)
+}

@@ -130,11 +130,12 @@ func startSubsystem(connection *sshconn.Connection, onSignal func(transport.Sign
 		}
 	})
 	defer checkTimer.Stop()
-	features, err := exchangeFeatures(stream, bytes.HasPrefix(connection.ServerVersion(), []byte("SSH-2.0-OpenSSH")))
+	version := connection.ServerVersion() // The port to Windows has other file semantics.
+	features, err := exchangeFeatures(stream, bytes.HasPrefix(version, []byte("SSH-2.0-OpenSSH")) && !bytes.Contains(version, []byte("Windows")))
 	if err != nil {
 		return Channel{}, fmt.Errorf("start the SFTP subsystem: %w", err)
 	}
-	names := slices.AppendSeq([]string{string(connection.ServerVersion())}, maps.Keys(features.Extensions))
+	names := slices.AppendSeq([]string{string(version)}, maps.Keys(features.Extensions))
 	features.IsProFTPD = slices.ContainsFunc(names, proFTPDPattern.MatchString)
 	return Channel{&trackedStream{stream: stream, connection: connection}, features}, nil
 }

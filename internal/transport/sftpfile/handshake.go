@@ -9,7 +9,7 @@ import (
 func newSession(options transport.Options) *session {
 	s := &session{
 		onReceive: options.OnReceive, ready: make(chan struct{}),
-		outgoing: make(chan []byte), windowed: make(chan windowedBatch), pending: map[uint32]pendingRequest{},
+		outgoing: make(chan []byte), windowed: make(chan windowedBatch), idle: make(chan struct{}), pending: map[uint32]pendingRequest{},
 		extensions: map[string]bool{}, packetDataSize: minPacketDataSize,
 	}
 	s.lifetime, s.closeWithError = context.WithCancelCause(context.Background())

@@ -20,10 +20,10 @@ type pipeline struct {
 	windowSize int
 }
 
-// pipelinedOperation is the part of a pipeline that ends before the request at endIndex.
+// pipelinedOperation needs the replies to a range of the requests of a pipeline. The reads of one file have the same range.
 type pipelinedOperation struct {
-	endIndex      int
-	decodeReplies func(replies []reply) (transport.Reply, error)
+	startIndex, endIndex int
+	decodeReplies        func(replies []reply) (transport.Reply, error)
 }
 
 // RunPipeline implements transport.Pipeliner. Only the last segment of a bulk append shares its round trip with the
@@ -92,6 +92,9 @@ func getAppendError(requests batch, replies []reply, openIndex int) error {
 // runAppend is RunPipeline for an append and the requests that follow it.
 func (t *Transport) runAppend(ctx context.Context, s *session, write transport.Request, following []transport.Request,
 ) (replies []transport.Reply, err error) {
+	if write.DurableDirectory != "" {
+		t.entries.addEntry(write.DurableDirectory, true)
+	}
 	isCached, _ := t.entries.getEntry(write.Path)
 	hasDurableEntry := isCached || write.HasDurableEntry
 	var initial transport.FileInfo
@@ -135,7 +138,7 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 			return transport.Reply{Info: initial}, cmp.Or(appendErr, err,
 				getDirectorySyncError(requests[entrySyncIndex:], replies[entrySyncIndex:]))
 		}
-		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{len(requests), decodeReplies}}, write.WindowSize}, pipelined)
+		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{0, len(requests), decodeReplies}}, write.WindowSize}, pipelined)
 		return err
 	}
 	if write.IsBulk {
@@ -168,23 +171,29 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 // first failure, and that failure.
 func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, requests []transport.Request,
 ) (results []transport.Reply, err error) {
-	for _, next := range requests {
-		t.addOperation(&p, s, next)
+	for len(requests) > 0 {
+		readCount := slices.IndexFunc(requests, func(next transport.Request) bool { return !next.Operation.IsFileRead() })
+		if readCount < 0 {
+			readCount = len(requests)
+		} else if readCount == 0 {
+			t.addOperation(&p, s, requests[0])
+		}
+		t.addReads(ctx, &p, s, requests[:readCount], readCount == len(requests))
+		requests = requests[max(readCount, 1):]
 	}
 	if len(p.requests) == 0 {
 		return nil, nil
 	}
 	replies, batchErr := s.runBatchWithWindow(ctx, p.requests, p.windowSize)
-	startIndex := 0
 	for _, operation := range p.operations {
-		if len(replies) < operation.endIndex {
+		if startIndex := min(operation.startIndex, len(replies)); len(replies) < operation.endIndex {
 			return results, getBatchError(p.requests[startIndex:], replies[startIndex:], batchErr)
 		}
-		result, err := operation.decodeReplies(replies[startIndex:operation.endIndex])
+		result, err := operation.decodeReplies(replies[operation.startIndex:operation.endIndex])
 		if err != nil {
 			return results, err
 		}
-		results, startIndex = append(results, result), operation.endIndex
+		results = append(results, result)
 	}
 	return results, nil
 }
@@ -195,7 +204,6 @@ var errLongListing = errors.New("the directory has too many entries for a pipeli
 func (t *Transport) addAppend(requests *batch, s *session, write transport.Request) func([]reply) (transport.Reply, error) {
 	var own batch
 	openIndex := own.addAppendOpen(t.getServerPath(write.Path), write)
-	statIndex := own.addRequest(request{packetType: typeFstat, handleSlot: 1})
 	own.addWrites(1, 0, write.Data, s.packetDataSize)
 	if write.IsUnsynced {
 		own.addClose(1)
@@ -208,26 +216,18 @@ func (t *Transport) addAppend(requests *batch, s *session, write transport.Reque
 	}
 	*requests = append(*requests, own...)
 	return func(replies []reply) (transport.Reply, error) {
-		info, err := replies[statIndex].decodeAttributes()
-		return transport.Reply{Info: info}, cmp.Or(getAppendError(own, replies[:entrySyncIndex], openIndex), err,
+		return transport.Reply{}, cmp.Or(getAppendError(own, replies[:entrySyncIndex], openIndex),
 			getDirectorySyncError(own[entrySyncIndex:], replies[entrySyncIndex:]))
 	}
 }
 
-// addOperation adds any operation but a bulk append to p.
+// addOperation adds any operation but a bulk append, a read or a stat to p.
 func (t *Transport) addOperation(p *pipeline, s *session, next transport.Request) {
-	serverPath := t.getServerPath(next.Path)
+	serverPath, startIndex := t.getServerPath(next.Path), len(p.requests)
 	var decodeReplies func([]reply) (transport.Reply, error)
 	switch next.Operation {
 	case transport.OperationAppend:
 		decodeReplies = t.addAppend(&p.requests, s, next)
-	case transport.OperationStat:
-		p.requests.addPathRequest(typeStat, serverPath)
-		decodeReplies = func(replies []reply) (transport.Reply, error) {
-			info, err := replies[0].decodeAttributes()
-			info.Name = path.Base(next.Path)
-			return transport.Reply{Info: info}, err
-		}
 	case transport.OperationList:
 		p.requests.addListing(serverPath, pipelinedReaddirCount)
 		decodeReplies = func(replies []reply) (transport.Reply, error) {
@@ -236,12 +236,6 @@ func (t *Transport) addOperation(p *pipeline, s *session, next transport.Request
 				err = errLongListing
 			}
 			return transport.Reply{Entries: omitTemporaryFiles(entries)}, err
-		}
-	case transport.OperationRead:
-		p.requests.addRead(serverPath, next.Offset, next.Length, s.packetDataSize)
-		decodeReplies = func(replies []reply) (transport.Reply, error) {
-			data, _, err := decodeRead(replies, next.Offset, next.Length, s.packetDataSize)
-			return transport.Reply{Data: data}, err
 		}
 	case transport.OperationCreateFile:
 		p.requests.addAppendOpen(serverPath, next)
@@ -270,7 +264,7 @@ func (t *Transport) addOperation(p *pipeline, s *session, next transport.Request
 			return transport.Reply{}, err
 		}
 	}
-	p.operations = append(p.operations, pipelinedOperation{len(p.requests), func(replies []reply) (transport.Reply, error) {
+	p.operations = append(p.operations, pipelinedOperation{startIndex, len(p.requests), func(replies []reply) (transport.Reply, error) {
 		return next.AllowAbsence(decodeReplies(replies))
 	}})
 }

@@ -142,7 +142,10 @@ func (t *Transport) Read(ctx context.Context, name string, offset, length int64)
 
 func (s *session) readRange(ctx context.Context, serverPath string, offset, length int64) (data []byte, fileSize int64, err error) {
 	var requests batch
-	requests.addRead(serverPath, offset, length, s.packetDataSize)
+	requests.addOpen(1, serverPath, openRead)
+	requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
+	requests.addRead(offset, length, s.packetDataSize)
+	requests.addClose(1)
 	replies, batchErr := s.runBatch(ctx, requests)
 	if len(replies) < 2 {
 		return nil, 0, batchErr
@@ -151,17 +154,15 @@ func (s *session) readRange(ctx context.Context, serverPath string, offset, leng
 	return data, fileSize, cmp.Or(batchErr, err)
 }
 
-func (b *batch) addRead(serverPath string, offset, length int64, packetSize int) {
-	b.addOpen(1, serverPath, openRead)
-	b.addRequest(request{packetType: typeFstat, handleSlot: 1})
+// addRead reads from the file in slot 1.
+func (b *batch) addRead(offset, length int64, packetSize int) {
 	for position := int64(0); position < length; position += int64(packetSize) {
 		pieceSize := int(min(int64(packetSize), length-position))
 		b.addRequest(request{packetType: typeRead, handleSlot: 1, fields: encodeRange(offset+position, pieceSize)})
 	}
-	b.addClose(1)
 }
 
-// decodeRead decodes the replies to addRead, or the first two or more of them.
+// decodeRead decodes the replies to an open, an fstat and addRead, or the first two or more of them.
 func decodeRead(replies []reply, offset, length int64, packetSize int) (data []byte, fileSize int64, err error) {
 	info, err := replies[1].decodeAttributes()
 	if err := cmp.Or(replies[0].getError(typeHandle), err); err != nil {
@@ -189,7 +190,7 @@ func decodeRead(replies []reply, offset, length int64, packetSize int) (data []b
 			// A short piece is the end of the file only if the size agrees.
 			if err == nil || errors.Is(err, io.EOF) {
 				if err = nil; offset+receivedSize < info.Size {
-					err = errors.New("short read: the file was truncated, or the server limits the size of a read")
+					err = failure.Errorf(transport.ErrUnreadable, "short read: the file has a bad sector, or was truncated")
 				}
 			}
 			break

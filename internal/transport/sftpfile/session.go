@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,9 +36,11 @@ type session struct {
 
 	outgoing chan []byte
 	windowed chan windowedBatch
-	mutex    sync.Mutex
-	nextID   uint32
-	pending  map[uint32]pendingRequest
+	// idle accepts a value while the sender has written every batch that it has taken.
+	idle    chan struct{}
+	mutex   sync.Mutex
+	nextID  uint32
+	pending map[uint32]pendingRequest
 }
 
 // call collects the replies to one exchangePackets.
@@ -146,17 +149,17 @@ func (s *session) sendPackets(ctx context.Context, requests batch) error {
 		s.nextID++
 	}
 	s.mutex.Unlock()
-	// The sender takes the empty batch only after it has written the first.
-	for _, next := range [][]byte{packets, nil} {
+	for outgoing, idle := s.outgoing, chan struct{}(nil); ; outgoing, idle = nil, s.idle {
 		select {
-		case s.outgoing <- next:
+		case outgoing <- packets:
+		case idle <- struct{}{}:
+			return nil
 		case <-s.lifetime.Done():
 			return context.Cause(s.lifetime)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return nil
 }
 
 // detectLostRequest closes s if a server that replies in order has skipped a request before the one with answeredID. The replies
@@ -177,7 +180,8 @@ func (s *session) sendBatches(channel io.Writer) {
 	for err == nil {
 		select {
 		case packets := <-s.outgoing:
-			_, err = channel.Write(packets)
+			_, err = channel.Write(s.appendConcurrentBatches(packets))
+		case <-s.idle:
 		case next := <-s.windowed:
 			err = s.sendWindowed(channel, next)
 			next.markSent()
@@ -186,6 +190,20 @@ func (s *session) sendBatches(channel io.Writer) {
 		}
 	}
 	s.closeWithError(fmt.Errorf("the SSH connection was lost: %w", err))
+}
+
+// appendConcurrentBatches lets the runnable goroutines queue their batches, and appends those to packets. One write for all of them
+// wakes the agent, sshd and the SFTP server once.
+func (s *session) appendConcurrentBatches(packets []byte) []byte {
+	for runtime.Gosched(); len(packets) < minPacketDataSize; {
+		select {
+		case next := <-s.outgoing:
+			packets = append(packets, next...)
+		default:
+			return packets
+		}
+	}
+	return packets
 }
 
 func (s *session) receiveReplies(channel io.Reader) {
