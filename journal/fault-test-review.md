@@ -625,6 +625,7 @@ and its closure is hashed first. Its author has been told at most that the push 
 | `RepeatedCopyCostsOnlyWhatIsNew` | Accepted. The added run takes the scrub, and asserts that nothing is new |
 | `ScrubOfACopyKeepsItsDailyLimit` | Its bound of 2.5 times the limit is loose, but still fails a pass over the whole copy, which is 4 times the limit |
 | `checkMaintenanceAlone` | Stricter. It requires nothing while the status reports missing commits |
+| `AdviceExcludesTheLabThatHasALostPush` (28270db8) | Accepted. A background step could copy the partial push, so that the loss did not happen. The assertion is unchanged, and 150 runs pass |
 | `AuthorRestoresACorruptPartialPushOfTwoBranches` | Accepted. The head was never saved and has been removed, so that repair has nothing to report. The author must still restore it |
 
 ### The rows that are weaker than release 0.4

@@ -27,7 +27,7 @@ func TestChecksCatchEachMutationOfGC(t *testing.T) {
 		{"gc: evict without a read-back", "^gc: .* has freed", "gc.go", "func listUnreadable", "return nil, nil"},
 		{"gc: take unsaved commits for garbage", "^(gc|I6): ", "internal/gc/mark.go", "func markUnsaved", "if isEvicting { return nil }"},
 		{"gc: delete a pack before its records are durable elsewhere", "missing or truncated pack", "internal/store/compact.go",
-			"if err := s.commit(transaction{retired:", "_ = s.fsys.Remove(s.getNumberedPath(packDirectory, number)); return s.commit(transaction{retired: []packLength{{number, retiredLength}}})"},
+			"if err := s.commit(transaction{retired:", "_ = s.Files.fsys.Remove(s.Files.getNumberedPath(packDirectory, number)); return s.commit(transaction{retired: []packLength{{number, retiredLength}}})"},
 	}})
 }
 
