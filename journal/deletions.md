@@ -121,3 +121,25 @@ proof, one segment of a shared connection, a download in progress, and a probe.
 
 `send_progress.go` stays. Without it, the total is only what the upload has collected so far. A push of 47.7 MiB showed "72% of 9.0 MiB"
 when it had sent 13%, and 90 to 93% throughout its second half.
+
+## The size of the source after format 3
+
+The aim was no more non-test Go lines than the 116,196 of release 0.4, and no type with over 100 methods, counting embedded ones. **The first was missed by about 7,500 lines.**
+Format 3 replaced about 37,000 lines by 34,000, including 3,900 for the upgrade. The rest of the growth is features: the ancestry index, the lab service, and new commands.
+
+| search | result |
+|---|---|
+| `deadcode`, and identifiers that only tests use | No function of the product. Only the fixtures of tests. |
+| Fields that no code sets, and parameters that are always zero | The segments of a tree walk and the callback of an index lookup, which only format 2 had used. Deleted. |
+| Six equal lines, apart from imports | 5 pairs, the largest being the public options beside their internal copies. Aliases would remove the fields from the documentation of the API, so they stay. |
+| Blocks with the same syntax tree and calls | 19 groups of at most 9 lines. `failure.Ignore` replaces ten copies, and two fixtures share one adapter from requests to a transport. |
+| Workloads that no target or current figure needs | `bytes`, `lazy`, `transfer` and `resume`, and the `--format` flags. Deleted; release 0.4 has them. `pull` stays for G6. |
+| The subcommands of `bkv-bench` | One list and one generic constructor replace ten files. |
+| `storm --mix` and `--table-rules` | They stay. No figure needs their 170 lines, but they check deltas and table merges under load and faults. |
+
+Together these removed about 1,150 lines. The guess that layers of delegation lie between the root package, `backend` and `protocol` was wrong: `backend` is interfaces and their
+documentation, and `protocol` has 150 lines. Only the removal of a feature would close the gap.
+
+No type declared over 95 methods, but 23 had up to 209 through embedding. Their parts became named fields, by a rewrite of each selector from the type checker's path, so no call changed its target.
+That makes each call say which part it uses, but removes no method. Before a field of `lazy.Store` got a name, each type assertion to an interface was listed, since a lost method would make one fail silently.
+Only that of `Flush` concerned the type, which therefore still embeds `backend.Store`.
