@@ -604,7 +604,7 @@ The healer was killed as soon as the snapshot showed the new epoch, and the othe
 | runs | result |
 |---|---|
 | 90 | No loss. In 2, zeroed old entries left the reflog shorter, since a record gets no entry back |
-| 50, also with side files, range files and offers, and a damaged `state` | No loss |
+| 50, also with side files, range files and offers, and a damaged `state` | No loss. 3 had a shorter reflog |
 | 4 with 70e87758, as the control | 1 loss |
 
 Every store was below 128 MiB, so all of it was hashed.
@@ -634,6 +634,7 @@ and its closure is hashed first. Its author has been told at most that the push 
 |---|---|
 | A single server is restored in place | Deleted. With 0.4, the lazy clone also exits 8, and the author also needs a `repair`. Until then 0.4 gives new clones the old head, with exit code 0 |
 | A vanished pack; the status beyond 8,192 pushes | They stay, by the manual of 0.4, whose checkpoint had every pack's length. The catalog could replace that, but it grows with the history, and names lost slices after a restore |
+| An earlier entry that one server loses | New, from the runs above. The program of 0.4 still gave that date after both repairs. A record has ascending sequences, so a fix needs a change of the format |
 | The hash before a return; an abandoned push | They stay. The first is the price of a return within a minute, and the second of invariant I2 |
 
 ### Not examined
