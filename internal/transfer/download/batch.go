@@ -12,13 +12,18 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/transport"
 )
+
+// minOvertakeFactor allows for the slow start of a new connection.
+const minOvertakeFactor = 8
 
 // errOvertaken cancels the requests to a server that the other can answer sooner.
 var errOvertaken = errors.New("the other server is faster")
 
 // readFromBoth lets each server take the next of batches when it has room, so a slow one gets few. Once one is idle, the other has the time
-// in which the idle one could read those few twice. After that they stay unread, and the result is the index of the slow server, else -1.
+// in which the idle one could read those few twice, unless its rate so far shows that it needs far longer. After that they stay unread, and
+// the result is the index of the slow server, else -1.
 func (r *Reader) readFromBoth(ctx context.Context, batches []batch) (slowIndex int, _ error) {
 	type result struct {
 		index int
@@ -28,7 +33,9 @@ func (r *Reader) readFromBoth(ctx context.Context, batches []batch) (slowIndex i
 	results := make(chan result)
 	bothContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	for index := range r.servers {
+	startTime, startBytes := time.Now(), [2]int64{}
+	for index, s := range r.servers {
+		startBytes[index] = s.Client.GetCounters().ReceivedBytes
 		go func() { results <- result{index, r.readBatches(bothContext, index, stageAcrossSlices, batches, &next)} }()
 	}
 	first := <-results
@@ -37,6 +44,11 @@ func (r *Reader) readFromBoth(ctx context.Context, batches []batch) (slowIndex i
 		cancel(first.err)
 	} else if windowSize := idle.windowSize.Load(); windowSize > 0 && r.getFailure(idle) == nil {
 		delay := 2*windowDuration*time.Duration(busy.activeBytes.Load())/time.Duration(windowSize) + idle.Client.GetHedgeDelay(false)/4
+		received := busy.Client.GetCounters().ReceivedBytes - startBytes[1-first.index]
+		transferTime := transport.GetTransferTime(time.Since(startTime), busy.Client.GetTiming().GetRoundTripTime())
+		if received > 0 && transferTime.Seconds()*float64(busy.activeBytes.Load()-received)/float64(received) > minOvertakeFactor*delay.Seconds() {
+			delay = 0
+		}
 		defer time.AfterFunc(delay, func() { cancel(errOvertaken) }).Stop()
 	}
 	second := <-results
