@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,10 +25,15 @@ const (
 	// Records are read whole and together, up to a total of maxRecordGroupSize.
 	maxRecordGroupSize = 128 << 10
 	maxListedLostCount = 1 << 14
+	// A link is slow if it needs more than slowLinkTimeout for half of minHashBatchSize. A bounded step would occupy it for minutes, so it
+	// leaves a pass to the other clients for slowLinkDelay.
+	slowLinkTimeout, slowLinkDelay = 4 * time.Second, 24 * time.Hour
 )
 
 // errHashRejected tells a rejected request for a slice from the rejections that read-only credentials cause, which a step ignores.
 var errHashRejected = errors.New("the scrub cannot continue")
+
+var errSlowLink = errors.New("the link is too slow for the scrub")
 
 // hashPass is the stored position of a pass that hashes every slice which the moves on one server reach. The scrub and repair share it.
 type hashPass struct {
@@ -107,8 +113,22 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 			byteCount += progress.Pending[start-1].Length + scrubbedMoveSize
 		}
 		batch := slices.Compact(slices.SortedFunc(slices.Values(progress.Pending[start:]), catchup.CompareLocations))
-		headers, visitErr := visit(ctx, batch)
-		if errors.Is(visitErr, transport.ErrRejected) {
+		batchContext, cancel := context.WithCancelCause(ctx)
+		startBytes := m.Client.GetCounters().ReceivedBytes
+		getReceivedBytes := func() int64 { return m.Client.GetCounters().ReceivedBytes - startBytes }
+		mayDefer := progress.mayDefer && byteCount >= minHashBatchSize
+		timer := time.AfterFunc(slowLinkTimeout, func() {
+			if mayDefer && getReceivedBytes() > 0 && getReceivedBytes() < minHashBatchSize/2 {
+				cancel(errSlowLink)
+			}
+		})
+		headers, visitErr := visit(batchContext, batch)
+		timer.Stop()
+		if cancel(nil); visitErr != nil && errors.Is(context.Cause(batchContext), errSlowLink) {
+			m.Client.DiscardReplies()
+			_, err := finishBatch(getReceivedBytes())
+			return cmp.Or(err, errSlowLink)
+		} else if errors.Is(visitErr, transport.ErrRejected) {
 			return fmt.Errorf("%w: %w", errHashRejected, visitErr)
 		} else if visitErr != nil {
 			return visitErr

@@ -3,6 +3,7 @@ package heal
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -54,6 +55,8 @@ type scrubProgress struct {
 
 	// storedCounts are LostCount and LastLostCount as they were last read or written.
 	storedCounts [2]int
+	// mayDefer lets hashMoves end with errSlowLink.
+	mayDefer bool
 }
 
 // isListingDue reports whether a pass of the listings may begin. Beside a hash pass, its pause is measured in hashed bytes, so that
@@ -192,9 +195,13 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 	}
 	if err == nil && continues && progress.IsHashing {
 		lostCount := progress.LostCount
+		progress.mayDefer = !retriesLost && now.Sub(progress.HashStart).Abs() < slowLinkDelay
 		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); progress.LostCount > lostCount {
 			m.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
 			addCorruptions(t.session, m, progress.Lost)
+		}
+		if errors.Is(err, errSlowLink) {
+			return nil
 		}
 	}
 	if err == nil && wasHashing && !progress.IsHashing && t.session.IsEveryServerUsable() && budget.getRemaining() > 0 {
