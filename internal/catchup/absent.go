@@ -55,6 +55,12 @@ type lossKey struct {
 // ReadAbsent returns the list of m.
 func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
 	extent, err := m.ReadExtent(ctx, m.GetPath(AbsentPath), 0, maxAbsentSize)
+	// A zero is in a torn append, or only in the reply.
+	if err == nil && slices.Contains(extent.Data, 0) {
+		first := extent.Data
+		extent, err = m.ReadExtent(ctx, m.GetPath(AbsentPath), 0, maxAbsentSize)
+		extent.Data = slices.Concat(extent.Data, []byte("\n"), first)
+	}
 	a := &Absent{isListed: map[any]bool{}}
 	a.add(loss.DecodeEntries(extent.Data), "", nil)
 	for line := range bytes.SplitSeq(extent.Data, []byte("\n")) {

@@ -62,6 +62,8 @@ type task struct {
 	respectsLease bool
 	// hasVoidedEvidence is set once a move on a member in service has been listed as absent.
 	hasVoidedEvidence bool
+	// salvageMoveCount counts the moves that salvages have begun.
+	salvageMoveCount int
 	// isRestoredInPlace makes a repair check the members in service as it does stale ones.
 	isRestoredInPlace bool
 	// lostValues is the first result of listLostValues in a salvage that is not empty.

@@ -191,13 +191,17 @@ func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err e
 	if err := t.restoreTracked(ctx, members); err != nil {
 		return err
 	}
-	// 4. Copy the slices of older moves that short or missing files have lost.
+	// 4. Copy the slices of older moves that short or missing files have lost. Then copy the moves of any salvage that this has run.
+	salvageMoveCount := t.salvageMoveCount
 	if err := t.checkMembers(ctx, members, func(ctx context.Context, m *replica.Member) ([]brokenRef, error) {
 		return t.completeFiles(ctx, m, returns[m])
 	}); err != nil {
 		return err
 	}
-	if err := t.checkSubstitutes(ctx, members); err != nil {
+	if err = t.checkSubstitutes(ctx, members); err == nil && t.salvageMoveCount > salvageMoveCount {
+		err = t.replicateAll(ctx, members)
+	}
+	if err != nil {
 		return err
 	}
 	// 5. Clear the reasons, unless anything is still missing.

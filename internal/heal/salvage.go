@@ -88,22 +88,17 @@ func (t *task) checkSubstitutes(ctx context.Context, members []*replica.Member) 
 	if len(members) < 2 || !isStale(members[0]) || !isStale(members[1]) || len(t.problems) > 0 {
 		return nil
 	}
-	isChecked := false
-	err := t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) error {
+	return t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) error {
 		c, err := t.getCopier(ctx, m)
 		if err != nil || len(c.Absent.ListAddresses(catchup.Replaced)) == 0 {
 			return err
-		} else if isChecked = t.duration == 0; isChecked {
+		} else if t.duration == 0 {
 			_, err = t.runSalvage(ctx, m, nil, nil)
 		} else {
 			t.addProblem(m, m.GetPath(catchup.AbsentPath), object.Hash{}, "the substitute of a replaced slice may be lost; run `bkv repair`")
 		}
 		return err
 	})
-	if err != nil || !isChecked {
-		return err
-	}
-	return t.replicateAll(ctx, members[1:])
 }
 
 // requestedHeadsFileName is the file with the incomplete heads that keep no member out of service: the lost ones of a member in service,
@@ -264,7 +259,8 @@ func (s *salvage) moveRefs(ctx context.Context, h *history, broken []brokenRef, 
 	}
 	// One move suffices for the object index to lead to the substitute.
 	if len(s.substitute) > 0 && len(h.refs) > 0 && !slices.Contains(slices.Collect(maps.Values(needsMove)), true) {
-		needsMove[h.refs[0].name] = true
+		index := slices.IndexFunc(h.refs, func(ref *salvagedRef) bool { return ref.record.GetMove().Kind != commitlog.MoveRemoval })
+		needsMove[h.refs[max(index, 0)].name] = true
 	}
 	if !slices.Contains(slices.Collect(maps.Values(needsMove)), true) {
 		return nil
@@ -352,7 +348,10 @@ func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.
 	if commit := s.commits[ref.head]; commit != nil {
 		move.Generation = commit.Generation
 	}
-	if ref.isMovedBack {
+	if last.Kind == commitlog.MoveRemoval && ref.head == last.Head {
+		move.Kind = last.Kind
+	}
+	if s.salvageMoveCount++; ref.isMovedBack {
 		move.Author, s.healer.needsNewEpochs = backend.LossAuthor, true
 		m.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", ref.name, last.Head, ref.head)
 	}

@@ -94,3 +94,37 @@ func TestPausedSalvageKeepsTheSubstituteOfAnother(t *testing.T) {
 		w.require(isReached[settled], "the last move does not reach the settled one")
 	})
 }
+
+// The second of two uploads of a removed branch is intact, so the salvage of that requested head writes a substitute.
+func TestSalvageKeepsARemovedBranchAbsent(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, author := w.servers[0], w.addClone(false)
+		reconnect := w.refuseConnections(author, w.servers[1])
+		w.requireStatus(w.startCommand(author, "commit, push", switchTo(author.branch), w.commitKeys(1), pushBranch), bkv.PushPartial)
+		stem := getPackStem(s.getHeadAddress("heads/" + author.branch).Pack)
+		w.sizes.Pack = 100
+		w.requireStatus(w.startPush(author, 1), bkv.PushPartial)
+		reconnect()
+		w.loseSlices(s, stem)
+		w.runCommand(lab, "repair --quick", repairRemote(true))
+		w.waitForExit(w.startCommand(lab, "repair", repairRemote(false)))
+		w.requireStatus(w.startCommand(author, "push", pushBranch), bkv.PushSaved)
+	})
+}
+
+// The list has no zero byte, unless a power loss has torn an append.
+func TestZeroedReplyHidesNoReplacedSlice(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, stem := w.servers[0], getPackStem(w.servers[0].getHeadAddress(sharedRef).Pack)
+		w.requireStatus(w.startPush(w.addClone(false), 1), bkv.PushSaved)
+		operator := w.addClone(false)
+		w.loseSlices(s, stem)
+		w.runCommand(operator, "repair", repairRemote(false))
+		w.runUntilIdle()
+		p := w.startCommand(operator, "remote gc", collectGarbage)
+		w.deliverRequest(w.holdRequest(p, matchRequest(operationRead, "absent")), delivery{isReplyZeroed: true})
+		w.requireSuccess(p)
+	})
+}
