@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
@@ -26,6 +27,9 @@ func (s *Session) ListUnreadable(ctx context.Context, expected []backend.Head, b
 			return err
 		})
 	})
+	if err == nil && s.IsEveryServerUsable() && len(s.Replica.Members) == 2 && len(slices.Concat(unreadable...)) > 0 {
+		err = s.checkLag(ctx, expected)
+	}
 	// The heads are read last, so that they also show a restore during the read-back.
 	var lost []backend.MissingHead
 	if err == nil && s.IsEveryServerUsable() {
@@ -41,4 +45,24 @@ func (s *Session) ListUnreadable(ctx context.Context, expected []backend.Head, b
 		err = cmp.Or(err, failure.Errorf(class, "no saved value was freed, because %q no longer has commit %s; run `bkv sync`", lost[0].Name, lost[0].Commit))
 	}
 	return slices.Concat(unreadable...), err
+}
+
+// checkLag fails if only one server has one of expected. The other may have lost an unacknowledged entry, which is no corruption.
+func (s *Session) checkLag(ctx context.Context, expected []backend.Head) error {
+	var refs replica.Refs
+	err := s.Replica.ContinueOperation(ctx, func(ctx context.Context) (err error) {
+		refs, err = s.Replica.ReadRefs(ctx, sliceutil.Map(expected, func(head backend.Head) string { return head.Name }))
+		return err
+	})
+	for _, head := range expected {
+		commit, readErr := object.ReadCommit(ctx, s.Replica.Config.Local.Store, head.Commit)
+		isBehind := func(m *replica.Member) bool { return refs[m][head.Name].GetMove().Generation < commit.Generation }
+		for _, m := range s.Replica.Members {
+			if err == nil && readErr == nil && s.IsEveryServerUsable() && isBehind(m) && !isBehind(m.GetPeer()) {
+				return s.Replica.NewPartialError(m.GetPeer(), "no saved value was freed, because only %s has commit %s of %q, until `bkv maintain` has run",
+					m.GetPeer().URL, head.Commit, head.Name)
+			}
+		}
+	}
+	return err
 }

@@ -142,7 +142,11 @@ func (m *Member) createDirectory(ctx context.Context, mayHaveFormat bool) error 
 		return cmp.Or(err, errRemoteExists)
 	}
 	// Without a store directory, only an intact file shows that the name is not that of somebody's document.
-	if data, err := m.readFormat(ctx); err != nil || (hasFormat && len(directories) == 0 && !json.Valid(data)) {
+	data, err := m.readFormat(ctx)
+	if err == nil && hasFormat && !json.Valid(data) {
+		data, err = m.readFormat(ctx) // a reply can be corrupt too
+	}
+	if err != nil || (hasFormat && len(directories) == 0 && !json.Valid(data)) {
 		return cmp.Or(err, failure.Errorf(failure.ErrInvalid, "the directory holds %q; choose an empty one", FormatPath))
 	}
 	if len(directories) == 0 {

@@ -28,3 +28,16 @@ func TestGCIsRefusedAfterAProvisionalHeadHasVanished(t *testing.T) {
 		w.require(errors.Is(p.err, bkv.ErrRefused), "gc ended with %v, expected ErrRefused", p.err)
 	})
 }
+
+func TestAdmissionOfADirectoryWithOnlyItsFormatSurvivesAZeroedReply(t *testing.T) {
+	forEachRequest(t, 2, matchRequest(operationRead, "format"), func(w *world, lab *client, hold func(*process) *request) {
+		s, contents := w.servers[0], newDisk()
+		contents["format"] = s.disk["format"]
+		s.replaceDisk(contents, 0)
+		p := w.startCommand(lab, "repair", repairRemote(false))
+		if held := hold(p); held != nil {
+			w.deliverRequest(held, delivery{isReplyZeroed: true})
+		}
+		w.requireSuccess(p)
+	})
+}
