@@ -54,11 +54,11 @@ func (c indexClient) Replace(ctx context.Context, path string, data []byte) erro
 // OpenIndex returns the object index of m. Only a writer checks that its cursors are in the catalog: the entries of any run are
 // valid for a reader, which verifies each object.
 func OpenIndex(ctx context.Context, m *replica.Member, isWriter bool) (*objectindex.Index, error) {
-	return objectindex.Open(ctx, indexClient{m.Client}, m.GetPath(objectindex.Directory), func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
+	return objectindex.Open(ctx, indexClient{m.Client}, m.Files.GetPath(objectindex.Directory), func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
 		if !isWriter {
 			return true, nil
 		}
-		extent, err := m.ReadExtent(ctx, m.GetPath(Path), max(cursor.Offset-8, 0), 8)
+		extent, err := m.Files.ReadExtent(ctx, m.Files.GetPath(Path), max(cursor.Offset-8, 0), 8)
 		return bytes.Equal(extent.Data, binary.BigEndian.AppendUint64(nil, cursor.Token)), err
 	})
 }
@@ -70,7 +70,7 @@ func ReadProgress(ctx context.Context, m *replica.Member, cursor objectindex.Cur
 	}
 	// The second read has the length that the first has found.
 	for size, readCount := min(readSize, cursor.Offset), 0; size >= frameTrailerSize && size <= cursor.Offset && readCount < 2; readCount++ {
-		extent, err := m.ReadExtent(ctx, m.GetPath(Path), cursor.Offset-size, size)
+		extent, err := m.Files.ReadExtent(ctx, m.Files.GetPath(Path), cursor.Offset-size, size)
 		if err != nil {
 			return Progress{}, err
 		} else if extent.GetEnd() != cursor.Offset {
@@ -91,7 +91,7 @@ func ReadNext(ctx context.Context, m *replica.Member, base objectindex.Cursor) (
 		size := getFrameSize(data)
 		if neededSize := max(size, int64(frameHeaderSize)); int64(len(data)) < neededSize && !isAtEnd {
 			length := neededSize - int64(len(data)) + max(readSize, min(offset-base.Offset, 1<<20))
-			extent, err := m.ReadExtent(ctx, m.GetPath(Path), offset+int64(len(data)), length)
+			extent, err := m.Files.ReadExtent(ctx, m.Files.GetPath(Path), offset+int64(len(data)), length)
 			if err != nil {
 				return Batch{}, false, err
 			}

@@ -42,7 +42,7 @@ func (p *Progress) ReadFeeds(ctx context.Context, m *replica.Member, listsRecord
 		if isComplete && !listsRecords {
 			break
 		}
-		records, err := m.ListRecords(ctx, isTag)
+		records, err := m.Files.ListRecords(ctx, isTag)
 		if err != nil {
 			return err
 		}
@@ -63,7 +63,7 @@ func (p *Progress) ReadFeeds(ctx context.Context, m *replica.Member, listsRecord
 func (p Progress) MeasureLag(ctx context.Context, m *replica.Member) (byteCount int64, err error) {
 	var sizes [commitlog.FeedCount]int64
 	err = replica.RunParallel(ctx, sliceutil.ListIndexes(sizes[:]), func(ctx context.Context, index int) error {
-		replies, err := m.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: m.GetFeedPath(index), IsOptional: true})
+		replies, err := m.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: m.Files.GetFeedPath(index), IsOptional: true})
 		if err == nil {
 			sizes[index] = replies[0].Info.Size
 		}
@@ -100,7 +100,7 @@ func readNewMoves(ctx context.Context, m *replica.Member, ref ChangedRef) (moves
 	if err != nil {
 		return nil, err
 	}
-	for entry, err := range m.IterateEntries(ctx, ref.RefID, record.Entry) {
+	for entry, err := range m.Files.IterateEntries(ctx, ref.RefID, record.Entry) {
 		if err != nil {
 			return moves, err
 		}

@@ -54,11 +54,11 @@ type lossKey struct {
 
 // ReadAbsent returns the list of m.
 func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
-	extent, err := m.ReadExtent(ctx, m.GetPath(AbsentPath), 0, maxAbsentSize)
+	extent, err := m.Files.ReadExtent(ctx, m.Files.GetPath(AbsentPath), 0, maxAbsentSize)
 	// A zero is in a torn append, or only in the reply.
 	if err == nil && slices.Contains(extent.Data, 0) {
 		first := extent.Data
-		extent, err = m.ReadExtent(ctx, m.GetPath(AbsentPath), 0, maxAbsentSize)
+		extent, err = m.Files.ReadExtent(ctx, m.Files.GetPath(AbsentPath), 0, maxAbsentSize)
 		extent.Data = slices.Concat(extent.Data, []byte("\n"), first)
 	}
 	a := &Absent{isListed: map[any]bool{}}
@@ -77,7 +77,7 @@ func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
 func (a *Absent) Append(ctx context.Context, m *replica.Member, entries []loss.Entry, listing Listing, addresses []slice.Address) error {
 	data := a.add(entries, listing, addresses)
 	for retry := m.StartRetry(); len(data) > 0; {
-		request := transport.Request{Operation: transport.OperationAppend, Path: m.GetPath(AbsentPath), Data: data}
+		request := transport.Request{Operation: transport.OperationAppend, Path: m.Files.GetPath(AbsentPath), Data: data}
 		if _, err := m.Client.RunBatch(ctx, 0, request); err == nil {
 			break
 		} else if err = retry.WaitAfterFailure(ctx, err); err != nil {

@@ -105,9 +105,9 @@ func TestFoundCopyProvesNoClosureAndCountsAfterADirectorySync(t *testing.T) {
 	f := newFixture(t)
 	lab := f.pushChain(labRef, 1)
 	main := f.pushChain(mainRef, 1, lab[0])
-	MustSucceed(t, f.session.Members[1].GetPacks().WriteSideFile(t.Context(), main[0].Slice, main[0].slice.Data))
+	MustSucceed(t, f.session.Members[1].Files.GetPacks().WriteSideFile(t.Context(), main[0].Slice, main[0].slice.Data))
 	var isSynced atomic.Bool
-	directory := path.Dir(f.session.Members[1].GetPacks().GetSidePath(main[0].Slice))
+	directory := path.Dir(f.session.Members[1].Files.GetPacks().GetSidePath(main[0].Slice))
 	f.Servers[1].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
 		if request.Operation == replicatest.OperationReplace && path.Dir(request.Path) == directory {
 			isSynced.Store(true)

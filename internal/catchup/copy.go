@@ -93,7 +93,7 @@ func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address) ([]*
 	}
 	// Clients that copy the same backlog draw different orders, and find each other's files.
 	for index, run := range runs {
-		other := int(c.target.DrawDuration(1<<62)) % (index + 1)
+		other := int(c.target.Random.DrawDuration(1<<62)) % (index + 1)
 		runs[index], runs[other] = runs[other], run
 	}
 	onProgress := c.session.Config.Environment.OnProgress
@@ -120,7 +120,7 @@ func (c *Copier) planRuns(ctx context.Context, addresses []slice.Address, header
 	for mayCopy := false; !mayCopy && err == nil; {
 		if !c.leaseDeadline.IsZero() {
 			if err := replica.RunParallel(ctx, SplitRuns(addresses, isPresent), func(ctx context.Context, run Run) error {
-				found, err := c.target.GetPacks().FindCopies(ctx, run.Addresses)
+				found, err := c.target.Files.GetPacks().FindCopies(ctx, run.Addresses)
 				copy(headers[run.Index:], found)
 				return err
 			}); err != nil {
@@ -216,7 +216,7 @@ func VerifySlice(address slice.Address, data []byte) (*slice.Header, error) {
 
 // copyRun copies those of the consecutive addresses that no side file or range file has yet, and sets their headers.
 func (c *Copier) copyRun(ctx context.Context, addresses []slice.Address, headers []*slice.Header) error {
-	found, err := c.target.GetPacks().FindCopies(ctx, addresses)
+	found, err := c.target.Files.GetPacks().FindCopies(ctx, addresses)
 	if err == nil {
 		err = c.hashFound(ctx, addresses, found)
 	}
@@ -289,7 +289,7 @@ var errTooLarge = failure.Errorf(failure.ErrInvalid, "the range file is too larg
 // writeRun writes data as one file, or in halves if no connection outlasts it.
 func (c *Copier) writeRun(ctx context.Context, addresses []slice.Address, data []byte) error {
 	var interruptionCount atomic.Int64
-	err := c.target.GetPacks().WriteCopy(ctx, addresses, data, func() error {
+	err := c.target.Files.GetPacks().WriteCopy(ctx, addresses, data, func() error {
 		if interruptionCount.Add(1) > 1 && len(addresses) > 1 {
 			return errTooLarge
 		}

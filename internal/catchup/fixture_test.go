@@ -97,7 +97,7 @@ func (f *fixture) writeData(index int, p testPush) {
 }
 
 func (f *fixture) getDataPath(index int, packID codec.ID) string {
-	return filepath.Join(f.Servers[index].Root, f.session.Members[index].GetPacks().GetPackPath(packID, ".data"))
+	return filepath.Join(f.Servers[index].Root, f.session.Members[index].Files.GetPacks().GetPackPath(packID, ".data"))
 }
 
 // push writes the slice and the move to the servers at indexes.
@@ -149,7 +149,7 @@ func (f *fixture) expectMoves(name string, expected ...testPush) {
 		Visit: func(ctx context.Context, addresses []slice.Address) (headers []*slice.Header, err error) {
 			for _, address := range addresses {
 				var header *slice.Header
-				if _, err := target.GetPacks().ReadRange(ctx, address, 0, address.Length, func(data []byte) (err error) {
+				if _, err := target.Files.GetPacks().ReadRange(ctx, address, 0, address.Length, func(data []byte) (err error) {
 					header, err = VerifySlice(address, data)
 					return err
 				}); err != nil {

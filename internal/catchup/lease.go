@@ -61,7 +61,7 @@ type lease struct {
 
 func newLease(session *replica.Session, m *replica.Member, name string) *lease {
 	return &lease{
-		session: session, member: m, path: m.GetPath(replica.BucketDirectory + "/lease-" + name), own: claim{ID: m.GenerateID()},
+		session: session, member: m, path: m.Files.GetPath(replica.BucketDirectory + "/lease-" + name), own: claim{ID: m.Random.GenerateID()},
 		timeout: session.Config.Environment.LockTimeout, renewalDuration: math.MaxInt64, releaseTimeout: releaseTimeout,
 	}
 }
@@ -171,7 +171,7 @@ func (l *lease) isFasterThan(ctx context.Context, holder claim) bool {
 	duration := time.Duration(size) * time.Second / time.Duration(minSpeedup*holder.BytesPerSecond)
 	probeContext, cancel := context.WithTimeout(ctx, min(duration, probeInterval)+4*l.member.Client.GetTiming().MinLatency)
 	defer cancel()
-	data, path := make([]byte, size), l.member.GetPath(replica.BucketDirectory+"/probe")
+	data, path := make([]byte, size), l.member.Files.GetPath(replica.BucketDirectory+"/probe")
 	_, _ = rand.Read(data) // a link may compress
 	err := l.member.Client.Replace(probeContext, path, data)
 	_ = l.member.Client.Delete(ctx, path)

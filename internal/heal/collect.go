@@ -122,14 +122,14 @@ func (c *collection) listPacks(ctx context.Context, m *replica.Member, minAge ti
 	if c.marks[m.GetIndex()], err = c.newMarks(ctx, m); err != nil {
 		return err
 	}
-	names, err := m.GetPacks().ListDirectoryNames(ctx)
+	names, err := m.Files.GetPacks().ListDirectoryNames(ctx)
 	if err != nil {
 		return err
 	}
 	var mutex sync.Mutex
 	c.packs[m.GetIndex()] = packstore.Directory{}
 	return replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
-		directory, err := m.GetPacks().ListDirectory(ctx, name)
+		directory, err := m.Files.GetPacks().ListDirectory(ctx, name)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for packID, listed := range directory {
@@ -153,7 +153,7 @@ func (c *collection) omitRetained(ctx context.Context, m *replica.Member) error 
 	var retained []codec.ID
 	unreached := slices.DeleteFunc(packs.ListIDs(), func(packID codec.ID) bool { return c.getReachedEnd(packID) > 0 })
 	err = replica.RunParallel(ctx, unreached, func(ctx context.Context, packID codec.ID) error {
-		addresses, err := m.GetPacks().ListSlices(ctx, packID, packs[packID], packstore.Range{To: math.MaxInt64})
+		addresses, err := m.Files.GetPacks().ListSlices(ctx, packID, packs[packID], packstore.Range{To: math.MaxInt64})
 		var isIndexed []bool
 		if err == nil {
 			isIndexed, err = catalog.FindIndexed(ctx, index, addresses)
@@ -171,7 +171,7 @@ func (c *collection) omitRetained(ctx context.Context, m *replica.Member) error 
 		delete(packs, packID)
 	}
 	if len(retained) > 0 && c.duration == 0 {
-		m.Warnf("%d packs are retained, since they may have the last copy of a lost push; run `bkv repair` in the clones that have seen one", len(retained))
+		m.Files.Warnf("%d packs are retained, since they may have the last copy of a lost push; run `bkv repair` in the clones that have seen one", len(retained))
 	}
 	return err
 }
@@ -221,7 +221,7 @@ func (c *collection) hasGarbage() bool {
 
 // freePack deletes an unreached pack, or rolls back a sealed one whose torn slice no move reaches. It returns the bytes that this frees.
 func (c *collection) freePack(ctx context.Context, m *replica.Member, packID codec.ID, isDryRun bool) (int64, error) {
-	packs, listed, end := m.GetPacks(), c.packs[m.GetIndex()][packID], c.getReachedEnd(packID)
+	packs, listed, end := m.Files.GetPacks(), c.packs[m.GetIndex()][packID], c.getReachedEnd(packID)
 	if end == 0 {
 		for _, path := range append(listed.Paths, packs.GetLockPath(packID)) {
 			if isDryRun {

@@ -76,11 +76,11 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 // findSlices returns the whole addresses of the slices at the pack and offset of partial, from the files of any member.
 func (t *task) findSlices(ctx context.Context, partial slice.Address) (addresses []slice.Address, _ error) {
 	for _, m := range t.listMembers() {
-		directory, err := m.GetPacks().ListDirectory(ctx, packstore.GetDirectoryName(partial.Pack))
+		directory, err := m.Files.GetPacks().ListDirectory(ctx, packstore.GetDirectoryName(partial.Pack))
 		if err != nil {
 			return nil, err
 		}
-		found, err := m.GetPacks().ListSlices(ctx, partial.Pack, directory[partial.Pack], packstore.Range{From: partial.Offset, To: partial.Offset + 1})
+		found, err := m.Files.GetPacks().ListSlices(ctx, partial.Pack, directory[partial.Pack], packstore.Range{From: partial.Offset, To: partial.Offset + 1})
 		if err != nil {
 			return nil, err
 		}

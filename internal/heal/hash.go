@@ -31,7 +31,7 @@ func (t *task) hashSlices(ctx context.Context, m *replica.Member, addresses []sl
 	}
 	err := download.NewReader(t.session, m).Read(ctx, extents)
 	if err == nil && slices.Contains(headers, nil) {
-		err = m.CheckDirectory(ctx)
+		err = m.Files.CheckDirectory(ctx)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -94,7 +94,7 @@ func (t *task) reassemble(ctx context.Context, members []*replica.Member, addres
 				break
 			}
 			var index []byte
-			index, err = m.GetPacks().ReadIndex(ctx, address.Pack)
+			index, err = m.Files.GetPacks().ReadIndex(ctx, address.Pack)
 			if start := int64(bytes.Index(index, data[:slice.MarkerSize])); start >= 0 && start+indexOffset+length <= int64(len(index)) {
 				extent.IsRead = extent.Consume(index[start+indexOffset:][:length]) == nil
 			}

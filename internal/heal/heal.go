@@ -226,7 +226,7 @@ func listRecords(ctx context.Context, m *replica.Member) ([]replica.Record, erro
 func listRecordSizes(ctx context.Context, m *replica.Member) (map[commitlog.RefID]int64, error) {
 	sizes := map[commitlog.RefID]int64{}
 	for _, isTag := range []bool{false, true} {
-		listed, err := m.ListRecords(ctx, isTag)
+		listed, err := m.Files.ListRecords(ctx, isTag)
 		if err != nil {
 			return nil, err
 		}
@@ -264,7 +264,7 @@ func (t *task) addProblem(m *replica.Member, path string, hash object.Hash, form
 }
 
 func getDataPath(m *replica.Member, address slice.Address) string {
-	return m.GetPacks().GetPackPath(address.Pack, ".data")
+	return m.Files.GetPacks().GetPackPath(address.Pack, ".data")
 }
 
 // finish returns the problems in order, and the error of an operation that has them. action is a past participle.
@@ -300,7 +300,7 @@ var errTooLarge = failure.Errorf(failure.ErrInvalid, "the file is too large for 
 
 // readDerivedFile returns the zero value if the file buckets/name of m is absent or corrupt.
 func readDerivedFile[T any](ctx context.Context, m *replica.Member, name string) (value T, _ error) {
-	data, err := m.Client.ReadReplaceable(ctx, m.GetPath(replica.BucketDirectory+"/"+name), 0, maxDerivedFileSize)
+	data, err := m.Client.ReadReplaceable(ctx, m.Files.GetPath(replica.BucketDirectory+"/"+name), 0, maxDerivedFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return value, nil
 	}
@@ -318,7 +318,7 @@ func writeDerivedFile(ctx context.Context, m *replica.Member, name string, value
 	if err != nil {
 		return err
 	}
-	data, path := append([]byte(codec.ComputeDigest(encoded).String()), encoded...), m.GetPath(replica.BucketDirectory+"/"+name)
+	data, path := append([]byte(codec.ComputeDigest(encoded).String()), encoded...), m.Files.GetPath(replica.BucketDirectory+"/"+name)
 	interruptionCount := 0
 	write := func() error {
 		return m.Client.ReplaceWhile(ctx, path, data, func() error {
@@ -341,7 +341,7 @@ func writeDerivedFile(ctx context.Context, m *replica.Member, name string, value
 
 // readServerTime returns the clock of m, from the time of a file that it has just written. If the disk is full, it returns the client's.
 func readServerTime(ctx context.Context, session *replica.Session, m *replica.Member) (time.Time, error) {
-	path := m.GetPath(replica.BucketDirectory + "/clock")
+	path := m.Files.GetPath(replica.BucketDirectory + "/clock")
 	err := m.Client.Replace(ctx, path, nil)
 	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, fs.ErrNotExist) {
 		return session.Config.Environment.Now(), nil
@@ -359,7 +359,7 @@ func fenceAllRecords(ctx context.Context, m *replica.Member) error {
 		return err
 	}
 	return replica.RunParallel(ctx, sortRefs(sizes), func(ctx context.Context, ref commitlog.RefID) error {
-		return m.UseReserve(ctx, func() error {
+		return m.Files.UseReserve(ctx, func() error {
 			_, err := m.Fence(ctx, ref)
 			return err
 		})

@@ -40,14 +40,14 @@ type packFilter func(source, target packstore.Pack) bool
 // compareDirectories lists the pack directories names on target and on the other member. selectPack may be nil.
 func (t *task) compareDirectories(ctx context.Context, target *replica.Member, names []string, selectPack packFilter) (comparison, error) {
 	var mutex sync.Mutex
-	result, source := comparison{digests: map[string]codec.ID{}}, target.GetPeer().GetPacks()
+	result, source := comparison{digests: map[string]codec.ID{}}, target.GetPeer().Files.GetPacks()
 	err := replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
 		// A push writes to both servers at once, so the later listing is the target's.
 		sourcePacks, err := source.ListDirectory(ctx, name)
 		if err != nil {
 			return catchup.WrapSourceError(err)
 		}
-		targetPacks, err := target.GetPacks().ListDirectory(ctx, name)
+		targetPacks, err := target.Files.GetPacks().ListDirectory(ctx, name)
 		if err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 				return nil
 			}
 			if own.IsSealed || own.DataSize != other.DataSize {
-				if own, err = target.GetPacks().ExcludeDisplaced(ctx, packID, own); err != nil {
+				if own, err = target.Files.GetPacks().ExcludeDisplaced(ctx, packID, own); err != nil {
 					return err
 				}
 			}
@@ -79,7 +79,7 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 			for _, lacking := range ranges {
 				addresses, err := source.ListSlices(ctx, packID, other, lacking)
 				if errors.Is(err, fs.ErrNotExist) { // A power loss or `remote gc` has removed an unsaved file since the listing.
-					err = target.GetPeer().CheckDirectory(ctx)
+					err = target.GetPeer().Files.CheckDirectory(ctx)
 				}
 				if err != nil {
 					return catchup.WrapSourceError(err)

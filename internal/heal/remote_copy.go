@@ -124,7 +124,7 @@ func (c *remoteCopy) run(ctx context.Context, replaces bool) error {
 	var previous copyState
 	if err := c.session.RunFirst(ctx, func(ctx context.Context, m *replica.Member) (err error) {
 		if previous, err = readDerivedFile[copyState](ctx, m, fileName); err == nil {
-			err = m.UseReserve(ctx, func() error { return m.MeasureClock(ctx) })
+			err = m.Files.UseReserve(ctx, func() error { return m.MeasureClock(ctx) })
 		}
 		return err
 	}); err != nil {

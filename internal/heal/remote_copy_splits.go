@@ -78,14 +78,14 @@ func readMovesAround(ctx context.Context, m *replica.Member, ref commitlog.RefID
 		return nil, nil, err
 	}
 	first, last := moves[0].Sequence, moves[len(moves)-1].Sequence
-	newest, next, err := m.SearchEntries(ctx, ref, record.Entry, func(entry replica.Entry) int64 { return entry.Moves[0].Sequence }, last)
+	newest, next, err := m.Files.SearchEntries(ctx, ref, record.Entry, func(entry replica.Entry) int64 { return entry.Moves[0].Sequence }, last)
 	if err != nil {
 		return nil, nil, err
 	} else if next.Name != "" {
 		newest = next
 	}
 	isOnBoth = map[object.Hash]bool{}
-	for entry, err := range m.IterateEntries(ctx, ref, newest) {
+	for entry, err := range m.Files.IterateEntries(ctx, ref, newest) {
 		if err != nil {
 			return nil, nil, err
 		}

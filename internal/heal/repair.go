@@ -150,13 +150,13 @@ func (t *task) heal(ctx context.Context, members []*replica.Member) error {
 
 // removeTemporaryFiles deletes those in the pack directories of m that have not grown for the lock timeout.
 func (t *task) removeTemporaryFiles(ctx context.Context, m *replica.Member) error {
-	names, err := m.GetPacks().ListDirectoryNames(ctx)
+	names, err := m.Files.GetPacks().ListDirectoryNames(ctx)
 	now, timeErr := readServerTime(ctx, t.session, m)
 	if err != nil || timeErr != nil {
 		return cmp.Or(err, timeErr)
 	}
 	return replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
-		return m.GetPacks().RemoveTemporaryFiles(ctx, packstore.PackDirectory+"/"+name, now.Add(-t.session.Config.Environment.LockTimeout))
+		return m.Files.GetPacks().RemoveTemporaryFiles(ctx, packstore.PackDirectory+"/"+name, now.Add(-t.session.Config.Environment.LockTimeout))
 	})
 }
 
@@ -258,15 +258,15 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 			return nil, err
 		}
 		if progress.SnapshotID != snapshotID {
-			*progress = returnProgress{SnapshotID: snapshotID, Directory: m.GetDirectory(), NeedsHash: progress.NeedsHash && progress.Directory == m.GetDirectory()}
+			*progress = returnProgress{SnapshotID: snapshotID, Directory: m.Files.GetDirectory(), NeedsHash: progress.NeedsHash && progress.Directory == m.Files.GetDirectory()}
 		}
 	}
-	if err := errors.Join(m.RestoreFormat(ctx), m.RestoreLayout(ctx)); err != nil {
+	if err := errors.Join(m.Files.RestoreFormat(ctx), m.RestoreLayout(ctx)); err != nil {
 		return nil, err
 	}
 	c, err := t.getCopier(ctx, m)
 	if err == nil && m.GetMembership().StaleReasons&commitlog.StaleAdmission != 0 {
-		err = m.RestoreReserve(ctx) // A fill must leave room for the snapshots.
+		err = m.Files.RestoreReserve(ctx) // A fill must leave room for the snapshots.
 	}
 	if err == nil {
 		err = copyAbsent(ctx, m, c)
@@ -310,7 +310,7 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 	}
 	var names []string
 	if err == nil {
-		names, err = m.GetPacks().ListDirectoryNames(ctx)
+		names, err = m.Files.GetPacks().ListDirectoryNames(ctx)
 	}
 	progress.returnHash = returnHash{HadPacks: len(names) > 0}
 	for _, record := range records {
@@ -418,7 +418,7 @@ func (t *task) completeFiles(ctx context.Context, m *replica.Member, progress *r
 	if progress.isHashed || peer == nil {
 		return nil, nil
 	}
-	names, err := peer.GetPacks().ListDirectoryNames(ctx)
+	names, err := peer.Files.GetPacks().ListDirectoryNames(ctx)
 	if err != nil {
 		return nil, catchup.WrapSourceError(err)
 	}

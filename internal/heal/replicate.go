@@ -36,7 +36,7 @@ func (t *task) catchUp(ctx context.Context, m *replica.Member, refs []commitlog.
 	}
 	if err = c.CatchUp(ctx, refs); errors.Is(err, reliable.ErrAbsentOnServer) && !errors.Is(err, catchup.ErrSourceFailed) {
 		// Some backup programs omit empty directories.
-		if err = m.CheckDirectory(ctx); err == nil {
+		if err = m.Files.CheckDirectory(ctx); err == nil {
 			err = m.RestoreLayout(ctx)
 		}
 		if err == nil {
@@ -44,7 +44,7 @@ func (t *task) catchUp(ctx context.Context, m *replica.Member, refs []commitlog.
 		}
 	}
 	if c.ShouldStop, c.AfterWindow = nil, nil; errors.Is(err, catchup.ErrNoCopy) {
-		err = catchup.WrapSourceError(m.GetPeer().CheckDirectory(ctx))
+		err = catchup.WrapSourceError(m.GetPeer().Files.CheckDirectory(ctx))
 	}
 	for ; err == nil && len(c.Diverged) > 0; c.Diverged = c.Diverged[1:] {
 		if err = t.settleDivergence(ctx, m, c, c.Diverged[0]); errors.Is(err, catchup.ErrNoCopy) {
@@ -148,7 +148,7 @@ func (t *task) reportBlocked(m *replica.Member) bool {
 		return false
 	}
 	for _, ref := range sortRefs(c.Blocked) {
-		t.addProblem(m, m.GetRecordPath(ref), object.Hash{}, "cannot copy %v", c.Blocked[ref])
+		t.addProblem(m, m.Files.GetRecordPath(ref), object.Hash{}, "cannot copy %v", c.Blocked[ref])
 	}
 	return len(c.Blocked) > 0
 }

@@ -129,7 +129,7 @@ func (t *task) settleBroken(ctx context.Context, m *replica.Member, broken []bro
 	c, err := t.getCopier(ctx, m)
 	if peer := getSource(m); err == nil && peer != nil && len(broken) > 0 {
 		// A restore of that server has lost no slice.
-		err = cmp.Or(catchup.WrapSourceError(peer.CheckDirectory(ctx)), copyAbsent(ctx, m, c))
+		err = cmp.Or(catchup.WrapSourceError(peer.Files.CheckDirectory(ctx)), copyAbsent(ctx, m, c))
 	}
 	var remaining []brokenRef
 	for _, next := range broken {
@@ -166,9 +166,9 @@ func (t *task) settleBroken(ctx context.Context, m *replica.Member, broken []bro
 func (t *task) replaceHead(ctx context.Context, m *replica.Member, c *catchup.Copier, record replica.Record, next commitlog.Move) error {
 	previous := record.GetMove().Head
 	if next.Kind == commitlog.MoveRemoval {
-		m.Warnf("%s is removed, since its commit %.12s is incomplete and was never saved", record.Name, previous)
+		m.Files.Warnf("%s is removed, since its commit %.12s is incomplete and was never saved", record.Name, previous)
 	} else if next.Head != previous {
-		m.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", record.Name, previous, next.Head)
+		m.Files.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", record.Name, previous, next.Head)
 	}
 	return c.SetHead(ctx, record.Name, previous, record.Ref, next)
 }
@@ -225,12 +225,12 @@ func (t *task) writeLostHistory(ctx context.Context, m *replica.Member, previous
 
 // writeSlice stores a new slice on m, in a pack of its own.
 func (t *task) writeSlice(ctx context.Context, m *replica.Member, links []slice.Link, records []slice.Record) (slice.Address, error) {
-	encoded, err := slice.Encode(slice.Header{Nonce: m.GenerateID(), Links: links}, records)
+	encoded, err := slice.Encode(slice.Header{Nonce: m.Random.GenerateID(), Links: links}, records)
 	if err != nil {
 		return slice.Address{}, err
 	}
-	encoded.SetLocation(m.GenerateID(), 0)
-	return encoded.Address, m.GetPacks().WriteSideFile(ctx, encoded.Address, encoded.Data)
+	encoded.SetLocation(m.Random.GenerateID(), 0)
+	return encoded.Address, m.Files.GetPacks().WriteSideFile(ctx, encoded.Address, encoded.Data)
 }
 
 // uploadHead sends to m, from local, what head adds to the complete moves of records there. It returns zero if local lacks any of that.
@@ -263,7 +263,7 @@ func (t *task) uploadHead(ctx context.Context, m *replica.Member, c *catchup.Cop
 		uploader := upload.New(ctx, upload.Config{
 			// No earlier bytes count as readable, so the upload omits nothing of a changed value.
 			Servers: []upload.Server{{
-				Packs: m.GetPacks(), Prepare: m.ProbeStorage, UseReserve: m.UseReserve, StartClockReading: m.StartClockReading,
+				Packs: m.Files.GetPacks(), Prepare: m.Files.ProbeStorage, UseReserve: m.Files.UseReserve, StartClockReading: m.StartClockReading,
 				ListUnreadable: func(_ context.Context, hashes []object.Hash) ([]object.Hash, error) { return hashes, nil },
 			}},
 			Local: local, Sizes: environment.Sizes, Now: environment.Now, GenerateID: t.session.GenerateID,
@@ -273,7 +273,7 @@ func (t *task) uploadHead(ctx context.Context, m *replica.Member, c *catchup.Cop
 			err = uploader.Wait(ctx, 0)
 		}
 		if uploader.Close(); err == nil && state.Pack.Length > 0 {
-			err = m.GetPacks().Unlock(ctx, state.Pack.ID)
+			err = m.Files.GetPacks().Unlock(ctx, state.Pack.ID)
 		}
 	}
 	if failure.IsUnavailable(err) && ctx.Err() == nil {

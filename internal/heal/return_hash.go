@@ -52,7 +52,7 @@ func (t *task) hashShortPacks(ctx context.Context, m *replica.Member, c *catchup
 	})
 	var hasUnreadable atomic.Bool
 	err := replica.RunParallel(ctx, firsts, func(ctx context.Context, first slice.Address) error {
-		source := m.GetPeer().GetPacks()
+		source := m.GetPeer().Files.GetPacks()
 		directory, err := source.ListDirectory(ctx, packstore.GetDirectoryName(first.Pack))
 		var addresses []slice.Address
 		if err == nil {

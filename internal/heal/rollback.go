@@ -84,7 +84,7 @@ func (t *task) markReached(ctx context.Context, m *replica.Member, isBounded boo
 // sweepLocks rolls back the abandoned pushes on m, and closes the idle packs. It skips a pack that was idle at the sweep at
 // previous, and returns the time of this one, on the server's clock, and the number of locks.
 func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.Time, mayWait bool) (now time.Time, lockCount int, _ error) {
-	packs, timeout := m.GetPacks(), t.session.Config.Environment.LockTimeout
+	packs, timeout := m.Files.GetPacks(), t.session.Config.Environment.LockTimeout
 	locks, err := packs.ListLocks(ctx)
 	if err == nil && len(locks) > 0 {
 		now, err = readServerTime(ctx, t.session, m)
@@ -93,7 +93,7 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 		return now, 0, err
 	}
 	closePack := func(ctx context.Context, packID codec.ID) error {
-		if err := m.UseReserve(ctx, func() error { return packs.Seal(ctx, packID) }); err != nil {
+		if err := m.Files.UseReserve(ctx, func() error { return packs.Seal(ctx, packID) }); err != nil {
 			return err
 		}
 		return packs.Unlock(ctx, packID)
@@ -162,7 +162,7 @@ func (t *task) sweepLocks(ctx context.Context, m *replica.Member, previous time.
 		} else if reached == nil || len(reached.lost) > 0 || reached.ends[packID] > offset {
 			return closePack(ctx, packID)
 		}
-		return m.UseReserve(ctx, func() error {
+		return m.Files.UseReserve(ctx, func() error {
 			_, err := packs.RollBack(ctx, packID, offset)
 			if errors.Is(err, transport.ErrRejected) { // The file is append-only, so the bytes stay.
 				return closePack(ctx, packID)
@@ -209,14 +209,14 @@ func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount i
 		feeds[index] = index
 	}
 	if err := replica.RunParallel(ctx, feeds, func(ctx context.Context, index int) error {
-		info, err := m.Client.Stat(ctx, m.GetFeedPath(index))
+		info, err := m.Client.Stat(ctx, m.Files.GetFeedPath(index))
 		if next.FeedSizes[index] = info.Size; errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size <= previous.FeedSizes[index]) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		start := max(previous.FeedSizes[index]-commitlog.NoteSize, info.Size-maxSweptFeedSize, 0)
-		extent, err := m.ReadExtent(ctx, m.GetFeedPath(index), start, info.Size-start)
+		extent, err := m.Files.ReadExtent(ctx, m.Files.GetFeedPath(index), start, info.Size-start)
 		for _, note := range commitlog.IterateNotes(extent.Data) {
 			isNoted.Store(notedEntry{note.Ref, note.BaseOffset}, true)
 		}

@@ -95,7 +95,7 @@ func (t *task) checkSubstitutes(ctx context.Context, members []*replica.Member) 
 		} else if t.duration == 0 {
 			_, err = t.runSalvage(ctx, m, nil, nil)
 		} else {
-			t.addProblem(m, m.GetPath(catchup.AbsentPath), object.Hash{}, "the substitute of a replaced slice may be lost; run `bkv repair`")
+			t.addProblem(m, m.Files.GetPath(catchup.AbsentPath), object.Hash{}, "the substitute of a replaced slice may be lost; run `bkv repair`")
 		}
 		return err
 	})
@@ -353,7 +353,7 @@ func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.
 	}
 	if s.salvageMoveCount++; ref.isMovedBack {
 		move.Author, s.healer.needsNewEpochs = backend.LossAuthor, true
-		m.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", ref.name, last.Head, ref.head)
+		m.Files.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", ref.name, last.Head, ref.head)
 	}
 	if move.Slice, err = s.writeSlice(ctx, m, links, nil); err != nil {
 		return err
@@ -382,7 +382,7 @@ func (t *task) salvageHeads(ctx context.Context, m *replica.Member, heads []back
 		incomplete, err = t.runSalvage(ctx, m, nil, heads)
 	}
 	for _, head := range incomplete {
-		t.addProblem(m, m.GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit, "no server has commit %.12s of %s, and this clone lacks "+
+		t.addProblem(m, m.Files.GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit, "no server has commit %.12s of %s, and this clone lacks "+
 			"some of its objects; run `bkv repair` in a clone that has them, or give them up with --accept-loss", head.Commit, head.Name)
 	}
 	if err != nil || len(incomplete) == 0 || isStale(m) {

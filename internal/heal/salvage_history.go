@@ -405,7 +405,7 @@ func (h *history) addRecovered(name string, commit object.Hash) {
 		return ref.name == recovered || (ref.head == commit && h.salvage.commits[commit].Author == backend.LossAuthor)
 	})
 	if !isKept {
-		h.salvage.member.Warnf("%s keeps intact commits or values of %s", recovered, name)
+		h.salvage.member.Files.Warnf("%s keeps intact commits or values of %s", recovered, name)
 		h.refs = append(h.refs, &salvagedRef{name: recovered, head: commit})
 	}
 }
@@ -487,7 +487,7 @@ func (h *history) describeLosses() (entries []loss.Entry) {
 	addObject := func(hash object.Hash) {
 		if !h.salvage.copier.Absent.HasValue(hash) && !isListed[hash] {
 			isListed[hash], entries = true, append(entries, loss.Entry{Object: hash})
-			h.salvage.member.Warnf("loss accepted: object %s", hash)
+			h.salvage.member.Files.Warnf("loss accepted: object %s", hash)
 		}
 	}
 	var retained []object.Hash

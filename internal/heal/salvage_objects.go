@@ -111,10 +111,10 @@ func (s *salvage) cacheSlice(ctx context.Context, address slice.Address) (*damag
 	headers, err := newHeaderVisitor(s.session, s.listMembers()...)(ctx, []slice.Address{address})
 	result.header = headers[0]
 	for _, m := range s.listMembers() {
-		for path, start := range map[string]int64{getDataPath(m, address): address.Offset, m.GetPacks().GetSidePath(address): 0} {
+		for path, start := range map[string]int64{getDataPath(m, address): address.Offset, m.Files.GetPacks().GetSidePath(address): 0} {
 			var extent commitlog.Extent
 			if err == nil {
-				extent, err = m.ReadExtent(ctx, path, start+address.GetRecordsOffset(), address.Length-address.GetRecordsOffset())
+				extent, err = m.Files.ReadExtent(ctx, path, start+address.GetRecordsOffset(), address.Length-address.GetRecordsOffset())
 			}
 			if _, _, entries := pack.FindTable(extent.Data); len(entries) > 0 {
 				err = cmp.Or(err, addEntries(extent.Data, entries, true))
@@ -265,7 +265,7 @@ func (s *salvage) applyIntactValues(ctx context.Context, base, root object.Hash)
 			if err != nil {
 				return err
 			} else if !isIntact {
-				s.member.Warnf("loss accepted: the value %s of the key %q", entry.Value.Hash, entry.Key)
+				s.member.Files.Warnf("loss accepted: the value %s of the key %q", entry.Value.Hash, entry.Key)
 			} else if len(hashes) > 0 {
 				entries = append(entries, tree.Entry{Key: slices.Clone(entry.Key), Value: entry.Value})
 			}

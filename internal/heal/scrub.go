@@ -197,7 +197,7 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 		lostCount := progress.LostCount
 		progress.mayDefer = !retriesLost && now.Sub(progress.HashStart).Abs() < slowLinkDelay
 		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); progress.LostCount > lostCount {
-			m.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
+			m.Files.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
 			addCorruptions(t.session, m, progress.Lost)
 		}
 		if errors.Is(err, errSlowLink) {
@@ -219,7 +219,7 @@ type batchFinisher = func(byteCount int64) (continues bool, err error)
 
 // compareListings copies to m what its short or missing files lack, removes old temporary files, and stores its bucket digests.
 func (t *task) compareListings(ctx context.Context, m *replica.Member, progress *scrubProgress, finishBatch batchFinisher) (continues bool, _ error) {
-	names, err := m.GetPacks().ListDirectoryNames(ctx)
+	names, err := m.Files.GetPacks().ListDirectoryNames(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -232,7 +232,7 @@ func (t *task) compareListings(ctx context.Context, m *replica.Member, progress 
 		ownTime, err = readServerTime(ctx, t.session, m)
 	}
 	if err == nil {
-		err = m.GetPacks().RemoveTemporaryFiles(ctx, replica.BucketDirectory, ownTime.Add(-maxTemporaryFileAge))
+		err = m.Files.GetPacks().RemoveTemporaryFiles(ctx, replica.BucketDirectory, ownTime.Add(-maxTemporaryFileAge))
 	}
 	var selectPack packFilter
 	if peer := m.GetPeer(); err == nil && peer != nil && peer.GetError() == nil {
@@ -248,7 +248,7 @@ func (t *task) compareListings(ctx context.Context, m *replica.Member, progress 
 		}
 		if err == nil {
 			err = replica.RunParallel(ctx, batch, func(ctx context.Context, name string) error {
-				return m.GetPacks().RemoveTemporaryFiles(ctx, packstore.PackDirectory+"/"+name, ownTime.Add(-maxTemporaryFileAge))
+				return m.Files.GetPacks().RemoveTemporaryFiles(ctx, packstore.PackDirectory+"/"+name, ownTime.Add(-maxTemporaryFileAge))
 			})
 		}
 		if err != nil {
@@ -278,7 +278,7 @@ func checkWitnesses(ctx context.Context, m *replica.Member) error {
 	if peer := getSource(m); peer != nil {
 		keeper = peer
 	}
-	positions, err := keeper.ReadWitnessedPositions(ctx, m)
+	positions, err := keeper.Files.ReadWitnessedPositions(ctx, m)
 	if err != nil && keeper != m {
 		return catchup.WrapSourceError(err)
 	} else if err != nil {

@@ -77,7 +77,7 @@ func measureLoad(ctx context.Context, m *replica.Member) (missedCount, overlapCo
 		var stat sync.WaitGroup
 		defer stat.Wait()
 		stat.Go(func() {
-			if info, err := m.Client.Stat(ctx, m.GetWitnessPath()); err == nil {
+			if info, err := m.Client.Stat(ctx, m.Files.GetWitnessPath()); err == nil {
 				overlapCount = info.Size/commitlog.WitnessSize - m.GetWitnessCount()
 			}
 		})
@@ -157,7 +157,7 @@ func (t *task) returnBoth(ctx context.Context, step backend.Step) (err error) {
 	}
 	t.duration = 0
 	if err = t.heal(ctx, members); len(t.problems) > 0 && step.Kind != backend.StepComplete {
-		members[0].Warnf("stays out of service: %s", t.problems[0].Message)
+		members[0].Files.Warnf("stays out of service: %s", t.problems[0].Message)
 		t.problems = nil
 	}
 	return err
@@ -409,7 +409,7 @@ const sweepsFileName = "sweeps"
 // index. isComplete also runs the sweeps that are not due. mayWait is backend.Step.MayWait.
 func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete, mayWait bool) error {
 	// The rollbacks may be what frees a full disk.
-	if err := m.UseReserve(ctx, func() error { return m.ProbeStorage(ctx) }); err != nil {
+	if err := m.Files.UseReserve(ctx, func() error { return m.Files.ProbeStorage(ctx) }); err != nil {
 		return err
 	} else if err := t.checkCorruptions(ctx, m, true); err != nil {
 		return err
@@ -433,9 +433,9 @@ func (t *task) tidyUp(ctx context.Context, m *replica.Member, isComplete, mayWai
 	}
 	isFull := false
 	if err == nil && next != previous {
-		err = m.RestoreReserveForRecords(ctx, next.RecordCount)
+		err = m.Files.RestoreReserveForRecords(ctx, next.RecordCount)
 		if isFull = errors.Is(err, transport.ErrNoSpace); err == nil || isFull {
-			err = errors.Join(m.RestoreFormat(ctx), writeDerivedFile(ctx, m, sweepsFileName, next))
+			err = errors.Join(m.Files.RestoreFormat(ctx), writeDerivedFile(ctx, m, sweepsFileName, next))
 		}
 	}
 	if t.hasFullDisk.CompareAndSwap(false, isFull); err != nil || isFull { // The index would take the space of the reserve, which `remote gc` needs.

@@ -64,7 +64,7 @@ func (h *Healer) Verify(ctx context.Context, request backend.VerifyRequest) (res
 
 // verifyMetadata checks the format file of m, and that its records have the entries of the saved pushes.
 func (t *task) verifyMetadata(ctx context.Context, m *replica.Member, isQuick bool) error {
-	isIntact, err := m.HasIntactFormat(ctx)
+	isIntact, err := m.Files.HasIntactFormat(ctx)
 	if err != nil {
 		return err
 	} else if !isIntact {
@@ -171,10 +171,10 @@ func (t *task) verifyExpectedHeads(ctx context.Context, expected []backend.Head)
 	lost, err := t.selectLost(ctx, usable, slices.Compact(heads))
 	for _, head := range lost {
 		if t.session.WasDurable(head) {
-			t.addProblem(t.session.GetPrimary(), t.session.GetPrimary().GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit,
+			t.addProblem(t.session.GetPrimary(), t.session.GetPrimary().Files.GetRecordPath(commitlog.GetRefID(head.Name)), head.Commit,
 				"no server has commit %.12s, which was saved on %s; `bkv sync` in this clone pushes it back", head.Commit, head.Name)
 		} else {
-			usable[0].Warnf("no server has commit %.12s, which this clone has seen on %s", head.Commit, head.Name)
+			usable[0].Files.Warnf("no server has commit %.12s, which this clone has seen on %s", head.Commit, head.Name)
 		}
 	}
 	return err
@@ -241,7 +241,7 @@ func (t *task) compareQuickly(ctx context.Context) (*backend.Comparison, error) 
 	var names [2][]string
 	var digests [2]map[string]codec.ID
 	if err := t.runOn(ctx, usable, func(ctx context.Context, m *replica.Member) (err error) {
-		if names[m.GetIndex()], err = m.GetPacks().ListDirectoryNames(ctx); err == nil && len(names[m.GetIndex()]) > maxListedDirectoryCount {
+		if names[m.GetIndex()], err = m.Files.GetPacks().ListDirectoryNames(ctx); err == nil && len(names[m.GetIndex()]) > maxListedDirectoryCount {
 			digests[m.GetIndex()], err = readDerivedFile[map[string]codec.ID](ctx, m, digestsFileName)
 		}
 		return err
@@ -268,7 +268,7 @@ func (t *task) compareQuickly(ctx context.Context) (*backend.Comparison, error) 
 		}
 		reached, err := t.markReached(ctx, m, true)
 		if err == nil && reached == nil {
-			m.Warnf("%d slices are only on the other server; `bkv repair --quick` copies them", len(result.missing))
+			m.Files.Warnf("%d slices are only on the other server; `bkv repair --quick` copies them", len(result.missing))
 		}
 		for _, address := range result.missing {
 			if reached != nil && reached.isQueued[getKey(address)] {

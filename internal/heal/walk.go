@@ -105,7 +105,7 @@ func (w *storeWalk) forEachBatch(ctx context.Context, records []replica.Record, 
 		return err
 	}
 	err := replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
-		for entry, err := range w.member.IterateEntries(ctx, record.Ref, record.Entry) {
+		for entry, err := range w.member.Files.IterateEntries(ctx, record.Ref, record.Entry) {
 			// The last entry of an earlier call was provisional, so another one can have replaced it.
 			if err != nil || entry.End <= w.starts[record.Ref] {
 				return err
@@ -157,7 +157,7 @@ func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.
 	isComplete = totalCount <= moveCount
 	err := replica.RunParallel(ctx, records, func(ctx context.Context, record replica.Record) error {
 		remainingCount := moveCount / int64(len(records))
-		for entry, err := range m.IterateEntries(ctx, record.Ref, record.Entry) {
+		for entry, err := range m.Files.IterateEntries(ctx, record.Ref, record.Entry) {
 			mutex.Lock()
 			for _, move := range entry.Moves {
 				roots = append(roots, slice.Link{Address: move.Slice})

@@ -17,20 +17,20 @@ import (
 
 // listUnreached returns the whole slices on m that reached has not met, sorted by location.
 func listUnreached(ctx context.Context, m *replica.Member, reached *storeWalk) (unreached []slice.Address, _ error) {
-	names, err := m.GetPacks().ListDirectoryNames(ctx)
+	names, err := m.Files.GetPacks().ListDirectoryNames(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex
 	err = replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
-		directory, err := m.GetPacks().ListDirectory(ctx, name)
+		directory, err := m.Files.GetPacks().ListDirectory(ctx, name)
 		for _, packID := range directory.ListIDs() {
 			listed := directory[packID]
 			// A pack that is reached up to its end needs no request.
 			ranges := listed.ListRangesBeyond(packstore.Pack{Files: reached.covered[packID]})
 			for index := 0; err == nil && index < len(ranges); index++ {
 				var addresses []slice.Address
-				addresses, err = m.GetPacks().ListSlices(ctx, packID, listed, ranges[index])
+				addresses, err = m.Files.GetPacks().ListSlices(ctx, packID, listed, ranges[index])
 				mutex.Lock()
 				unreached = append(unreached, slices.DeleteFunc(addresses, func(address slice.Address) bool {
 					return reached.isQueued[getKey(address)]
@@ -66,7 +66,7 @@ func (t *task) listCorruptUnreached(ctx context.Context, m *replica.Member, reac
 	for index := 0; err == nil && index < len(addresses); index++ {
 		if headers[index] != nil {
 			continue
-		} else if hasTrailer, err := m.GetPacks().HasTrailer(ctx, addresses[index]); err != nil {
+		} else if hasTrailer, err := m.Files.GetPacks().HasTrailer(ctx, addresses[index]); err != nil {
 			return nil, 0, err
 		} else if !hasTrailer {
 			continue

@@ -25,13 +25,13 @@ type positionHandler = func(context.Context, commitlog.RefID, commitlog.Position
 // checkEveryWitness calls onMissing for each position that m lacks of the witnesses in the last maxSize bytes of its own file, also if a
 // later one of the same ref follows. The reflog needs such an entry, and its author would take m out of service after a repair.
 func checkEveryWitness(ctx context.Context, m *replica.Member, maxSize int64, onMissing positionHandler) error {
-	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
+	info, err := m.Client.Stat(ctx, m.Files.GetWitnessPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	// The batches overlap, since a torn append shifts the later witnesses.
 	for offset := max(0, info.Size-maxSize); err == nil && offset < info.Size; offset += witnessBatchSize {
-		extent, readErr := m.ReadExtent(ctx, m.GetWitnessPath(), offset, witnessBatchSize+commitlog.WitnessSize)
+		extent, readErr := m.Files.ReadExtent(ctx, m.Files.GetWitnessPath(), offset, witnessBatchSize+commitlog.WitnessSize)
 		if readErr != nil {
 			return readErr
 		}
@@ -54,7 +54,7 @@ func checkPositions(ctx context.Context, m *replica.Member, ref commitlog.RefID,
 	var record commitlog.Extent
 	for _, position := range positions {
 		if start := max(0, position.Offset-commitlog.AnchorSize); err == nil && position.Offset > record.GetEnd() {
-			record, err = m.ReadExtent(ctx, m.GetRecordPath(ref), start, min(positions[len(positions)-1].Offset-start, witnessBatchSize))
+			record, err = m.Files.ReadExtent(ctx, m.Files.GetRecordPath(ref), start, min(positions[len(positions)-1].Offset-start, witnessBatchSize))
 		}
 		if err == nil && !record.HasPosition(position) {
 			err = onMissing(ctx, ref, position)

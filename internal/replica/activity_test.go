@@ -14,7 +14,7 @@ func TestOnlyNewPushesToBothServersCountAsPairActivity(t *testing.T) {
 		MustSucceed(t, push(lab, mainName, 1))
 		session := remote.NewClone().Open()
 		MustSucceed(t, session.RunOperation(t.Context(), func(ctx context.Context) error { return session.Refresh(ctx, nil) }))
-		hasActivity := replica.NewActivityCheck(session.Members[0])
+		hasActivity := replica.NewActivityCheck(&session.Members[0].Files)
 		for index, step := range []struct{ isPartial, expected bool }{{false, false}, {true, false}, {false, true}, {true, false}} {
 			remote.Servers[1].IsDown.Store(step.isPartial)
 			if err := push(lab, mainName, 2+index); !step.isPartial {

@@ -69,7 +69,7 @@ func (m *Member) StartClockReading() func(modTime time.Time) {
 			return
 		}
 		next := &clockReading{modTime, sent, m.session.getInstant()}
-		defer m.lock()()
+		defer m.Files.lock()()
 		// An earlier reading is kept if it is more precise, and the server's clock has not been set since.
 		if m.clock != nil {
 			old, observed := m.clock.getOffset(next.received), next.getOffset(next.received)
@@ -83,7 +83,7 @@ func (m *Member) StartClockReading() func(modTime time.Time) {
 
 // getClock returns the offset of the server's clock, if that has been read.
 func (m *Member) getClock() (_ clockOffset, isKnown bool) {
-	defer m.lock()()
+	defer m.Files.lock()()
 	if m.clock == nil {
 		return clockOffset{}, false
 	}
@@ -103,7 +103,7 @@ func (m *Member) MeasureClock(ctx context.Context) error {
 }
 
 func (m *Member) readClock(ctx context.Context) (time.Time, error) {
-	clockPath, observeClock := m.GetPath(BucketDirectory+"/clock"), m.StartClockReading()
+	clockPath, observeClock := m.Files.GetPath(BucketDirectory+"/clock"), m.StartClockReading()
 	if err := m.Client.Replace(ctx, clockPath, nil); err != nil {
 		return time.Time{}, err
 	}
@@ -183,7 +183,7 @@ func (m *Member) SettleClocks(ctx context.Context, previous commitlog.Move) {
 		return
 	}
 	own, isKnown := m.getClock()
-	unlock := m.lock()
+	unlock := m.Files.lock()
 	reading, check, stateTime := m.clock, m.check, m.stateModTime
 	unlock()
 	switch {

@@ -62,13 +62,13 @@ func (s *Session) UpdateCorruptions(found, repaired []Corruption) {
 	next := slices.DeleteFunc(slices.Clone(stored), func(c storedCorruption) bool { return slices.Contains(repaired, c.Corruption) })
 	for _, m := range s.Members {
 		for index, c := range next {
-			if c.Directory != "" && c.Directory == m.GetDirectory() && !slices.Contains(s.Config.URLs, c.URL) {
+			if c.Directory != "" && c.Directory == m.Files.GetDirectory() && !slices.Contains(s.Config.URLs, c.URL) {
 				next[index].URL = m.URL
 			}
 		}
 		for _, c := range found {
 			if c.URL == m.URL && !slices.ContainsFunc(next, func(other storedCorruption) bool { return other.Corruption == c }) {
-				next = append(next, storedCorruption{c, m.GetDirectory()})
+				next = append(next, storedCorruption{c, m.Files.GetDirectory()})
 			}
 		}
 	}
@@ -91,7 +91,7 @@ func (m *Member) AcceptInvalidTail(ctx context.Context, ref commitlog.RefID) err
 	record, err := m.ReadRecord(ctx, ref)
 	var tail commitlog.Extent
 	if err == nil {
-		tail, err = m.ReadExtent(ctx, m.GetRecordPath(ref), record.view.entry.End, maxScanSize)
+		tail, err = m.Files.ReadExtent(ctx, m.Files.GetRecordPath(ref), record.view.entry.End, maxScanSize)
 	}
 	if err != nil || tail.CountInvalidBytes(tail.Offset) < commitlog.WindowSize {
 		return err
@@ -102,7 +102,7 @@ func (m *Member) AcceptInvalidTail(ctx context.Context, ref commitlog.RefID) err
 // checkWitnessedTail reports a loss if a recent witness of ref ends in the invalid bytes after its last entry. The notes of a pair do not
 // show that an entry was acknowledged.
 func (m *Member) checkWitnessedTail(ctx context.Context, ref commitlog.RefID, view logView) error {
-	positions, err := m.ReadWitnessedPositions(ctx, m)
+	positions, err := m.Files.ReadWitnessedPositions(ctx, m)
 	if offset := positions[ref].Offset; err == nil && offset >= view.entry.End+2*commitlog.WindowSize && offset <= view.extent.GetEnd() {
 		// The position is that of the push's last append, which can be a receipt behind torn appends.
 		last := commitlog.Extent{Data: view.extent.Data[max(offset-commitlog.WindowSize-view.extent.Offset, 0):max(offset-view.extent.Offset, 0)]}
@@ -116,7 +116,7 @@ func (m *Member) checkWitnessedTail(ctx context.Context, ref commitlog.RefID, vi
 
 // CheckCachedEntries reports a loss if a last entry that this clone has synced is unreadable. The clone's other reads begin behind it.
 func (m *Member) CheckCachedEntries(ctx context.Context) error {
-	unlock := m.lock()
+	unlock := m.Files.lock()
 	cache := maps.Clone(m.records)
 	unlock()
 	maps.DeleteFunc(cache, func(_ commitlog.RefID, cached cachedRecord) bool {
@@ -124,7 +124,7 @@ func (m *Member) CheckCachedEntries(ctx context.Context) error {
 	})
 	return RunParallel(ctx, slices.SortedFunc(maps.Keys(cache), commitlog.RefID.Compare), func(ctx context.Context, ref commitlog.RefID) error {
 		entry := cache[ref].entry
-		entries, err := m.readEntries(ctx, ref, entry.Base.Offset, entry.Base.Offset+commitlog.WindowSize)
+		entries, err := m.Files.readEntries(ctx, ref, entry.Base.Offset, entry.Base.Offset+commitlog.WindowSize)
 		if err == nil && len(entries) == 0 {
 			err = m.reportLostAppend(m.describeRef(ref), entry.End)
 		}
@@ -136,7 +136,7 @@ func (m *Member) CheckCachedEntries(ctx context.Context) error {
 const maxWitnessReadSize = 1 << 20
 
 // ReadWitnessedPositions returns the position on subject, in its current epoch, of the newest recent witness of each ref on m.
-func (m *serverFiles) ReadWitnessedPositions(ctx context.Context, subject *Member) (map[commitlog.RefID]commitlog.Position, error) {
+func (m *ServerFiles) ReadWitnessedPositions(ctx context.Context, subject *Member) (map[commitlog.RefID]commitlog.Position, error) {
 	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
 	var extent commitlog.Extent
 	if err == nil {

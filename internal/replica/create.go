@@ -27,7 +27,7 @@ func (s *Session) Create(ctx context.Context) error {
 		if hasFormat {
 			formatCount++
 		}
-		if m.GetDirectory() != "" {
+		if m.Files.GetDirectory() != "" {
 			directoryCount++
 		}
 	}
@@ -35,19 +35,19 @@ func (s *Session) Create(ctx context.Context) error {
 		return errRemoteExists
 	}
 	for _, m := range s.Members {
-		if m.GetDirectory() == "" {
+		if m.Files.GetDirectory() == "" {
 			if m.SetError(m.createDirectory(ctx, false)); m.HasFailed() {
 				return m.GetError()
 			}
 		}
 	}
-	if first, last := s.Members[0], s.Members[len(s.Members)-1]; first != last && first.GetDirectory() == last.GetDirectory() {
-		_ = first.Client.Delete(ctx, first.GetDirectory()) // it fails unless the directory is empty
+	if first, last := s.Members[0], s.Members[len(s.Members)-1]; first != last && first.Files.GetDirectory() == last.Files.GetDirectory() {
+		_ = first.Client.Delete(ctx, first.Files.GetDirectory()) // it fails unless the directory is empty
 		return failure.Errorf(failure.ErrInvalid, "%s is the same directory as %s; a pair needs two servers", last.URL, first.URL)
 	}
 	snapshot := commitlog.Snapshot{Generation: 1, Version: 1, ID: s.GenerateID(), Repository: s.GenerateID()}
 	for _, m := range s.Members {
-		snapshot.Members = append(snapshot.Members, commitlog.Membership{Directory: m.GetDirectory(), Epoch: s.GenerateID(), EpochCount: 1})
+		snapshot.Members = append(snapshot.Members, commitlog.Membership{Directory: m.Files.GetDirectory(), Epoch: s.GenerateID(), EpochCount: 1})
 	}
 	return s.WriteFirstSnapshot(ctx, snapshot)
 }
@@ -58,14 +58,14 @@ func (s *Session) WriteFirstSnapshot(ctx context.Context, snapshot commitlog.Sna
 	if _ = s.RunOn(ctx, s.Members, func(ctx context.Context, m *Member) error { return m.RestoreLayout(ctx) }); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	members := slices.SortedFunc(slices.Values(s.Members), func(a, b *Member) int { return strings.Compare(a.GetDirectory(), b.GetDirectory()) })
+	members := slices.SortedFunc(slices.Values(s.Members), func(a, b *Member) int { return strings.Compare(a.Files.GetDirectory(), b.Files.GetDirectory()) })
 	for index, m := range members {
 		if m.HasFailed() {
 			return m.GetError()
 		}
 		err := m.writeSnapshot(ctx, logView{}, snapshot, func(current commitlog.Snapshot) bool { return current.Generation == 0 })
 		if errors.Is(err, ErrChanged) {
-			isOfOthers := slices.ContainsFunc(members, func(other *Member) bool { return m.snapshot.FindMember(other.GetDirectory()) < 0 })
+			isOfOthers := slices.ContainsFunc(members, func(other *Member) bool { return m.snapshot.FindMember(other.Files.GetDirectory()) < 0 })
 			if snapshot, err = m.snapshot, nil; index > 0 || isOfOthers || len(snapshot.Members) != len(members) || snapshot.Version > 1 {
 				err = errRemoteExists
 			}
@@ -78,7 +78,7 @@ func (s *Session) WriteFirstSnapshot(ctx context.Context, snapshot commitlog.Sna
 		return err
 	}
 	for _, m := range s.Members {
-		if m.SetError(m.RestoreFormat(ctx)); m.HasFailed() {
+		if m.SetError(m.Files.RestoreFormat(ctx)); m.HasFailed() {
 			return m.GetError()
 		}
 	}
@@ -89,7 +89,7 @@ func (s *Session) WriteFirstSnapshot(ctx context.Context, snapshot commitlog.Sna
 func (m *Member) SetNewDirectory(name string) { m.setDirectory(name, logView{}) }
 
 // listRoot returns the store directories of a server, and fails if it has any file that is no part of a remote.
-func (m *serverFiles) listRoot(ctx context.Context) (directories []string, hasFormat bool, _ error) {
+func (m *ServerFiles) listRoot(ctx context.Context) (directories []string, hasFormat bool, _ error) {
 	entries, err := m.Client.List(ctx, ".")
 	if err := failure.Ignore(err, fs.ErrNotExist); err != nil {
 		return nil, false, err
@@ -113,13 +113,13 @@ func (m *serverFiles) listRoot(ctx context.Context) (directories []string, hasFo
 
 // inspectForCreation selects the store directory that an interrupted Create has left.
 func (m *Member) inspectForCreation(ctx context.Context) (hasFormat bool, _ error) {
-	directories, hasFormat, err := m.listRoot(ctx)
+	directories, hasFormat, err := m.Files.listRoot(ctx)
 	if m.setDirectory("", logView{}); err != nil || len(directories) == 0 {
 		return hasFormat, err
 	}
 	m.setDirectory(directories[0], logView{})
 	for _, isTag := range []bool{false, true} {
-		if entries, err := m.Client.List(ctx, m.GetPath(getRefDirectory(isTag))); failure.Ignore(err, fs.ErrNotExist) != nil {
+		if entries, err := m.Client.List(ctx, m.Files.GetPath(getRefDirectory(isTag))); failure.Ignore(err, fs.ErrNotExist) != nil {
 			return hasFormat, err
 		} else if len(entries) > 0 || len(directories) > 1 {
 			return hasFormat, errRemoteExists
@@ -134,27 +134,27 @@ func (m *Member) createDirectory(ctx context.Context, mayHaveFormat bool) error 
 	if err := failure.Ignore(m.Client.Mkdir(ctx, "."), fs.ErrExist); err != nil {
 		return err
 	}
-	if err := m.ProbeStorage(ctx); err != nil {
+	if err := m.Files.ProbeStorage(ctx); err != nil {
 		return err
 	}
-	directories, hasFormat, err := m.listRoot(ctx)
+	directories, hasFormat, err := m.Files.listRoot(ctx)
 	if err != nil || (hasFormat && !mayHaveFormat) {
 		return cmp.Or(err, errRemoteExists)
 	}
 	// Without a store directory, only an intact file shows that the name is not that of somebody's document.
-	data, err := m.readFormat(ctx)
+	data, err := m.Files.readFormat(ctx)
 	if err == nil && hasFormat && !json.Valid(data) {
-		data, err = m.readFormat(ctx) // a reply can be corrupt too
+		data, err = m.Files.readFormat(ctx) // a reply can be corrupt too
 	}
 	if err != nil || (hasFormat && len(directories) == 0 && !json.Valid(data)) {
 		return cmp.Or(err, failure.Errorf(failure.ErrInvalid, "the directory holds %q; choose an empty one", FormatPath))
 	}
 	if len(directories) == 0 {
-		name := StorePrefix + m.GenerateID().String()
+		name := StorePrefix + m.Random.GenerateID().String()
 		if err := failure.Ignore(m.Client.Mkdir(ctx, name), fs.ErrExist); err != nil {
 			return err
 		}
-		if directories, _, err = m.listRoot(ctx); err != nil {
+		if directories, _, err = m.Files.listRoot(ctx); err != nil {
 			return err
 		} else if len(directories) > 1 {
 			_ = m.Client.Delete(ctx, name) // it fails if the other client has begun to fill it
@@ -170,7 +170,7 @@ func (m *Member) createDirectory(ctx context.Context, mayHaveFormat bool) error 
 // IsEmpty implements backend.Repairer.
 func (s *Session) IsEmpty(ctx context.Context) bool {
 	return !slices.ContainsFunc(s.Members, func(m *Member) bool {
-		directories, hasFormat, err := m.listRoot(ctx)
+		directories, hasFormat, err := m.Files.listRoot(ctx)
 		return (err != nil && !errors.Is(err, failure.ErrInvalid)) || hasFormat || len(directories) > 0
 	})
 }

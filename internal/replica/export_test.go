@@ -1,4 +1,4 @@
 package replica
 
 // NewActivityCheck is for the tests of package replica_test.
-var NewActivityCheck = (*Member).newActivityCheck
+var NewActivityCheck = (*ServerFiles).newActivityCheck

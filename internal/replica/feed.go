@@ -19,8 +19,8 @@ import (
 // MaxParallelCount bounds the records, or directories, that one call reads from a server at a time.
 const MaxParallelCount = 128
 
-func (m *serverFiles) newNoteAppend(feed int, note commitlog.Note, mayCreate bool) transport.Request {
-	note.Nonce = m.GenerateID()
+func (m *ServerFiles) newNoteAppend(feed int, note commitlog.Note, mayCreate bool) transport.Request {
+	note.Nonce = m.Random.GenerateID()
 	return transport.Request{
 		Operation: transport.OperationAppend, Path: m.GetFeedPath(feed), Data: note.Encode(),
 		MustExist: !mayCreate, HasDurableEntry: !mayCreate, CreatesParent: mayCreate,
@@ -30,7 +30,7 @@ func (m *serverFiles) newNoteAppend(feed int, note commitlog.Note, mayCreate boo
 // AppendNote durably appends note, with a new nonce, to the feed at index. It is for an entry whose writer has left no note.
 func (m *Member) AppendNote(ctx context.Context, feed int, note commitlog.Note) error {
 	for retry := m.StartRetry(); ; {
-		_, err := m.runWriteBatch(ctx, retry.failureCount, m.newNoteAppend(feed, note, true))
+		_, err := m.runWriteBatch(ctx, retry.failureCount, m.Files.newNoteAppend(feed, note, true))
 		if err == nil {
 			return nil
 		} else if err := retry.WaitAfterFailure(ctx, err); err != nil {
@@ -86,11 +86,11 @@ func (m *Member) readFeeds(ctx context.Context, cursors Cursors, maxNoteCount in
 		group.Go(func() (err error) {
 			var extent commitlog.Extent
 			if cursor.End >= commitlog.NoteSize {
-				extent, err = m.ReadExtent(ctx, m.GetFeedPath(index), cursor.End-commitlog.NoteSize, maxLength)
+				extent, err = m.Files.ReadExtent(ctx, m.Files.GetFeedPath(index), cursor.End-commitlog.NoteSize, maxLength)
 			}
 			next, isAtEnd := extent.FindCursor(), int64(len(extent.Data)) < maxLength
 			if err == nil && (!isAtEnd || next.End == 0) {
-				next, err = m.findEndOfFeed(ctx, index)
+				next, err = m.Files.findEndOfFeed(ctx, index)
 			}
 			notes, isComplete := cursor.ReadNotes(extent.Data)
 			first := commitlog.Extent{Data: extent.Data[:min(len(extent.Data), commitlog.NoteSize)]}.FindCursor()
@@ -109,7 +109,7 @@ func (m *Member) readFeeds(ctx context.Context, cursors Cursors, maxNoteCount in
 	return changes, nil
 }
 
-func (m *serverFiles) findEndOfFeed(ctx context.Context, index int) (cursor commitlog.Cursor, _ error) {
+func (m *ServerFiles) findEndOfFeed(ctx context.Context, index int) (cursor commitlog.Cursor, _ error) {
 	feedPath := m.GetFeedPath(index)
 	replies, err := m.RunBatch(ctx, 0, newOptionalStat(feedPath))
 	for span := int64(2 * commitlog.NoteSize); err == nil; span *= 16 {
@@ -123,7 +123,7 @@ func (m *serverFiles) findEndOfFeed(ctx context.Context, index int) (cursor comm
 }
 
 // findLastNote searches a feed backwards for a note of ref whose entry was acknowledged. The result is zero if there is none.
-func (m *serverFiles) findLastNote(ctx context.Context, ref commitlog.RefID) (last commitlog.Note, _ error) {
+func (m *ServerFiles) findLastNote(ctx context.Context, ref commitlog.RefID) (last commitlog.Note, _ error) {
 	feedPath := m.GetFeedPath(ref.GetFeed())
 	replies, err := m.RunBatch(ctx, 0, newOptionalStat(feedPath))
 	if err != nil {
@@ -142,7 +142,7 @@ func (m *serverFiles) findLastNote(ctx context.Context, ref commitlog.RefID) (la
 }
 
 // ListRecords returns the size and modification time of the record of each branch, or of each tag. A record may have no accepted entry.
-func (m *serverFiles) ListRecords(ctx context.Context, isTag bool) (map[commitlog.RefID]transport.FileInfo, error) {
+func (m *ServerFiles) ListRecords(ctx context.Context, isTag bool) (map[commitlog.RefID]transport.FileInfo, error) {
 	root := m.GetPath(getRefDirectory(isTag))
 	directories, err := m.Client.List(ctx, root)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -56,25 +56,25 @@ func getRefDirectory(isTag bool) string {
 }
 
 // GetRecordPath returns the path of a ref's record.
-func (m *serverFiles) GetRecordPath(ref commitlog.RefID) string {
+func (m *ServerFiles) GetRecordPath(ref commitlog.RefID) string {
 	name := ref.Digest.String()
 	return m.GetPath(path.Join(getRefDirectory(ref.IsTag), name[:2], name))
 }
 
 // GetFeedPath returns the path of the change feed at index.
-func (m *serverFiles) GetFeedPath(index int) string {
+func (m *ServerFiles) GetFeedPath(index int) string {
 	return m.GetPath(fmt.Sprintf("%s/%x-%d", FeedDirectory, index, m.session.GetSnapshot().FeedGeneration))
 }
 
 // GetWitnessPath returns the path of the witness file.
-func (m *serverFiles) GetWitnessPath() string {
+func (m *ServerFiles) GetWitnessPath() string {
 	return m.GetPath(fmt.Sprintf("%s/witness-%d", FeedDirectory, m.session.GetSnapshot().FeedGeneration))
 }
 
 // getDurableDirectory returns the transport.Request.DurableDirectory of a new file below the layout's directory name. RestoreLayout
 // precedes the snapshot that names a store directory. A backup may omit an empty directory, which another client may just be creating
 // again, but the author of a branch's entry has made those of the branches and the packs durable.
-func (m *serverFiles) getDurableDirectory(name string) string {
+func (m *ServerFiles) getDurableDirectory(name string) string {
 	defer m.lock()()
 	if !m.hasCountingSnapshot() {
 		return ""
@@ -102,14 +102,14 @@ func EncodeFormat(repository codec.ID) []byte {
 }
 
 // readFormat returns the format file, which is empty if it is absent or unreadable.
-func (m *serverFiles) readFormat(ctx context.Context) ([]byte, error) {
+func (m *ServerFiles) readFormat(ctx context.Context) ([]byte, error) {
 	data, err := m.Client.ReadReplaceable(ctx, FormatPath, 0, 4<<10)
 	return data, failure.Ignore(err, fs.ErrNotExist)
 }
 
 // HasIntactFormat reports whether the server has the format file of the snapshot's repository, or the one that a late request of its
 // upgrade has written. A reply can be corrupt too, so two must agree.
-func (m *serverFiles) HasIntactFormat(ctx context.Context) (bool, error) {
+func (m *ServerFiles) HasIntactFormat(ctx context.Context) (bool, error) {
 	var previous []byte
 	for readCount := 0; ; readCount++ {
 		data, err := m.readFormat(ctx)
@@ -125,7 +125,7 @@ func (m *serverFiles) HasIntactFormat(ctx context.Context) (bool, error) {
 const maxFormatReadCount = 8
 
 // RestoreFormat writes the format file of the snapshot's repository, unless the server has exactly that.
-func (m *serverFiles) RestoreFormat(ctx context.Context) error {
+func (m *ServerFiles) RestoreFormat(ctx context.Context) error {
 	expected := EncodeFormat(m.session.GetSnapshot().Repository)
 	if data, err := m.readFormat(ctx); err != nil || slices.Equal(data, expected) {
 		return err
@@ -137,31 +137,31 @@ func (m *serverFiles) RestoreFormat(ctx context.Context) error {
 func (m *Member) RestoreLayout(ctx context.Context) error {
 	var directories, files errgroup.Group
 	for _, name := range storeDirectories {
-		directories.Go(func() error { return failure.Ignore(m.Client.Mkdir(ctx, m.GetPath(name)), fs.ErrExist) })
+		directories.Go(func() error { return failure.Ignore(m.Client.Mkdir(ctx, m.Files.GetPath(name)), fs.ErrExist) })
 	}
 	if err := directories.Wait(); err != nil {
 		return err
 	}
 	for index := range commitlog.FeedCount {
 		files.Go(func() error {
-			if info, err := m.Client.Stat(ctx, m.GetFeedPath(index)); failure.Ignore(err, fs.ErrNotExist) != nil || info.Size > 0 {
+			if info, err := m.Client.Stat(ctx, m.Files.GetFeedPath(index)); failure.Ignore(err, fs.ErrNotExist) != nil || info.Size > 0 {
 				return err
 			}
 			// A cursor needs a note.
 			return m.AppendNote(ctx, index, commitlog.Note{})
 		})
 	}
-	files.Go(func() error { return failure.Ignore(m.RestoreReserve(ctx), transport.ErrNoSpace) })
+	files.Go(func() error { return failure.Ignore(m.Files.RestoreReserve(ctx), transport.ErrNoSpace) })
 	return files.Wait()
 }
 
 // RestoreReserve writes the reserve file if a full disk has used it up, or if its writer was interrupted.
-func (m *serverFiles) RestoreReserve(ctx context.Context) error {
+func (m *ServerFiles) RestoreReserve(ctx context.Context) error {
 	return m.RestoreReserveForRecords(ctx, 0)
 }
 
 // RestoreReserveForRecords is RestoreReserve with further room for what `remote gc` appends to each of recordCount records.
-func (m *serverFiles) RestoreReserveForRecords(ctx context.Context, recordCount int) error {
+func (m *ServerFiles) RestoreReserveForRecords(ctx context.Context, recordCount int) error {
 	reservePath, size := m.GetPath(ReservePath), m.session.Config.Environment.Sizes.Reserve
 	if size == 0 {
 		size = defaultReserveSize
@@ -175,7 +175,7 @@ func (m *serverFiles) RestoreReserveForRecords(ctx context.Context, recordCount 
 	}
 	// A compressing file system would reserve no room for a repeated byte.
 	reserve := make([]byte, size)
-	m.fill(reserve)
+	m.Random.fill(reserve)
 	isExtended, err := m.Client.ReplaceOrExtend(ctx, reservePath, reserve)
 	if isExtended && errors.Is(err, transport.ErrNoSpace) {
 		return errors.Join(err, m.Client.Delete(ctx, reservePath)) // it has taken the last free bytes
@@ -184,7 +184,7 @@ func (m *serverFiles) RestoreReserveForRecords(ctx context.Context, recordCount 
 }
 
 // UseReserve runs write, and again after deleting the reserve file if the disk is full.
-func (m *serverFiles) UseReserve(ctx context.Context, write func() error) error {
+func (m *ServerFiles) UseReserve(ctx context.Context, write func() error) error {
 	if err := write(); !errors.Is(err, transport.ErrNoSpace) {
 		return err
 	}
@@ -196,7 +196,7 @@ func (m *serverFiles) UseReserve(ctx context.Context, write func() error) error 
 
 // ProbeStorage checks that the server's storage is safe for appends, unless this clone has done so. It must precede the first
 // write. The methods of this package call it themselves.
-func (m *serverFiles) ProbeStorage(ctx context.Context) error {
+func (m *ServerFiles) ProbeStorage(ctx context.Context) error {
 	select {
 	case m.probeTurn <- struct{}{}:
 		defer func() { <-m.probeTurn }()

@@ -70,7 +70,7 @@ func newOptionalStat(path string) transport.Request {
 
 // RunBatch is reliable.Client.RunBatch for the append-only files. A record or an offers file has no zero byte, so a read
 // that returns one is repeated until two replies agree. A corrupt reply would otherwise hide an entry.
-func (m *serverFiles) RunBatch(ctx context.Context, attemptCount int, requests ...transport.Request) ([]transport.Reply, error) {
+func (m *ServerFiles) RunBatch(ctx context.Context, attemptCount int, requests ...transport.Request) ([]transport.Reply, error) {
 	replies, err := m.runUnverified(ctx, attemptCount, requests)
 	for index, request := range requests[:len(replies)] {
 		const maxReadCount = 4
@@ -91,7 +91,7 @@ var errNoReply = errors.New("an append has had no reply for half of the retry ti
 
 // runUnverified bounds the time of each append without a pipeline. Only the growth of the file shows its progress, and other writers
 // can cause that for ever.
-func (m *serverFiles) runUnverified(ctx context.Context, attemptCount int, requests []transport.Request) (replies []transport.Reply, _ error) {
+func (m *ServerFiles) runUnverified(ctx context.Context, attemptCount int, requests []transport.Request) (replies []transport.Reply, _ error) {
 	for len(replies) < len(requests) && requests[len(replies)].Operation == transport.OperationAppend && !m.Client.CanPipeline() {
 		appendContext, cancel := context.WithTimeoutCause(ctx, m.session.Config.Environment.RetryTimeout/2, errNoReply)
 		next, err := m.Client.RunBatch(appendContext, attemptCount, requests[len(replies)])
@@ -105,7 +105,7 @@ func (m *serverFiles) runUnverified(ctx context.Context, attemptCount int, reque
 }
 
 // ReadExtent returns up to length bytes of an append-only file. An absent file is empty, and a bad sector reads as zeros.
-func (m *serverFiles) ReadExtent(ctx context.Context, path string, offset, length int64) (commitlog.Extent, error) {
+func (m *ServerFiles) ReadExtent(ctx context.Context, path string, offset, length int64) (commitlog.Extent, error) {
 	replies, err := m.RunBatch(ctx, 0, newLogRead(path, offset, length))
 	if err != nil {
 		return commitlog.Extent{}, err
@@ -114,7 +114,7 @@ func (m *serverFiles) ReadExtent(ctx context.Context, path string, offset, lengt
 }
 
 // readToEnd returns a file from offset to its end, which is about size, in one reply.
-func (m *serverFiles) readToEnd(ctx context.Context, path string, offset, size int64) (commitlog.Extent, error) {
+func (m *ServerFiles) readToEnd(ctx context.Context, path string, offset, size int64) (commitlog.Extent, error) {
 	for length := max(size-offset, 0) + tailReadSize; ; length *= 2 {
 		if extent, err := m.ReadExtent(ctx, path, offset, length); err != nil || int64(len(extent.Data)) < length {
 			return extent, err
@@ -124,7 +124,7 @@ func (m *serverFiles) readToEnd(ctx context.Context, path string, offset, size i
 
 // IterateLastEntries yields the accepted entries of ref from the end of its record, newest first. It checks and caches nothing, and so
 // reads less than ReadRecord and IterateEntries. It yields an error last.
-func (m *serverFiles) IterateLastEntries(ctx context.Context, ref commitlog.RefID) iter.Seq2[Entry, error] {
+func (m *ServerFiles) IterateLastEntries(ctx context.Context, ref commitlog.RefID) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		replies, err := m.RunBatch(ctx, 0, newOptionalStat(m.GetRecordPath(ref)))
 		if err != nil {
@@ -169,7 +169,7 @@ func (r logRead) newAppend(createsParent bool) transport.Request {
 }
 
 // finishRead turns the replies to r.listRequests into a view. It reads more only if they do not include the last accepted entry.
-func (m *serverFiles) finishRead(ctx context.Context, r logRead, replies []transport.Reply) (view logView, err error) {
+func (m *ServerFiles) finishRead(ctx context.Context, r logRead, replies []transport.Reply) (view logView, err error) {
 	request, size := r.listRequests()[0], replies[1].Info.Size
 	view = logView{tail: r.known, modTime: replies[1].Info.ModTime, isAbsent: replies[0].IsAbsent}
 	view.extent = commitlog.Extent{Offset: request.Offset, Data: replies[0].Data}
@@ -246,7 +246,7 @@ func newPositionRead(path string, position commitlog.Position) transport.Request
 	return newLogRead(path, max(0, position.Offset-commitlog.AnchorSize), commitlog.AnchorSize)
 }
 
-func (m *serverFiles) hasPosition(ctx context.Context, path string, position commitlog.Position) (bool, error) {
+func (m *ServerFiles) hasPosition(ctx context.Context, path string, position commitlog.Position) (bool, error) {
 	replies, err := m.RunBatch(ctx, 0, newPositionRead(path, position))
 	if err != nil || position.Anchor.Matches(replies[0].Data) {
 		return err == nil, err
@@ -256,10 +256,10 @@ func (m *serverFiles) hasPosition(ctx context.Context, path string, position com
 
 // runWriteBatch is reliable.Client.RunBatch for appends to records and feeds. A failed fsync takes the member out of service.
 func (m *Member) runWriteBatch(ctx context.Context, attemptCount int, requests ...transport.Request) ([]transport.Reply, error) {
-	if err := m.ProbeStorage(ctx); err != nil {
+	if err := m.Files.ProbeStorage(ctx); err != nil {
 		return nil, err
 	}
-	replies, err := m.RunBatch(ctx, attemptCount, requests...)
+	replies, err := m.Files.RunBatch(ctx, attemptCount, requests...)
 	if errors.Is(err, transport.ErrSyncFailed) {
 		err = m.ReportLoss(commitlog.StaleSyncFailure, "%v", err)
 	}
@@ -293,7 +293,7 @@ func (r *Retry) WaitAfterRace(ctx context.Context) error {
 	}
 	r.backoff = r.member.Client.StartBackoff()
 	limit := max(r.member.Client.GetTiming().GetRoundTripTime(), time.Millisecond) << min(r.raceCount, 12)
-	return reliable.Sleep(ctx, r.member.DrawDuration(min(limit, maxRaceDelay)))
+	return reliable.Sleep(ctx, r.member.Random.DrawDuration(min(limit, maxRaceDelay)))
 }
 
 const (

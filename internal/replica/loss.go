@@ -68,7 +68,7 @@ func (f *finding) Unwrap() error {
 // ReportLoss takes m out of service for this clone, until its next epoch, and returns the error for the step. The end of the
 // operation flags it for all clients. The evidence must have been read in the current attempt at the operation.
 func (m *Member) ReportLoss(reason commitlog.StaleReasons, format string, args ...any) error {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return m.addFinding(reason, fmt.Sprintf(format, args...))
 }
 
@@ -94,7 +94,7 @@ func (m *Member) addFinding(reason commitlog.StaleReasons, message string) error
 
 // reportLostAppend is ReportLoss for acknowledged bytes. On a member that is out of service already, it only voids the repair.
 func (m *Member) reportLostAppend(subject string, offset int64) error {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return m.addLostAppend(subject, offset)
 }
 
@@ -112,7 +112,7 @@ func (m *Member) checkRecord(ctx context.Context, ref commitlog.RefID, known tai
 		return m.reportLostAppend(m.describeRef(ref), known.own.Offset)
 	} else if known.entry.IsConfirmed && view.entry.Start <= known.entry.Start && view.entry.Nonce != known.entry.Nonce {
 		subject := m.describeRef(ref)
-		defer m.lock()()
+		defer m.Files.lock()()
 		err := m.addLostAppend(subject, known.entry.End)
 		if found, isFound := errors.AsType[*finding](err); isFound {
 			found.isOfFetchedEntry = len(m.session.snapshot.Members) == 1
@@ -138,12 +138,12 @@ func (m *Member) checkRecord(ctx context.Context, ref commitlog.RefID, known tai
 // checkInvalidTail tells a torn entry from a saved one that has become unreadable, which no other server can show. Only that has a note.
 func (m *Member) checkInvalidTail(ctx context.Context, ref commitlog.RefID, view logView) error {
 	tailDigest := codec.ComputeDigest(view.extent.Data[min(max(view.entry.End-view.extent.Offset, 0), int64(len(view.extent.Data))):])
-	unlock := m.lock()
+	unlock := m.Files.lock()
 	isChecked := m.records[ref].checkedTail == tailDigest
 	if unlock(); isChecked {
 		return nil
 	}
-	note, err := m.findLastNote(ctx, ref)
+	note, err := m.Files.findLastNote(ctx, ref)
 	if err == nil && len(m.session.GetSnapshot().Members) == 2 {
 		err = m.checkWitnessedTail(ctx, ref, view)
 	}
@@ -152,13 +152,13 @@ func (m *Member) checkInvalidTail(ctx context.Context, ref commitlog.RefID, view
 	}
 	if note.BaseOffset > view.entry.Start {
 		// The entry may have been in transit during the first read.
-		extent, err := m.readToEnd(ctx, m.GetRecordPath(ref), max(0, note.BaseOffset-commitlog.AnchorSize), view.extent.GetEnd())
+		extent, err := m.Files.readToEnd(ctx, m.Files.GetRecordPath(ref), max(0, note.BaseOffset-commitlog.AnchorSize), view.extent.GetEnd())
 		if err == nil && len(extent.Decode().Accepted) == 0 {
 			err = m.ReportLoss(commitlog.StaleLoss, "%s has no intact entry after offset %d, where one was saved", m.describeRef(ref), note.BaseOffset)
 		}
 		return err
 	}
-	defer m.lock()()
+	defer m.Files.lock()()
 	cached := m.records[ref]
 	cached.checkedTail = tailDigest
 	m.records[ref] = cached
@@ -167,7 +167,7 @@ func (m *Member) checkInvalidTail(ctx context.Context, ref commitlog.RefID, view
 
 // HasSyncFailure reports whether m is out of service because an fsync has failed.
 func (m *Member) HasSyncFailure() bool {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return m.getMembership().StaleReasons&commitlog.StaleSyncFailure != 0 || (m.finding != nil && m.finding.Reason == commitlog.StaleSyncFailure)
 }
 
@@ -180,7 +180,7 @@ func (s *Session) ForbidFlags() (allow func()) {
 // flagFindings records the findings in the snapshot. A client without write access cannot, and still does not use the member.
 func (s *Session) flagFindings(ctx context.Context) {
 	isUnflagged := func(m *Member) bool {
-		defer m.lock()()
+		defer m.Files.lock()()
 		if m.finding == nil || m.finding.Epoch != m.getMembership().Epoch {
 			return false
 		}
@@ -278,11 +278,11 @@ func (s *Session) saveFindings() {
 // ExplainAbsence returns err, the result of a step on m, unless that is a path which the server lacks. It then returns ErrChanged if the
 // store directory has gone, reports a loss if all packs have, and otherwise returns a failure.ErrCorrupt.
 func (m *Member) ExplainAbsence(ctx context.Context, err error) error {
-	if !errors.Is(err, reliable.ErrAbsentOnServer) || m.GetDirectory() == "" {
+	if !errors.Is(err, reliable.ErrAbsentOnServer) || m.Files.GetDirectory() == "" {
 		return err
 	}
-	_, packsErr := m.Client.Stat(ctx, m.GetPath(packstore.PackDirectory))
-	if err := m.CheckDirectory(ctx); err != nil {
+	_, packsErr := m.Client.Stat(ctx, m.Files.GetPath(packstore.PackDirectory))
+	if err := m.Files.CheckDirectory(ctx); err != nil {
 		return err
 	} else if errors.Is(packsErr, fs.ErrNotExist) && m.GetError() == nil {
 		return m.ReportLoss(commitlog.StaleLoss, "the directory %q is missing", packstore.PackDirectory)

@@ -32,7 +32,7 @@ var errOtherRemote = failure.Errorf(failure.ErrCorrupt, "the directory holds ano
 // discover finds the store directory of each server that is not known as a member, and decides by the cached snapshots who is in service.
 func (s *Session) discover(ctx context.Context) error {
 	unknown := slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool {
-		defer m.lock()()
+		defer m.Files.lock()()
 		isKnown := m.hasCountingSnapshot() && s.snapshot.FindMember(m.directory) >= 0 && !m.needsDiscovery
 		if !isKnown {
 			m.staleness, m.exclusion = nil, nil
@@ -41,7 +41,7 @@ func (s *Session) discover(ctx context.Context) error {
 	})
 	if len(unknown) > 0 {
 		if _ = s.RunOn(ctx, unknown, func(ctx context.Context, m *Member) error {
-			directory, state, err := m.findDirectory(ctx)
+			directory, state, err := m.Files.findDirectory(ctx)
 			if err == nil {
 				m.setDirectory(directory, state)
 			}
@@ -51,12 +51,12 @@ func (s *Session) discover(ctx context.Context) error {
 		}
 	}
 	for _, m := range unknown {
-		if err := m.GetError(); errors.Is(err, errOtherRemote) && m.GetDirectory() == "" {
+		if err := m.GetError(); errors.Is(err, errOtherRemote) && m.Files.GetDirectory() == "" {
 			return failure.Errorf(failure.ErrInvalid, "%s", err.Error()) // the URL has never been that of a member
 		}
 	}
-	if first, last := s.Members[0], s.Members[len(s.Members)-1]; len(unknown) == 1 && first != last && first.GetDirectory() == last.GetDirectory() &&
-		first.GetDirectory() != "" {
+	if first, last := s.Members[0], s.Members[len(s.Members)-1]; len(unknown) == 1 && first != last && first.Files.GetDirectory() == last.Files.GetDirectory() &&
+		first.Files.GetDirectory() != "" {
 		unknown[0].setDirectory("", logView{})
 		unknown[0].exclusion = errCopy
 	}
@@ -64,7 +64,7 @@ func (s *Session) discover(ctx context.Context) error {
 }
 
 // findDirectory returns the store directory with the newest snapshot that names it, or else the only one.
-func (m *serverFiles) findDirectory(ctx context.Context) (directory string, state logView, _ error) {
+func (m *ServerFiles) findDirectory(ctx context.Context) (directory string, state logView, _ error) {
 	entries, err := m.Client.List(ctx, ".")
 	if err := failure.Ignore(err, fs.ErrNotExist); err != nil {
 		return "", state, err
@@ -116,7 +116,7 @@ func listStoreDirectories(entries []transport.FileInfo) (names []string) {
 }
 
 // checkFormat fails if a server without a snapshot has the format file of another version, or of another repository.
-func (m *serverFiles) checkFormat(ctx context.Context) error {
+func (m *ServerFiles) checkFormat(ctx context.Context) error {
 	data, err := m.readFormat(ctx)
 	var format formatFile
 	known := m.session.GetSnapshot().Repository
@@ -138,7 +138,7 @@ func (m *serverFiles) checkFormat(ctx context.Context) error {
 
 // setDirectory makes m the server in directory, whose record "state" is view. What the clone knows of that directory is kept.
 func (m *Member) setDirectory(directory string, view logView) {
-	defer m.lock()()
+	defer m.Files.lock()()
 	m.switchDirectory(directory, view)
 }
 
@@ -174,7 +174,7 @@ func decodeSnapshot(entry commitlog.Entry) (commitlog.Snapshot, error) {
 }
 
 func (m *Member) newStateRead() logRead {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return logRead{path: path.Join(m.directory, StatePath), known: m.state}
 }
 
@@ -189,7 +189,7 @@ func (m *Member) CheckSnapshot(ctx context.Context) error {
 
 func (m *Member) readSnapshot(ctx context.Context) error {
 	read := m.newStateRead()
-	replies, err := m.RunBatch(ctx, 0, read.listRequests()...)
+	replies, err := m.Files.RunBatch(ctx, 0, read.listRequests()...)
 	if err != nil {
 		return err
 	}
@@ -202,9 +202,9 @@ func (m *Member) finishStateRead(ctx context.Context, read logRead, replies []tr
 }
 
 func (m *Member) finishStateView(ctx context.Context, read logRead, replies []transport.Reply) (logView, error) {
-	view, err := m.finishRead(ctx, read, replies)
+	view, err := m.Files.finishRead(ctx, read, replies)
 	if err == nil && view.isAbsent {
-		err = m.CheckDirectory(ctx)
+		err = m.Files.CheckDirectory(ctx)
 	}
 	var snapshot commitlog.Snapshot
 	if err == nil {
@@ -213,7 +213,7 @@ func (m *Member) finishStateView(ctx context.Context, read logRead, replies []tr
 	if err != nil {
 		return view, err
 	}
-	unlock := m.lock()
+	unlock := m.Files.lock()
 	// The reply to a concurrent read may be newer than this one.
 	if m.state.entry.Nonce == read.known.entry.Nonce || view.entry.Start > m.state.entry.Start {
 		m.state, m.snapshot, m.stateModTime = view.tail, snapshot, view.modTime
@@ -232,7 +232,7 @@ func (m *Member) finishStateView(ctx context.Context, read logRead, replies []tr
 }
 
 func (m *Member) hasNewSnapshot() bool {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return m.snapshot.ID != m.evaluatedID
 }
 
@@ -360,7 +360,7 @@ func (s *Session) reconcile(ctx context.Context) error {
 	}
 	newest := s.GetSnapshot()
 	lagging := slices.DeleteFunc(s.ListReachable(), func(m *Member) bool {
-		defer m.lock()()
+		defer m.Files.lock()()
 		return !m.hasCountingSnapshot() || m.snapshot.Compare(newest) >= 0 || !newest.MayOverwrite(m.snapshot) || m.staleness != nil
 	})
 	for _, m := range lagging {

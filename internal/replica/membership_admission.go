@@ -18,13 +18,13 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 	next := s.GetSnapshot()
 	for _, m := range s.Members {
 		// A notice shows that a replacement may have the only copy of later pushes.
-		isReadmissible := isExplicit && m.GetDirectory() != "" && (!m.hasRetirementNotice() || len(s.ListUsable()) > 0)
+		isReadmissible := isExplicit && m.Files.GetDirectory() != "" && (!m.hasRetirementNotice() || len(s.ListUsable()) > 0)
 		if err := m.GetError(); m.HasFailed() || (errors.Is(err, ErrRetired) && !isReadmissible) {
 			return nil, err
 		} else if m.GetIndex() < 0 {
 			admitted = append(admitted, m)
 		}
-		if unlock := m.lock(); s.snapshot.Generation == 0 && m.snapshot.Compare(next) > 0 {
+		if unlock := m.Files.lock(); s.snapshot.Generation == 0 && m.snapshot.Compare(next) > 0 {
 			next = m.snapshot // every directory has been restored
 			unlock()
 		} else {
@@ -34,12 +34,12 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 	// Without any snapshot, an intact format file identifies the repository, and the URLs give the members.
 	for index := 0; isExplicit && next.Repository.IsZero() && index < len(admitted); index++ {
 		var format formatFile
-		data, err := admitted[index].readFormat(ctx)
+		data, err := admitted[index].Files.readFormat(ctx)
 		if err != nil {
 			return nil, err
 		} else if json.Unmarshal(data, &format) == nil && slices.Equal(data, EncodeFormat(format.Repository)) {
 			next = commitlog.Snapshot{Repository: format.Repository, Members: make([]commitlog.Membership, len(s.Members))}
-			admitted[index].Warnf("no server has its file %q, so the given URLs become the only members, and the settings return to their defaults", StatePath)
+			admitted[index].Files.Warnf("no server has its file %q, so the given URLs become the only members, and the settings return to their defaults", StatePath)
 		}
 	}
 	switch {
@@ -57,38 +57,38 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 	next = next.NewVersion(s.GenerateID())
 	generation := next.Generation
 	for _, m := range s.Members {
-		unlock := m.lock()
+		unlock := m.Files.lock()
 		generation = max(generation, m.snapshot.Generation)
 		unlock()
 	}
 	next.Generation = generation + 1
 	for _, m := range admitted {
-		if m.GetDirectory() == "" {
+		if m.Files.GetDirectory() == "" {
 			if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error { return m.createDirectory(ctx, true) }); err != nil {
 				m.SetError(err)
 				return nil, m.GetError()
 			}
 		}
 	}
-	if len(s.Members) == 2 && s.Members[0].GetDirectory() == s.Members[1].GetDirectory() {
-		return nil, failure.Errorf(failure.ErrInvalid, "both servers have the store directory %q; rename one", s.Members[0].GetDirectory())
+	if len(s.Members) == 2 && s.Members[0].Files.GetDirectory() == s.Members[1].Files.GetDirectory() {
+		return nil, failure.Errorf(failure.ErrInvalid, "both servers have the store directory %q; rename one", s.Members[0].Files.GetDirectory())
 	}
 	for _, m := range s.Members {
 		// An older snapshot is the only record of a restore until a reason replaces it, so the survivor could not get the new one otherwise.
-		if index := next.FindMember(m.GetDirectory()); index >= 0 && m.GetError() != nil && !slices.Contains(admitted, m) {
+		if index := next.FindMember(m.Files.GetDirectory()); index >= 0 && m.GetError() != nil && !slices.Contains(admitted, m) {
 			m.markStale(&next.Members[index], commitlog.StaleLoss)
 		}
 	}
 	for _, m := range admitted {
-		index := next.FindMember(m.GetDirectory()) // The snapshot of a renamed directory can name one that has lost its own.
+		index := next.FindMember(m.Files.GetDirectory()) // The snapshot of a renamed directory can name one that has lost its own.
 		isNamed := index >= 0
 		if !isNamed {
 			index = slices.IndexFunc(next.Members, func(member commitlog.Membership) bool {
-				return !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.GetDirectory() == member.Directory })
+				return !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.Files.GetDirectory() == member.Directory })
 			})
 		}
 		vacant := &next.Members[index]
-		*vacant = commitlog.Membership{Directory: m.GetDirectory(), Epoch: s.GenerateID(), EpochCount: vacant.EpochCount, StaleReasons: commitlog.StaleAdmission}
+		*vacant = commitlog.Membership{Directory: m.Files.GetDirectory(), Epoch: s.GenerateID(), EpochCount: vacant.EpochCount, StaleReasons: commitlog.StaleAdmission}
 		if isNamed || errors.Is(m.GetError(), ErrRetired) {
 			vacant.StaleReasons |= commitlog.StaleLoss // Earlier requests can still reach a directory that has kept its identity.
 		}
@@ -96,7 +96,9 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 	if err := s.publishSnapshot(ctx, next, nil); err != nil {
 		return nil, err
 	}
-	_ = s.RunOn(ctx, admitted, func(ctx context.Context, m *Member) error { return cmp.Or(m.RestoreLayout(ctx), m.RestoreFormat(ctx)) })
+	_ = s.RunOn(ctx, admitted, func(ctx context.Context, m *Member) error {
+		return cmp.Or(m.RestoreLayout(ctx), m.Files.RestoreFormat(ctx))
+	})
 	if err := cmp.Or(context.Cause(ctx), s.requireAllWritten(ctx)); err != nil {
 		return admitted, err
 	}
@@ -119,7 +121,7 @@ func (s *serverState) hasRetirementNotice() bool {
 // answers, it gets a snapshot that does not count. It then serves nobody, even if the other member loses the admission in a restore.
 func (s *Session) retireFormerServer(ctx context.Context, successors []*Member) {
 	former, newest := s.former, s.GetSnapshot()
-	isCopied := slices.ContainsFunc(successors, func(m *Member) bool { return m.GetDirectory() == former.directory })
+	isCopied := slices.ContainsFunc(successors, func(m *Member) bool { return m.Files.GetDirectory() == former.directory })
 	if former.url == "" || slices.Contains(s.Config.URLs, former.url) || (newest.FindMember(former.directory) >= 0 && !isCopied) {
 		return
 	}
@@ -134,7 +136,7 @@ func (s *Session) retireFormerServer(ctx context.Context, successors []*Member) 
 	ctx, cancel := context.WithTimeout(ctx, 4*optionalWriteTimeout)
 	defer cancel()
 	m := session.Members[0]
-	directory, state, err := m.findDirectory(ctx)
+	directory, state, err := m.Files.findDirectory(ctx)
 	m.setDirectory(directory, state)
 	// A server that has the new snapshot is the successor under another URL.
 	if index := m.snapshot.FindMember(former.directory); directory == former.directory && index >= 0 &&
@@ -144,6 +146,6 @@ func (s *Session) retireFormerServer(ctx context.Context, successors []*Member) 
 		err = m.writeSnapshot(ctx, logView{}, notice, func(commitlog.Snapshot) bool { return true })
 	}
 	if err != nil {
-		m.Warnf("cannot mark this server as replaced, so wipe its disk before it starts again: %v", err)
+		m.Files.Warnf("cannot mark this server as replaced, so wipe its disk before it starts again: %v", err)
 	}
 }

@@ -29,7 +29,7 @@ type Step func(ctx context.Context, m *Member) error
 // operation must begin with Refresh or ReadRefs. Afterwards it flags the losses that were found, and stores the state.
 func (s *Session) RunOperation(ctx context.Context, operation func(context.Context) error) error {
 	for _, m := range s.Members {
-		unlock := m.lock()
+		unlock := m.Files.lock()
 		if m.failure, m.isRefreshed = nil, false; m.finding != nil {
 			m.finding = new(*m.finding)
 			m.finding.isRecent = false
@@ -49,7 +49,7 @@ func (s *Session) ContinueOperation(ctx context.Context, operation func(context.
 		}
 		s.attempt.stop()
 		for _, m := range s.Members {
-			unlock := m.lock()
+			unlock := m.Files.lock()
 			m.check, s.order = nil, 0
 			unlock()
 		}
@@ -138,7 +138,7 @@ func (m *Member) runStep(ctx context.Context, step Step) error {
 
 // CheckDirectory returns ErrChanged if the store directory has gone, as after a restore. It must follow a reply that an
 // optional file is absent, before that absence is relied on.
-func (m *serverFiles) CheckDirectory(ctx context.Context) error {
+func (m *ServerFiles) CheckDirectory(ctx context.Context) error {
 	_, err := m.Client.Stat(ctx, m.GetPath("."))
 	if errors.Is(err, fs.ErrNotExist) {
 		defer m.lock()()
@@ -150,7 +150,7 @@ func (m *serverFiles) CheckDirectory(ctx context.Context) error {
 
 // CheckFeatures returns an error only if the server now requires a feature that this program lacks, which explains undecodable bytes.
 // It changes nothing that an operation sees.
-func (m *serverFiles) CheckFeatures(ctx context.Context) error {
+func (m *ServerFiles) CheckFeatures(ctx context.Context) error {
 	if _, _, err := m.findDirectory(ctx); errors.Is(err, transport.ErrRejected) {
 		return err
 	}
@@ -175,13 +175,13 @@ func (m *Member) RunMonitored(ctx context.Context, step Step) error {
 		Server: m.Client, Peer: peer.Client, PingPath: FormatPath,
 		IsExtended:     ctx.Value(extendedSilenceKey{}) != nil,
 		HasPeerFailed:  func() bool { return peer.GetError() != nil },
-		IsUsedByOthers: peer.newActivityCheck(),
+		IsUsedByOthers: peer.Files.newActivityCheck(),
 	}.Run(ctx, func(ctx context.Context) error { return step(ctx, m) })
 }
 
 // GetError returns why m is not usable, after its URL, or nil. It matches failure.ErrServerLost if m is out of service.
 func (m *Member) GetError() error {
-	defer m.lock()()
+	defer m.Files.lock()()
 	err := cmp.Or(m.failure, m.staleness)
 	if err == nil && m.finding != nil {
 		err = m.finding
@@ -194,7 +194,7 @@ func (m *Member) GetError() error {
 
 // HasFailed reports whether a step on m has failed in this operation, for another reason than a loss of data.
 func (m *Member) HasFailed() bool {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return m.failure != nil
 }
 
@@ -203,7 +203,7 @@ func (m *Member) SetError(err error) {
 	if _, isLoss := errors.AsType[*finding](err); err == nil || isLoss {
 		return
 	}
-	defer m.lock()()
+	defer m.Files.lock()()
 	if m.failure = cmp.Or(m.failure, err); m.check != nil {
 		m.check.cancel()
 	}
@@ -211,7 +211,7 @@ func (m *Member) SetError(err error) {
 
 // ClearError lets the operation try a failed server again. The next Refresh includes it.
 func (m *Member) ClearError() {
-	defer m.lock()()
+	defer m.Files.lock()()
 	m.failure = nil
 }
 
@@ -263,7 +263,7 @@ func (s *Session) CheckReadComplete() error {
 		return s.NewPartialError(usable[0], "read from %s only, so a saved commit may be missing (--allow-partial accepts that)", usable[0].URL)
 	}
 	if peer := usable[0].GetPeer(); peer != nil {
-		peer.Warnf("not used: %v", errors.Unwrap(peer.GetError()))
+		peer.Files.Warnf("not used: %v", errors.Unwrap(peer.GetError()))
 	}
 	return nil
 }

@@ -83,16 +83,16 @@ func newRecord(ref commitlog.RefID, view logView) (Record, error) {
 }
 
 func (m *Member) newRecordRead(ref commitlog.RefID) logRead {
-	path := m.GetRecordPath(ref)
-	defer m.lock()()
+	path := m.Files.GetRecordPath(ref)
+	defer m.Files.lock()()
 	return logRead{path: path, known: m.records[ref].tail, listedSize: m.records[ref].listedSize}
 }
 
 // finishRecordRead is finishRead for a ref. It reports the losses that the record shows, and caches the result.
 func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read logRead, replies []transport.Reply) (Record, error) {
-	view, err := m.finishRead(ctx, read, replies)
+	view, err := m.Files.finishRead(ctx, read, replies)
 	if err == nil && view.isAbsent {
-		err = m.CheckDirectory(ctx)
+		err = m.Files.CheckDirectory(ctx)
 	}
 	if err == nil {
 		err = m.checkRecord(ctx, ref, read.known, view)
@@ -102,9 +102,9 @@ func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read
 	}
 	record, err := newRecord(ref, view)
 	if err != nil {
-		err = cmp.Or(m.CheckFeatures(ctx), err)
+		err = cmp.Or(m.Files.CheckFeatures(ctx), err)
 	}
-	defer m.lock()()
+	defer m.Files.lock()()
 	// A concurrent read may have cached a later state.
 	cached, isCached := m.records[ref]
 	isLatest := (cached.entry.Nonce == read.known.entry.Nonce && cached.own == read.known.own) || view.entry.Start > cached.entry.Start ||
@@ -126,7 +126,7 @@ func (m *Member) GetCachedRecord(ref commitlog.RefID) Record {
 // ReadRecord returns the current record of ref. That takes one round trip, or two if the record is absent or has grown by several entries.
 func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, error) {
 	read := m.newRecordRead(ref)
-	replies, err := m.RunBatch(ctx, 0, read.listRequests()...)
+	replies, err := m.Files.RunBatch(ctx, 0, read.listRequests()...)
 	if err != nil {
 		return Record{}, err
 	}
@@ -139,7 +139,7 @@ func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, e
 // A barrier also observes the server's clock, and needsClock forces one unless that has been read.
 func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock bool) (Record, error) {
 	read := m.newRecordRead(ref)
-	unlock := m.lock()
+	unlock := m.Files.lock()
 	mayReuse := read.known.isDurable() && (!needsClock || m.clock != nil) && !m.records[ref].isShared
 	unlock()
 	if mayReuse {
@@ -152,7 +152,7 @@ func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock b
 	}
 	record, err := m.appendAnchored(ctx, ref, commitlog.EncodeBarrier)
 	// The next push will probably find another writer's entry too, and saves a round trip by a barrier.
-	defer m.lock()()
+	defer m.Files.lock()()
 	if cached, isCached := m.records[ref]; isCached && err == nil {
 		cached.isShared = !record.IsOwn && record.Name != "" && read.known.own.Offset > 0
 		cached.isContended = record.view.extent.GetEnd()-record.End > contendedSize
@@ -166,7 +166,7 @@ const contendedSize = 100
 
 // IsContended reports whether the last barrier of TakeBase has met the appends of several other writers after the head of ref.
 func (m *Member) IsContended(ref commitlog.RefID) bool {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return m.records[ref].isContended
 }
 
@@ -189,7 +189,7 @@ func (m *Member) appendAnchored(ctx context.Context, ref commitlog.RefID, encode
 	var padding []byte
 	for retry := m.StartRetry(); ; {
 		read := m.newRecordRead(ref)
-		read.nonce = m.GenerateID()
+		read.nonce = m.Random.GenerateID()
 		read.appended = append(padding, encode(read.nonce)...)
 		record, err := m.sendAppend(ctx, ref, read, nil, retry.failureCount)
 		if padding = record.view.getPadding(read); err != nil {
@@ -217,11 +217,11 @@ var errVanished = errors.New("the record has vanished")
 func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRead, note *commitlog.Note, attemptCount int, probes ...*Probe,
 ) (Record, error) {
 	writes, stateRead := []transport.Request{read.newAppend(true)}, m.newStateRead()
-	writes[0].DurableDirectory = m.getDurableDirectory(getRefDirectory(ref.IsTag))
+	writes[0].DurableDirectory = m.Files.getDurableDirectory(getRefDirectory(ref.IsTag))
 	var positions []knownPosition
 	if note != nil {
 		m.waitForWitness(ctx)
-		writes, positions = append(writes, m.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck()
+		writes, positions = append(writes, m.Files.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck()
 	}
 	requests, observeClock := slices.Concat(writes, read.listRequests(), stateRead.listRequests(), listPositionReads(positions)), m.StartClockReading()
 	for _, probe := range probes {
@@ -231,7 +231,7 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 	if len(replies) == 1 && note != nil && errors.Is(err, fs.ErrNotExist) {
 		// The feed is missing, or the store directory is.
 		if err = m.AppendNote(ctx, ref.GetFeed(), *note); err == nil {
-			replies, err = m.RunBatch(ctx, 0, requests[len(writes):]...)
+			replies, err = m.Files.RunBatch(ctx, 0, requests[len(writes):]...)
 			replies = append(make([]transport.Reply, len(writes)), replies...)
 		}
 	}
@@ -296,7 +296,7 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 		update.Moves = slices.Clone(update.Moves)
 		update.Moves[len(update.Moves)-1].EarliestTime, _ = m.session.GetTimeBounds() // the base has observed the server's clock
 	}
-	read := logRead{path: m.GetRecordPath(base.Ref), known: base.view.tail, nonce: m.GenerateID()}
+	read := logRead{path: m.Files.GetRecordPath(base.Ref), known: base.view.tail, nonce: m.Random.GenerateID()}
 	// An accepted entry that no reader can decode would make the ref unusable.
 	payload := update.Encode()
 	_, err := commitlog.DecodeUpdate(payload)
@@ -321,7 +321,7 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 		return record, Unknown, err
 	}
 	if isSingle && err == nil {
-		receipt := logRead{path: read.path, known: record.view.tail, nonce: m.GenerateID()}
+		receipt := logRead{path: read.path, known: record.view.tail, nonce: m.Random.GenerateID()}
 		receipt.appended = commitlog.EncodeReceipt(receipt.nonce, record.view.entry.Nonce, m.session.GetArrivalTime(update.GetLastMove(), !update.IsRepeat))
 		var next Record
 		if next, err = m.sendAppend(ctx, base.Ref, receipt, note, attemptCount); err == nil {
@@ -417,7 +417,7 @@ const MaxAuthorSize = 256
 
 // describeRef names the record of ref in a message.
 func (m *Member) describeRef(ref commitlog.RefID) string {
-	defer m.lock()()
+	defer m.Files.lock()()
 	if name := m.records[ref].name; name != "" {
 		return fmt.Sprintf("the record of %q", name)
 	}
@@ -426,7 +426,7 @@ func (m *Member) describeRef(ref commitlog.RefID) string {
 
 // forbidBaseReuse makes the next TakeBase of ref begin with a barrier. An unacknowledged entry has usually closed the window.
 func (m *Member) forbidBaseReuse(ref commitlog.RefID) {
-	defer m.lock()()
+	defer m.Files.lock()()
 	if cached, isCached := m.records[ref]; isCached {
 		cached.isShared = true
 		m.records[ref] = cached

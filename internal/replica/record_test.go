@@ -115,7 +115,7 @@ func TestRacingWritersEachSeeTheirPredecessor(t *testing.T) {
 		var sequences []int64
 		MustSucceed(t, inspect(lab, func(ctx context.Context, s *replica.Session) error {
 			record, err := s.Members[0].ReadRecord(ctx, commitlog.GetRefID(mainName))
-			for entry, err := range s.Members[0].IterateEntries(ctx, record.Ref, record.Entry) {
+			for entry, err := range s.Members[0].Files.IterateEntries(ctx, record.Ref, record.Entry) {
 				MustSucceed(t, err)
 				sequences = append(sequences, entry.GetMove().Sequence)
 			}

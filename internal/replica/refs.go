@@ -97,7 +97,7 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 			return err
 		}
 		var outdated []commitlog.RefID
-		unlock := m.lock()
+		unlock := m.Files.lock()
 		cache := maps.Clone(m.records)
 		unlock()
 		for ref, cached := range cache {
@@ -117,7 +117,7 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 			record, err := readRecord(ctx, ref)
 			// Only a read that follows the notes is current.
 			isSettled := m.isSettled(record)
-			defer m.lock()()
+			defer m.Files.lock()()
 			cached := m.records[ref]
 			cached.isOutdated = err != nil || !isSettled
 			m.records[ref] = cached
@@ -154,7 +154,7 @@ func listSelectedKinds(globs backend.Patterns) (kinds []bool) {
 
 // markOutdated advances the cursors. Afterwards the cache has each record of kinds, and knows whether that may have grown.
 func (m *Member) markOutdated(ctx context.Context, kinds []bool) error {
-	unlock := m.lock()
+	unlock := m.Files.lock()
 	cursors, listedKinds, knownCount := m.cursors, m.listedKinds, len(m.records)
 	unlock()
 	// An entry of a listing is as long as four notes, and each of 256 directories costs as much as three entries.
@@ -167,12 +167,12 @@ func (m *Member) markOutdated(ctx context.Context, kinds []bool) error {
 	unlisted := slices.DeleteFunc(slices.Clone(kinds), func(isTag bool) bool { return slices.Contains(listedKinds, isTag) })
 	var listings [2]map[commitlog.RefID]transport.FileInfo
 	if err := RunParallel(ctx, unlisted, func(ctx context.Context, isTag bool) (err error) {
-		listings[slices.Index(unlisted, isTag)], err = m.ListRecords(ctx, isTag)
+		listings[slices.Index(unlisted, isTag)], err = m.Files.ListRecords(ctx, isTag)
 		return err
 	}); err != nil {
 		return err
 	}
-	defer m.lock()()
+	defer m.Files.lock()()
 	markRef := func(ref commitlog.RefID) {
 		cached := m.records[ref]
 		cached.isOutdated = true

@@ -18,7 +18,7 @@ const (
 const typicalPushSize = 464
 
 // readEntries returns the accepted entries that start in [start, end), oldest first.
-func (m *serverFiles) readEntries(ctx context.Context, ref commitlog.RefID, start, end int64) (entries []Entry, _ error) {
+func (m *ServerFiles) readEntries(ctx context.Context, ref commitlog.RefID, start, end int64) (entries []Entry, _ error) {
 	offset := max(0, start-commitlog.LookbehindSize)
 	// The range is extended until it has the whole append, and the receipt, of an entry that starts at its end.
 	for margin := int64(512); ; margin *= 8 {
@@ -48,11 +48,11 @@ func (m *serverFiles) readEntries(ctx context.Context, ref commitlog.RefID, star
 
 // IterateEntries yields last, which is an entry of ref unless it is zero, and then the earlier accepted entries, newest first.
 // Its reads grow from 2 KB to 1 MiB. It yields an error last.
-func (m *serverFiles) IterateEntries(ctx context.Context, ref commitlog.RefID, last Entry) iter.Seq2[Entry, error] {
+func (m *ServerFiles) IterateEntries(ctx context.Context, ref commitlog.RefID, last Entry) iter.Seq2[Entry, error] {
 	return m.iterateEntries(ctx, ref, last, 2*probeSize)
 }
 
-func (m *serverFiles) iterateEntries(ctx context.Context, ref commitlog.RefID, last Entry, firstSize int64) iter.Seq2[Entry, error] {
+func (m *ServerFiles) iterateEntries(ctx context.Context, ref commitlog.RefID, last Entry, firstSize int64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		if last.Name == "" || !yield(last, nil) {
 			return
@@ -78,7 +78,7 @@ func (m *serverFiles) iterateEntries(ctx context.Context, ref commitlog.RefID, l
 
 // SearchEntries returns the last entry up to last whose key is at most limit, and the entry after that. Either can be zero. The keys
 // must ascend. The search interpolates, and reads about 1.5 KB at each step.
-func (m *serverFiles) SearchEntries(ctx context.Context, ref commitlog.RefID, last Entry, getKey func(Entry) int64, limit int64) (found, next Entry, _ error) {
+func (m *ServerFiles) SearchEntries(ctx context.Context, ref commitlog.RefID, last Entry, getKey func(Entry) int64, limit int64) (found, next Entry, _ error) {
 	if last.Name == "" || getKey(last) <= limit {
 		return last, next, nil
 	}
@@ -152,14 +152,14 @@ func (m *Member) IterateExpectedMoves(ctx context.Context, ref commitlog.RefID, 
 		}
 		var last Entry
 		if err == nil {
-			last, _, err = m.SearchEntries(ctx, ref, record.Entry, getFirstSequence, maxSequence)
+			last, _, err = m.Files.SearchEntries(ctx, ref, record.Entry, getFirstSequence, maxSequence)
 		}
 		if err != nil {
 			yield(commitlog.Move{}, err)
 			return
 		}
 		firstSize := min(max(min(expectedCount, maxScanSize)*typicalPushSize, 2*probeSize), maxScanSize)
-		for entry, err := range m.iterateEntries(ctx, ref, last, firstSize) {
+		for entry, err := range m.Files.iterateEntries(ctx, ref, last, firstSize) {
 			if err != nil {
 				yield(commitlog.Move{}, err)
 				return
@@ -182,7 +182,7 @@ func (m *Member) FindMove(ctx context.Context, ref commitlog.RefID, sequence int
 	if err != nil {
 		return commitlog.Move{}, err
 	}
-	entry, _, err := m.SearchEntries(ctx, ref, record.Entry, getFirstSequence, sequence)
+	entry, _, err := m.Files.SearchEntries(ctx, ref, record.Entry, getFirstSequence, sequence)
 	if index := slices.IndexFunc(entry.Moves, func(move commitlog.Move) bool { return move.Sequence == sequence }); index >= 0 {
 		return entry.Moves[index], nil
 	}

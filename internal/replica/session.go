@@ -74,12 +74,12 @@ type Session struct {
 	pastTime atomic.Int64
 }
 
-// serverFiles names, reads and writes the files of the server at one URL, whether or not that is in service.
-type serverFiles struct {
+// endpoint is the server at one URL, with what this clone knows about it.
+type endpoint struct {
 	URL    string
 	Client *reliable.Client
 	// Random is separate for each member, so that a simulation does not depend on the order of their goroutines.
-	*Random
+	Random *Random
 
 	session *Session
 	// probeTurn is held during the probe. Unlike a mutex, it lets a cancelled step stop waiting.
@@ -89,9 +89,13 @@ type serverFiles struct {
 	serverState
 }
 
+// ServerFiles names, reads and writes the files of a server, whether or not that is in service.
+type ServerFiles struct{ *endpoint }
+
 // Member is the server at one URL. It may be out of service, or no member of the snapshot.
 type Member struct {
-	serverFiles
+	endpoint
+	Files        ServerFiles
 	witnessCount atomic.Int64
 	// failure excludes the server from the rest of the operation, and staleness says why the snapshots exclude it.
 	failure, staleness error
@@ -110,6 +114,12 @@ type Member struct {
 	check         *lossCheck
 }
 
+func newMember(session *Session, url string, state serverState) *Member {
+	m := &Member{endpoint: endpoint{URL: url, session: session, probeTurn: make(chan struct{}, 1), serverState: state}}
+	m.Files = ServerFiles{&m.endpoint}
+	return m
+}
+
 // Open returns a session. It reads config.Files, and contacts no server.
 func Open(config backend.Config) (_ *Session, err error) {
 	if err := config.Validate(); err != nil {
@@ -126,7 +136,7 @@ func Open(config backend.Config) (_ *Session, err error) {
 	}
 	for index, m := range s.Members {
 		if m.Random, err = newRandom(config.Environment.Random); err == nil {
-			m.Client, err = config.Environment.NewClient(m.URL, m.latency, m.DrawDuration)
+			m.Client, err = config.Environment.NewClient(m.URL, m.latency, m.Random.DrawDuration)
 		}
 		if err != nil {
 			s.Members = s.Members[:index]
@@ -146,10 +156,10 @@ func (s *Session) Fork() *Session {
 	fork.storedFindings = s.storedFindings
 	fork.Config.IsExclusive = false
 	for _, m := range s.Members {
-		fork.Members = append(fork.Members, &Member{
-			serverFiles: serverFiles{URL: m.URL, Client: m.Client, Random: m.Random, session: fork, probeTurn: make(chan struct{}, 1), serverState: m.clone()},
-			failure:     m.failure, staleness: m.staleness, finding: m.finding,
-		})
+		copied := newMember(fork, m.URL, m.clone())
+		copied.Client, copied.Random = m.Client, m.Random
+		copied.failure, copied.staleness, copied.finding = m.failure, m.staleness, m.finding
+		fork.Members = append(fork.Members, copied)
 	}
 	return fork
 }
@@ -185,7 +195,7 @@ func (s *Session) GetPrimary() *Member { return append(s.ListUsable(), s.Members
 
 // ListReachable returns the members that have not failed and have a store directory, including those that are out of service.
 func (s *Session) ListReachable() []*Member {
-	return slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return m.HasFailed() || m.GetDirectory() == "" })
+	return slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return m.HasFailed() || m.Files.GetDirectory() == "" })
 }
 
 // GetPeer returns the other member, or nil if only one URL was given.
@@ -197,11 +207,11 @@ func (m *Member) GetPeer() *Member {
 }
 
 // GetIndex returns the position of m in commit order, or -1 if the snapshot does not name it.
-func (m *Member) GetIndex() int { return m.session.GetSnapshot().FindMember(m.GetDirectory()) }
+func (m *Member) GetIndex() int { return m.session.GetSnapshot().FindMember(m.Files.GetDirectory()) }
 
 // GetMembership returns what the snapshot says about m, or zero.
 func (m *Member) GetMembership() commitlog.Membership {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return m.getMembership()
 }
 
@@ -213,25 +223,25 @@ func (m *Member) getMembership() commitlog.Membership {
 }
 
 // GetDirectory returns the name of the store directory. It is empty until an operation of this clone has found one.
-func (m *serverFiles) GetDirectory() string {
+func (m *ServerFiles) GetDirectory() string {
 	defer m.lock()()
 	return m.directory
 }
 
 // GetPath returns the path of a file in the store directory.
-func (m *serverFiles) GetPath(name string) string { return path.Join(m.GetDirectory(), name) }
+func (m *ServerFiles) GetPath(name string) string { return path.Join(m.GetDirectory(), name) }
 
 // GetPacks returns the packs in the store directory.
-func (m *serverFiles) GetPacks() packstore.Store {
+func (m *ServerFiles) GetPacks() packstore.Store {
 	return packstore.Store{Client: m.Client, Directory: m.GetDirectory(), DurableDirectory: m.getDurableDirectory(packstore.PackDirectory)}
 }
 
 // Warnf reports a problem of m that does not make the operation fail.
-func (m *serverFiles) Warnf(format string, args ...any) {
+func (m *ServerFiles) Warnf(format string, args ...any) {
 	m.session.Config.Environment.OnWarning(m.URL + ": " + fmt.Sprintf(format, args...))
 }
 
-func (m *serverFiles) lock() (unlock func()) {
+func (m *ServerFiles) lock() (unlock func()) {
 	m.session.mutex.Lock()
 	return m.session.mutex.Unlock
 }

@@ -120,7 +120,7 @@ func (s *serverState) forgetPositions() {
 
 // SetSeenMove records move as the last one of the ref name on m, under the current snapshot. A zero move deletes the ref.
 func (m *Member) SetSeenMove(name string, move commitlog.Move) {
-	defer m.lock()()
+	defer m.Files.lock()()
 	if m.seen[name] = (SeenMove{move, m.getMembership().Epoch, m.session.snapshot.CollectionCount}); move.Head.IsZero() {
 		delete(m.seen, name)
 	}
@@ -128,19 +128,19 @@ func (m *Member) SetSeenMove(name string, move commitlog.Move) {
 
 // GetSeenMove returns the seen move of the ref name, or zero. It stays when the server is restored or replaced.
 func (m *Member) GetSeenMove(name string) SeenMove {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return m.seen[name]
 }
 
 // ListSeenMoves returns a copy of the seen moves, by full name.
 func (m *Member) ListSeenMoves() map[string]SeenMove {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return maps.Clone(m.seen)
 }
 
 // IsEvidence reports whether seen still proves that m has the closure of its slice.
 func (m *Member) IsEvidence(seen SeenMove) bool {
-	defer m.lock()()
+	defer m.Files.lock()()
 	return !seen.Epoch.IsZero() && seen.Epoch == m.getMembership().Epoch && seen.CollectionCount == m.session.snapshot.CollectionCount
 }
 
@@ -190,7 +190,7 @@ func loadSession(config backend.Config) (*Session, error) {
 	}
 	s.storedFindings = readLossFile(config).Findings
 	for _, url := range config.URLs {
-		m := &Member{serverFiles: serverFiles{URL: url, session: s, probeTurn: make(chan struct{}, 1), serverState: newServerState(url)}}
+		m := newMember(s, url, newServerState(url))
 		if index := slices.IndexFunc(s.storedServers, func(server serverState) bool { return server.url == url }); index >= 0 {
 			m.serverState = s.storedServers[index].clone()
 		}

@@ -17,7 +17,7 @@ const maxLossCount = 500
 func (m *Member) appendToState(ctx context.Context, retry *Retry, read logRead) (view logView, err error) {
 	var replies []transport.Reply
 	observeClock := m.StartClockReading()
-	err = m.UseReserve(ctx, func() (err error) {
+	err = m.Files.UseReserve(ctx, func() (err error) {
 		replies, err = m.runWriteBatch(ctx, retry.failureCount, append([]transport.Request{read.newAppend(false)}, read.listRequests()...)...)
 		return err
 	})
@@ -33,7 +33,7 @@ func (m *Member) takeStateBase(ctx context.Context) (logView, error) {
 	var padding []byte
 	for retry := m.StartRetry(); ; {
 		read := m.newStateRead()
-		read.nonce = m.GenerateID()
+		read.nonce = m.Random.GenerateID()
 		read.appended = append(padding, commitlog.EncodeBarrier(read.nonce)...)
 		view, err := m.appendToState(ctx, retry, read)
 		if padding = view.getPadding(read); err != nil {
@@ -64,7 +64,7 @@ func (m *Member) writeSnapshot(ctx context.Context, base logView, next commitlog
 		} else if current.Compare(next) >= 0 || !mayReplace(current) {
 			return ErrChanged
 		}
-		read := logRead{path: m.GetPath(StatePath), known: base.tail, nonce: m.GenerateID()}
+		read := logRead{path: m.Files.GetPath(StatePath), known: base.tail, nonce: m.Random.GenerateID()}
 		if read.appended, err = commitlog.EncodeEntry(read.nonce, base.own, next.Encode()); err != nil {
 			return err
 		}
@@ -95,12 +95,12 @@ func (s *Session) UpdateSnapshot(ctx context.Context, change func(next *commitlo
 
 // publishSnapshot is the write of UpdateSnapshot. check, if not nil, runs between the bases and the entries.
 func (s *Session) publishSnapshot(ctx context.Context, next commitlog.Snapshot, check func() error) error {
-	targets := slices.DeleteFunc(s.ListReachable(), func(m *Member) bool { return next.FindMember(m.GetDirectory()) < 0 })
+	targets := slices.DeleteFunc(s.ListReachable(), func(m *Member) bool { return next.FindMember(m.Files.GetDirectory()) < 0 })
 	isStale := func(m *Member) bool {
-		return m.GetError() != nil || next.Members[next.FindMember(m.GetDirectory())].StaleReasons != 0
+		return m.GetError() != nil || next.Members[next.FindMember(m.Files.GetDirectory())].StaleReasons != 0
 	}
 	slices.SortStableFunc(targets, func(a, b *Member) int {
-		return cmp.Or(compareBools(isStale(a), isStale(b)), next.FindMember(a.GetDirectory())-next.FindMember(b.GetDirectory()))
+		return cmp.Or(compareBools(isStale(a), isStale(b)), next.FindMember(a.Files.GetDirectory())-next.FindMember(b.Files.GetDirectory()))
 	})
 	var bases sync.Map
 	if err := s.RunOn(ctx, targets, func(ctx context.Context, m *Member) error {
@@ -119,11 +119,11 @@ func (s *Session) publishSnapshot(ctx context.Context, next commitlog.Snapshot, 
 	}
 	writtenCount, isCopyable := 0, next.MayOverwrite(s.GetSnapshot())
 	for _, m := range targets {
-		unlock := m.lock()
+		unlock := m.Files.lock()
 		previousID, isOverwritable := m.snapshot.ID, next.MayOverwrite(m.snapshot)
 		unlock()
 		// An older or absent snapshot is the evidence of a loss, until a reason replaces it.
-		isEvidence := !isOverwritable && previousID != s.GetSnapshot().ID && next.Members[next.FindMember(m.GetDirectory())].StaleReasons == 0
+		isEvidence := !isOverwritable && previousID != s.GetSnapshot().ID && next.Members[next.FindMember(m.Files.GetDirectory())].StaleReasons == 0
 		if isEvidence && !m.HasFailed() && m.GetError() != nil {
 			continue
 		}
@@ -165,7 +165,7 @@ func compareBools(a, b bool) int {
 func (s *Session) requireAllWritten(ctx context.Context) error {
 	snapshot := s.GetSnapshot()
 	written := slices.DeleteFunc(s.ListReachable(), func(m *Member) bool {
-		defer m.lock()()
+		defer m.Files.lock()()
 		return m.snapshot.ID != snapshot.ID || m.getMembership().Directory == ""
 	})
 	switch len(written) {
@@ -197,7 +197,7 @@ func (s *Session) BeginRepair(ctx context.Context, reason commitlog.StaleReasons
 			return current, m.GetError()
 		}
 		m.markStale(&next.Members[index], reason)
-		unlock := m.lock()
+		unlock := m.Files.lock()
 		m.forgetPositions()
 		unlock()
 	}
@@ -208,7 +208,7 @@ func (s *Session) BeginRepair(ctx context.Context, reason commitlog.StaleReasons
 		return current, err
 	}
 	for _, m := range targets {
-		unlock := m.lock()
+		unlock := m.Files.lock()
 		m.hasRolledBack = false
 		unlock()
 	}
@@ -220,7 +220,7 @@ func (s *Session) BeginRepair(ctx context.Context, reason commitlog.StaleReasons
 func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, targets ...*Member) error {
 	next := begun.NewVersion(s.GenerateID())
 	for _, m := range targets {
-		index := begun.FindMember(m.GetDirectory())
+		index := begun.FindMember(m.Files.GetDirectory())
 		if index < 0 {
 			return ErrChanged
 		}
@@ -235,7 +235,7 @@ func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, ta
 	_, now := s.GetTimeBounds()
 	order := s.getOrder()
 	for _, m := range s.Members {
-		unlock := m.lock()
+		unlock := m.Files.lock()
 		for ref, cached := range m.records {
 			entry, _ := decodeEntry(ref, cached.entry, 0) // a malformed entry is none
 			order = max(order, entry.GetMove().Order)
@@ -249,7 +249,7 @@ func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, ta
 		// The bases follow the copy, so a disk snapshot from before this check lacks them, and makes the entries void.
 		if err := s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *Member) error {
 			positions := m.listPositionsToCheck()
-			replies, err := m.RunBatch(ctx, 0, listPositionReads(positions)...)
+			replies, err := m.Files.RunBatch(ctx, 0, listPositionReads(positions)...)
 			if err != nil {
 				return err
 			}
@@ -261,7 +261,7 @@ func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, ta
 			return err
 		}
 		for _, m := range s.Members {
-			unlock := m.lock()
+			unlock := m.Files.lock()
 			isVoid := m.hasRolledBack || (m.finding != nil && m.getMembership().StaleReasons == 0)
 			m.hasRolledBack = false
 			if unlock(); isVoid || s.GetSnapshot().ID != begun.ID {

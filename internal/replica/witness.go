@@ -105,7 +105,7 @@ func (m *Member) startVerification() {
 			return nil
 		}
 		positions := m.listPositionsToCheck()
-		replies, err := m.RunBatch(check.ctx, 0, listPositionReads(positions)...)
+		replies, err := m.Files.RunBatch(check.ctx, 0, listPositionReads(positions)...)
 		if err != nil {
 			return err
 		}
@@ -115,7 +115,7 @@ func (m *Member) startVerification() {
 
 // getWitnessSource returns the check that reads the witness for m, or nil.
 func (m *Member) getWitnessSource() *lossCheck {
-	defer m.lock()()
+	defer m.Files.lock()()
 	if len(m.session.snapshot.Members) == 1 {
 		return m.check
 	} else if peer := m.GetPeer(); peer != nil {
@@ -129,14 +129,14 @@ func (m *Member) GetWitnessCount() int64 { return m.witnessCount.Load() }
 
 func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witness, _ error) {
 	snapshot := m.session.GetSnapshot()
-	index := snapshot.FindMember(m.GetDirectory()) // GetIndex could use a newer snapshot, since this runs beside a refresh
+	index := snapshot.FindMember(m.Files.GetDirectory()) // GetIndex could use a newer snapshot, since this runs beside a refresh
 	if index < 0 || (len(snapshot.Members) == 2 && m.GetPeer() == nil) {
 		return nil, nil
 	}
 	subject := len(snapshot.Members) - 1 - index
 	// Unless two or more pushes have followed the clone's last command, this read has the newest witness, and saves a round trip.
-	path := m.GetWitnessPath()
-	unlock := m.lock()
+	path := m.Files.GetWitnessPath()
+	unlock := m.Files.lock()
 	guess := transport.NewReadRequest(path, max(m.witnessSize-commitlog.WitnessSize, 0), guessedWitnessCount*commitlog.WitnessSize)
 	guess.IsOptional = true
 	requests := []transport.Request{newOptionalStat(path), guess}
@@ -144,13 +144,13 @@ func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witne
 		requests = requests[:1]
 	}
 	unlock()
-	replies, err := m.RunBatch(ctx, 0, requests...)
+	replies, err := m.Files.RunBatch(ctx, 0, requests...)
 	if err != nil {
 		return nil, err
 	}
 	size, guessed := replies[0].Info.Size, replies[len(requests)-1].Data
 	m.witnessCount.Store(size / commitlog.WitnessSize)
-	unlock = m.lock()
+	unlock = m.Files.lock()
 	m.witnessSize = size
 	unlock()
 	if guess.Offset+int64(len(guessed)) == size {
@@ -164,7 +164,7 @@ func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witne
 		if length == 0 {
 			break
 		}
-		extent, err := m.ReadExtent(ctx, m.GetWitnessPath(), size-length, length)
+		extent, err := m.Files.ReadExtent(ctx, m.Files.GetWitnessPath(), size-length, length)
 		for _, witness := range commitlog.IterateWitnesses(extent.Data) {
 			if witness.Epochs[subject] == snapshot.Members[subject].Epoch {
 				newest = &witness
@@ -188,7 +188,7 @@ func (m *Member) waitForWitness(ctx context.Context) {
 
 // listPositionsToCheck returns this clone's latest entry on m, and the position of the witness if that has been read.
 func (m *Member) listPositionsToCheck() (positions []knownPosition) {
-	unlock := m.lock()
+	unlock := m.Files.lock()
 	latest := m.latest
 	unlock()
 	if !latest.IsZero() {
@@ -198,7 +198,7 @@ func (m *Member) listPositionsToCheck() (positions []knownPosition) {
 		positions = append(positions, knownPosition{ref: source.witness.Ref, Position: source.witness.Positions[index]})
 	}
 	for index := range positions {
-		positions[index].path = m.GetRecordPath(positions[index].ref)
+		positions[index].path = m.Files.GetRecordPath(positions[index].ref)
 	}
 	return positions
 }
@@ -223,7 +223,7 @@ func (m *Member) checkPositions(ctx context.Context, positions []knownPosition, 
 
 // CheckPosition reports a loss unless the record of ref has position, which m has acknowledged in its current epoch.
 func (m *Member) CheckPosition(ctx context.Context, ref commitlog.RefID, position commitlog.Position) error {
-	hasPosition, err := m.hasPosition(ctx, m.GetRecordPath(ref), position)
+	hasPosition, err := m.Files.hasPosition(ctx, m.Files.GetRecordPath(ref), position)
 	if err == nil && !hasPosition {
 		err = m.reportLostAppend(m.describeRef(ref), position.Offset)
 	}
@@ -241,7 +241,7 @@ func (m *Member) finishCommitCheck(ctx context.Context, record Record, positions
 		func(position knownPosition) bool {
 			return slices.Contains(source.witness.Positions[:], position.Position)
 		})))
-	defer m.lock()()
+	defer m.Files.lock()()
 	if !record.view.own.IsZero() {
 		m.latest = knownPosition{ref: record.Ref, Position: record.view.own}
 	}
@@ -256,7 +256,7 @@ func (m *Member) finishCommitCheck(ctx context.Context, record Record, positions
 func (s *Session) CheckLosses(ctx context.Context) error {
 	waitFor := func(selectTask func(*lossCheck) *task) Step {
 		return func(ctx context.Context, m *Member) error {
-			unlock := m.lock()
+			unlock := m.Files.lock()
 			if m.check == nil {
 				unlock()
 				return errors.New("the operation has not read the server's state")
@@ -285,7 +285,7 @@ func (m *Member) checkEarlierEpoch(ctx context.Context) error {
 	if peer == nil || peer.HasFailed() || peer.GetIndex() < 0 || index < 0 {
 		return nil
 	}
-	unlock := m.lock()
+	unlock := m.Files.lock()
 	lossCount, isCounting, members := len(peer.snapshot.Losses), peer.hasCountingSnapshot(), peer.snapshot.Members
 	if unlock(); !isCounting || lossCount >= len(losses) || index >= len(members) {
 		return nil
@@ -295,7 +295,7 @@ func (m *Member) checkEarlierEpoch(ctx context.Context) error {
 	// The other member is out of service, so its failure is no error.
 	if peer.RunMonitored(ctx, func(ctx context.Context, peer *Member) error {
 		offset := max(0, peer.GetWitnessCount()*commitlog.WitnessSize-witnessSearchSize)
-		extent, err := peer.ReadExtent(ctx, peer.GetWitnessPath(), offset, 2*witnessSearchSize)
+		extent, err := peer.Files.ReadExtent(ctx, peer.Files.GetWitnessPath(), offset, 2*witnessSearchSize)
 		for _, witness := range commitlog.IterateWitnesses(extent.Data) {
 			if witness.Epochs[index] == members[index].Epoch {
 				newest = witness
@@ -308,7 +308,7 @@ func (m *Member) checkEarlierEpoch(ctx context.Context) error {
 	}) != nil || record.GetMove().Order <= losses[lossCount].Order {
 		return context.Cause(ctx)
 	}
-	hasPosition, err := m.hasPosition(ctx, m.GetRecordPath(newest.Ref), newest.Positions[index])
+	hasPosition, err := m.Files.hasPosition(ctx, m.Files.GetRecordPath(newest.Ref), newest.Positions[index])
 	if err == nil && !hasPosition {
 		err = m.ReportLoss(commitlog.StaleLoss, "the record of %q lacks a push that was saved in an earlier epoch", record.Name)
 	}
@@ -326,19 +326,19 @@ func (s *Session) SendWitness(records ...Record) {
 	last := records[len(records)-1]
 	arrivalTime := cmp.Or(last.GetMove().LatestTime, s.GetArrivalTime(last.GetMove(), !last.IsRepeat))
 	for _, m := range s.ListUsable() {
-		m.AppendUnsynced(m.GetWitnessPath(), witness.Encode())
-		unlock := m.lock()
+		m.Files.AppendUnsynced(m.Files.GetWitnessPath(), witness.Encode())
+		unlock := m.Files.lock()
 		m.witnessSize += commitlog.WitnessSize
 		unlock()
 		// A push whose head the servers contain may have repeated a different descendant on each.
 		if records[0].GetMove().Head == records[len(records)-1].GetMove().Head {
-			m.AppendUnsynced(m.GetRecordPath(witness.Ref), commitlog.EncodeConfirmation(m.GenerateID(), records[m.GetIndex()].view.entry.Nonce, arrivalTime))
+			m.Files.AppendUnsynced(m.Files.GetRecordPath(witness.Ref), commitlog.EncodeConfirmation(m.Random.GenerateID(), records[m.GetIndex()].view.entry.Nonce, arrivalTime))
 		}
 	}
 }
 
 // AppendUnsynced sends one append in the background, which may outlive the operation. It gets no fsync and no retry.
-func (m *serverFiles) AppendUnsynced(path string, data []byte) {
+func (m *ServerFiles) AppendUnsynced(path string, data []byte) {
 	m.session.writes.Go(func() {
 		ctx, cancel := context.WithTimeout(m.session.writes.ctx, optionalWriteTimeout)
 		defer cancel()
@@ -352,7 +352,7 @@ func (s *Session) finishWrites() {
 }
 
 // newActivityCheck returns a function that reports whether, since its previous call, a push has been saved on both m and its peer.
-func (m *serverFiles) newActivityCheck() func(context.Context) (bool, error) {
+func (m *ServerFiles) newActivityCheck() func(context.Context) (bool, error) {
 	checkedSize := int64(math.MaxInt64)
 	return func(ctx context.Context) (bool, error) {
 		info, err := m.Client.Stat(ctx, m.GetWitnessPath())

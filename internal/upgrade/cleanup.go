@@ -52,13 +52,13 @@ func DeleteOldFiles(ctx context.Context, options Options) error {
 				return err
 			}
 		}
-		return s.Client.Delete(ctx, "reserve")
+		return s.member.Client.Delete(ctx, "reserve")
 	})
 }
 
 // checkConverted fails if the old length record has a ref of which the store directory has no move, or has lost its fence.
 func (s *server) checkConverted(ctx context.Context) error {
-	s.old = oldformat.Server{Client: s.Client}
+	s.old = oldformat.Server{Client: s.member.Client}
 	defer s.releaseHistory()
 	if err := s.readHistory(ctx); err != nil {
 		return err
@@ -66,7 +66,7 @@ func (s *server) checkConverted(ctx context.Context) error {
 		return failure.Errorf(failure.ErrCorrupt, "%q has no fence, so the old files are not those that were converted", oldformat.LengthsPath)
 	}
 	return replica.RunParallel(ctx, slices.Collect(maps.Keys(s.history.refs)), func(ctx context.Context, name string) error {
-		for _, err := range s.IterateMoves(ctx, commitlog.GetRefID(name), math.MaxInt64) {
+		for _, err := range s.member.IterateMoves(ctx, commitlog.GetRefID(name), math.MaxInt64) {
 			return err
 		}
 		return failure.Errorf(failure.ErrCorrupt, "%s has no record in format 3; run `bkv repair`", name)
@@ -75,7 +75,7 @@ func (s *server) checkConverted(ctx context.Context) error {
 
 // emptyDirectory deletes everything in directory, except the marker of the fence, and the packs that release 0.4 has retained after a loss.
 func (s *server) emptyDirectory(ctx context.Context, directory string) error {
-	entries, err := s.Client.List(ctx, directory)
+	entries, err := s.member.Client.List(ctx, directory)
 	if err != nil {
 		return oldformat.IgnoreAbsence(err)
 	}
@@ -94,6 +94,6 @@ func (s *server) emptyDirectory(ctx context.Context, directory string) error {
 				return err
 			}
 		}
-		return s.Client.Delete(ctx, name)
+		return s.member.Client.Delete(ctx, name)
 	})
 }

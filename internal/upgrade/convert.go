@@ -219,7 +219,7 @@ var errCorruptSlice = failure.Errorf(failure.ErrCorrupt, "a slice is corrupt")
 
 func newCorruption(source oldSlice, format string, args ...any) error {
 	return failure.Errorf(errCorruptSlice, "%s: the slice at offset %d of %s is unusable: "+format,
-		append([]any{source.server.URL, source.DataOffset, source.GetDataPath()}, args...)...)
+		append([]any{source.server.member.URL, source.DataOffset, source.GetDataPath()}, args...)...)
 }
 
 func isCorruption(err error) bool { return errors.Is(err, errCorruptSlice) }

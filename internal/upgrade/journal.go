@@ -66,7 +66,7 @@ func (s *server) readJournal(ctx context.Context, visit func(converted)) error {
 	var pending []byte
 	isVisited := map[slice.Address]bool{}
 	for offset := int64(0); ; offset += maxChunkSize {
-		data, err := s.Client.ReadImmutable(ctx, s.GetPath(journalPath), offset, maxChunkSize)
+		data, err := s.member.Client.ReadImmutable(ctx, s.member.Files.GetPath(journalPath), offset, maxChunkSize)
 		lines := bytes.Split(append(pending, data...), []byte{'\n'})
 		for _, line := range lines[:len(lines)-1] {
 			if batch := decodeJournalLine(line); len(batch) > 0 && !isVisited[batch[0].address] {

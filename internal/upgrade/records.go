@@ -18,9 +18,9 @@ import (
 // writeRecords gives each ref on s the moves of that server's own history. Heads that a partial push has left different thus
 // stay different, and format 3 heals them as it does its own.
 func (s *server) writeRecords(ctx context.Context, c *converter) error {
-	absent, err := catchup.ReadAbsent(ctx, s.Member)
+	absent, err := catchup.ReadAbsent(ctx, s.member)
 	if entries, _ := c.accepted.ListEntries(); err == nil { // the set is in memory only
-		err = absent.Append(ctx, s.Member, entries, "", nil)
+		err = absent.Append(ctx, s.member, entries, "", nil)
 	}
 	if err != nil {
 		return err
@@ -66,7 +66,7 @@ func (c *converter) translateMoves(moves []*move, startIndex int) (translated []
 func (s *server) writeRecord(ctx context.Context, c *converter, name string, moves []*move) (err error) {
 	record, last := replica.Record{Ref: commitlog.GetRefID(name)}, c.translateMoves(moves, len(moves)-1)[0]
 	for isDone := false; !isDone; {
-		record, _, err = s.MoveRef(ctx, record, func(current replica.Record) (*commitlog.Update, error) {
+		record, _, err = s.member.MoveRef(ctx, record, func(current replica.Record) (*commitlog.Update, error) {
 			head := current.GetMove()
 			index, found := slices.BinarySearchFunc(moves, head.Sequence, func(next *move, sequence int64) int { return int(next.sequence - sequence) })
 			isDone = false
@@ -92,7 +92,7 @@ func (s *server) writeRecord(ctx context.Context, c *converter, name string, mov
 		}
 	}
 	if s.format.Count == 1 { // a head of a single server counts as saved once it has a receipt
-		_, err = s.AppendReceipt(ctx, record)
+		_, err = s.member.AppendReceipt(ctx, record)
 	}
 	return err
 }

@@ -37,7 +37,7 @@ var fenceNonce = codec.ComputeDigest([]byte("format 3 fence"))
 
 // server is one server in both formats.
 type server struct {
-	*replica.Member
+	member      *replica.Member
 	old         oldformat.Server
 	environment backend.Environment
 	format      formatFile
@@ -65,16 +65,16 @@ func (f formatFile) isFinal() bool {
 }
 
 func (s *server) wrapError(err error) error {
-	if err == nil || strings.HasPrefix(err.Error(), s.URL) {
+	if err == nil || strings.HasPrefix(err.Error(), s.member.URL) {
 		return err
 	}
-	return fmt.Errorf("%s: %w", s.URL, err)
+	return fmt.Errorf("%s: %w", s.member.URL, err)
 }
 
 // inspect reads the format file, which stays zero if it is absent or invalid, and finds the store directory.
 func (s *server) inspect(ctx context.Context) error {
 	s.format = formatFile{}
-	data, err := s.Client.ReadReplaceable(ctx, replica.FormatPath, 0, 4<<10)
+	data, err := s.member.Client.ReadReplaceable(ctx, replica.FormatPath, 0, 4<<10)
 	if err != nil {
 		return oldformat.IgnoreAbsence(err)
 	}
@@ -84,16 +84,16 @@ func (s *server) inspect(ctx context.Context) error {
 	if f := s.format; err != nil || !f.isFinal() && (f.Index < 0 || f.Index >= f.Count || f.Count > 2 || f.Server != oldformat.ComputeServerID(f.Repository, f.Index, f.Count)) {
 		s.format = formatFile{}
 	}
-	s.old = oldformat.Server{Client: s.Client, ID: s.format.Server}
+	s.old = oldformat.Server{Client: s.member.Client, ID: s.format.Server}
 	names, err := s.listStoreDirectories(ctx)
 	if len(names) == 1 {
-		s.SetNewDirectory(names[0])
+		s.member.SetNewDirectory(names[0])
 	}
 	return err
 }
 
 func (s *server) listStoreDirectories(ctx context.Context) (names []string, _ error) {
-	entries, err := s.Client.List(ctx, ".")
+	entries, err := s.member.Client.List(ctx, ".")
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name, replica.StorePrefix) {
 			names = append(names, entry.Name)
@@ -105,19 +105,19 @@ func (s *server) listStoreDirectories(ctx context.Context) (names []string, _ er
 // createStore creates the store directory unless an earlier run has. Its name is random, since the upgrade of a restored backup
 // gives other addresses.
 func (s *server) createStore(ctx context.Context) error {
-	if err := s.ProbeStorage(ctx); err != nil {
+	if err := s.member.Files.ProbeStorage(ctx); err != nil {
 		return err
 	}
 	names, err := s.listStoreDirectories(ctx)
 	if err == nil && len(names) == 0 {
-		if err = s.makeDirectory(ctx, replica.StorePrefix+s.GenerateID().String()); err == nil {
+		if err = s.makeDirectory(ctx, replica.StorePrefix+s.member.Random.GenerateID().String()); err == nil {
 			names, err = s.listStoreDirectories(ctx)
 		}
 	}
 	// Concurrent runs can each have created one. Only an empty directory can be deleted, and its creator then fails.
 	if err == nil && len(names) > 1 {
 		for _, name := range names {
-			_ = s.Client.Delete(ctx, name) // the error below names what is left
+			_ = s.member.Client.Delete(ctx, name) // the error below names what is left
 		}
 		names, err = s.listStoreDirectories(ctx)
 	}
@@ -126,12 +126,12 @@ func (s *server) createStore(ctx context.Context) error {
 	} else if len(names) != 1 {
 		return failure.Errorf(failure.ErrExists, "it has the store directories %q, expected one; another upgrade may be running", names)
 	}
-	s.SetNewDirectory(names[0])
-	return s.RestoreLayout(ctx)
+	s.member.SetNewDirectory(names[0])
+	return s.member.RestoreLayout(ctx)
 }
 
 func (s *server) makeDirectory(ctx context.Context, name string) error {
-	if err := s.Client.Mkdir(ctx, name); !errors.Is(err, fs.ErrExist) {
+	if err := s.member.Client.Mkdir(ctx, name); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
@@ -139,8 +139,8 @@ func (s *server) makeDirectory(ctx context.Context, name string) error {
 
 // appendFile repeats an append until one is acknowledged.
 func (s *server) appendFile(ctx context.Context, name string, data []byte) error {
-	for retry := s.StartRetry(); ; {
-		err := s.Client.Append(ctx, name, data)
+	for retry := s.member.StartRetry(); ; {
+		err := s.member.Client.Append(ctx, name, data)
 		if err == nil {
 			return nil
 		} else if err = retry.WaitAfterFailure(ctx, err); err != nil {
@@ -153,12 +153,12 @@ func (s *server) appendFile(ctx context.Context, name string, data []byte) error
 func (s *server) reserveSpace(ctx context.Context, packBytes int64) error {
 	// The records are shorter than the length record, but each takes a block and may create a directory.
 	size := s.history.replay.Position.Offset + int64(len(s.history.refs))<<13 + min(s.history.packBytes/16, 1<<30) + 256<<10
-	info, err := s.Client.Stat(ctx, s.GetPath(reservePath))
+	info, err := s.member.Client.Stat(ctx, s.member.Files.GetPath(reservePath))
 	if oldformat.IgnoreAbsence(err) != nil {
 		return err
 	}
 	size -= info.Size
-	space, err := s.Client.ReadSpace(ctx)
+	space, err := s.member.Client.ReadSpace(ctx)
 	if err != nil {
 		return err
 	} else if neededBytes := max(packBytes, 0) + max(size, 0); space.TotalBytes > 0 && space.FreeBytes < neededBytes {
@@ -166,13 +166,13 @@ func (s *server) reserveSpace(ctx context.Context, packBytes int64) error {
 	}
 	// A compressing file system would reserve no room for a repeated byte.
 	var seed [32]byte
-	id := s.GenerateID()
+	id := s.member.Random.GenerateID()
 	copy(seed[:], id[:])
 	random, buffer := rand.NewChaCha8(seed), make([]byte, min(max(size, 0), maxChunkSize))
 	for ; size > 0; size -= maxChunkSize {
 		chunk := buffer[:min(size, maxChunkSize)]
 		_, _ = random.Read(chunk) // it never fails
-		if err := s.appendFile(ctx, s.GetPath(reservePath), chunk); err != nil {
+		if err := s.appendFile(ctx, s.member.Files.GetPath(reservePath), chunk); err != nil {
 			return err
 		}
 	}
@@ -180,23 +180,23 @@ func (s *server) reserveSpace(ctx context.Context, packBytes int64) error {
 }
 
 func (s *server) deleteReserve(ctx context.Context) error {
-	if s.GetDirectory() == "" {
+	if s.member.Files.GetDirectory() == "" {
 		return nil
 	}
-	return oldformat.IgnoreAbsence(s.Client.Delete(ctx, s.GetPath(reservePath)))
+	return oldformat.IgnoreAbsence(s.member.Client.Delete(ctx, s.member.Files.GetPath(reservePath)))
 }
 
 // markFormat makes earlier releases refuse every new operation, and the current one wait for the snapshot.
 func (s *server) markFormat(ctx context.Context) error {
 	s.format.Version, s.format.IsUpgrading = replica.FormatVersion, true
 	data, _ := json.Marshal(s.format) // no field can fail
-	return s.Client.Replace(ctx, replica.FormatPath, append(data, '\n'))
+	return s.member.Client.Replace(ctx, replica.FormatPath, append(data, '\n'))
 }
 
 // fence stops the operations in progress, and reads the final history. The epoch voids every entry in transit, and its mark fails
 // the writer's read-back. The entry of an unknown kind makes the writer read the format file, and so report the true cause.
 func (s *server) fence(ctx context.Context) error {
-	for retry := s.StartRetry(); ; {
+	for retry := s.member.StartRetry(); ; {
 		epoch := s.history.replay.Position.Epoch + fenceEpochStep
 		var entries []byte
 		for _, kind := range []byte{byte(oldformat.KindEpoch), unknownKind} {
@@ -221,7 +221,7 @@ func (s *server) fence(ctx context.Context) error {
 	if err := s.makeDirectory(ctx, marker); err != nil {
 		return err
 	}
-	if info, err := s.Client.Stat(ctx, marker); err != nil || !info.IsDir {
+	if info, err := s.member.Client.Stat(ctx, marker); err != nil || !info.IsDir {
 		return err
 	}
 	return s.makeDirectory(ctx, path.Join(marker, "format-3"))

@@ -81,7 +81,7 @@ func Run(ctx context.Context, options Options) error {
 	case u.StopsBeforeFence:
 		return errAlreadyFenced
 	case snapshot.Version == 1 && slices.ContainsFunc(u.servers, isMarked) &&
-		!slices.ContainsFunc(u.servers, func(s *server) bool { return snapshot.FindMember(s.GetDirectory()) < 0 }):
+		!slices.ContainsFunc(u.servers, func(s *server) bool { return snapshot.FindMember(s.member.Files.GetDirectory()) < 0 }):
 		err = u.session.WriteFirstSnapshot(ctx, snapshot)
 	}
 	if err != nil {
@@ -98,7 +98,7 @@ func openUpgrade(options Options) (u *upgrade, err error) {
 		return nil, err
 	}
 	for _, m := range u.session.Members {
-		u.servers = append(u.servers, &server{Member: m, environment: u.Environment, newArena: u.newArena})
+		u.servers = append(u.servers, &server{member: m, environment: u.Environment, newArena: u.newArena})
 	}
 	return u, nil
 }
@@ -181,9 +181,9 @@ func (u *upgrade) sortServers() error {
 	}
 	switch {
 	case first != last && (first.format.Repository != last.format.Repository || first.format.Index == last.format.Index):
-		return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair", first.URL, last.URL)
+		return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair", first.member.URL, last.member.URL)
 	case first.format.Count != len(u.servers) && !u.IsSurvivor:
-		return failure.Errorf(failure.ErrInvalid, "%s is one server of a pair; name both, or use --survivor if the other one is gone for good", first.URL)
+		return failure.Errorf(failure.ErrInvalid, "%s is one server of a pair; name both, or use --survivor if the other one is gone for good", first.member.URL)
 	}
 	return nil
 }
@@ -198,7 +198,7 @@ func (u *upgrade) checkAdmissions(ctx context.Context) error {
 			return err
 		}
 		recorded, err := peer.old.ReadAdmissions(ctx, s.format.Index)
-		if err == nil && oldformat.IsRetired(s.URL, own, recorded) {
+		if err == nil && oldformat.IsRetired(s.member.URL, own, recorded) {
 			return failure.Errorf(failure.ErrInvalid, "a repair has replaced this server under another URL; run `bkv remote set-url`, or if the URL is right, %s", repairAdvice)
 		}
 		return peer.wrapError(err)
@@ -266,7 +266,7 @@ func (u *upgrade) convertAfterFence(ctx context.Context, c *converter) error {
 			if peer.history.err != nil && !u.IsSurvivor {
 				return s.wrapError(failure.Errorf(failure.ErrServerLost, "it has lost data during the upgrade; name the best server with --survivor"))
 			}
-			s.Warnf("it has lost data during the upgrade, and gets the refs of %s", peer.URL)
+			s.member.Files.Warnf("it has lost data during the upgrade, and gets the refs of %s", peer.member.URL)
 			s.history = peer.history
 		}
 	}
@@ -315,7 +315,7 @@ func (u *upgrade) newSnapshot() commitlog.Snapshot {
 	snapshot.Losses = slices.Compact(snapshot.Losses)
 	for _, s := range u.servers {
 		snapshot.Members[s.format.Index] = commitlog.Membership{
-			Directory: s.GetDirectory(), Epoch: u.session.GenerateID(), EpochCount: 1 + int64(min(len(snapshot.Losses), 1)),
+			Directory: s.member.Files.GetDirectory(), Epoch: u.session.GenerateID(), EpochCount: 1 + int64(min(len(snapshot.Losses), 1)),
 		}
 	}
 	return snapshot
@@ -329,10 +329,10 @@ func (u *upgrade) buildIndexes(ctx context.Context, session *replica.Session) er
 		}
 		return session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
 			// A delayed request of an earlier release can have replaced the format file.
-			if err := m.RestoreFormat(ctx); err != nil {
+			if err := m.Files.RestoreFormat(ctx); err != nil {
 				return err
 			}
-			if err := oldformat.IgnoreAbsence(m.Client.Delete(ctx, m.GetPath(journalPath))); err != nil {
+			if err := oldformat.IgnoreAbsence(m.Client.Delete(ctx, m.Files.GetPath(journalPath))); err != nil {
 				return err
 			}
 			_, err := indexer.Update(ctx, session, m, indexer.Options{ListsRecords: true})

@@ -85,8 +85,8 @@ func (w *writer) checkPacks(ctx context.Context) error {
 	ids := slices.Collect(maps.Keys(w.packLengths))
 	return w.runOnServers(ctx, func(s *server, ctx context.Context) error {
 		return replica.RunParallel(ctx, ids, func(ctx context.Context, id codec.ID) error {
-			name := s.GetPacks().GetPackPath(id, packstore.DataSuffix)
-			if info, err := s.Client.Stat(ctx, name); oldformat.IgnoreAbsence(err) != nil || info.Size == w.packLengths[id] {
+			name := s.member.Files.GetPacks().GetPackPath(id, packstore.DataSuffix)
+			if info, err := s.member.Client.Stat(ctx, name); oldformat.IgnoreAbsence(err) != nil || info.Size == w.packLengths[id] {
 				return err
 			}
 			return failure.Errorf(failure.ErrCorrupt, "%s is missing or incomplete; delete the directory %s* on each server, and run the command again",
@@ -157,7 +157,9 @@ func (w *writer) flush(ctx context.Context) error {
 			w.Environment.OnProgress(int64(len(written.data)), 0)
 			w.freeBuffers <- written.data[:0]
 		}
-		return w.runOnServers(ctx, func(s *server, ctx context.Context) error { return s.appendFile(ctx, s.GetPath(journalPath), line) })
+		return w.runOnServers(ctx, func(s *server, ctx context.Context) error {
+			return s.appendFile(ctx, s.member.Files.GetPath(journalPath), line)
+		})
 	})
 	return nil
 }
@@ -169,19 +171,19 @@ func (w *writer) flushAll(ctx context.Context) error { return cmp.Or(w.flush(ctx
 func (w *writer) getLastAddress() slice.Address { return w.batch[len(w.batch)-1].address }
 
 func (s *server) writePack(ctx context.Context, next *newPack) error {
-	dataPath := s.GetPacks().GetPackPath(next.id, packstore.DataSuffix)
+	dataPath := s.member.Files.GetPacks().GetPackPath(next.id, packstore.DataSuffix)
 	if err := s.makeDirectory(ctx, path.Dir(dataPath)); err != nil {
 		return err
 	}
-	if err := s.Client.Replace(ctx, dataPath, next.data); err != nil {
+	if err := s.member.Client.Replace(ctx, dataPath, next.data); err != nil {
 		return err
 	}
-	return s.Client.Replace(ctx, s.GetPacks().GetPackPath(next.id, packstore.IndexSuffix), next.index)
+	return s.member.Client.Replace(ctx, s.member.Files.GetPacks().GetPackPath(next.id, packstore.IndexSuffix), next.index)
 }
 
 func (s *server) deletePack(ctx context.Context, next *newPack) error {
 	for _, suffix := range []string{packstore.DataSuffix, packstore.IndexSuffix} {
-		if err := s.Client.Delete(ctx, s.GetPacks().GetPackPath(next.id, suffix)); oldformat.IgnoreAbsence(err) != nil {
+		if err := s.member.Client.Delete(ctx, s.member.Files.GetPacks().GetPackPath(next.id, suffix)); oldformat.IgnoreAbsence(err) != nil {
 			return err
 		}
 	}

@@ -70,8 +70,8 @@ func (w *writer) writeSlice(ctx context.Context, ref *refState, commits []object
 	next.SetLocation(ref.lastSlice.Pack, ref.lastSlice.GetEnd())
 	ref.lastSlice = next.Address
 	m := w.session.Members[0]
-	w.appendBytes(m, m.GetPacks().GetPackPath(next.Address.Pack, packstore.DataSuffix), next.Data)
-	w.appendBytes(m, m.GetPacks().GetPackPath(next.Address.Pack, packstore.IndexSuffix), next.EncodeIndex())
+	w.appendBytes(m, m.Files.GetPacks().GetPackPath(next.Address.Pack, packstore.DataSuffix), next.Data)
+	w.appendBytes(m, m.Files.GetPacks().GetPackPath(next.Address.Pack, packstore.IndexSuffix), next.EncodeIndex())
 	return nil
 }
 
@@ -80,12 +80,12 @@ func (w *writer) writeMove(name string, ref *refState, move commitlog.Move) erro
 	id := commitlog.GetRefID(name)
 	for index, m := range w.session.Members {
 		appendToRecord := func(nonce codec.ID, data []byte) {
-			w.appendBytes(m, m.GetRecordPath(id), data)
+			w.appendBytes(m, m.Files.GetRecordPath(id), data)
 			ref.bases[index] = commitlog.Position{Offset: ref.bases[index].Offset + int64(len(data)), Anchor: commitlog.GetAnchor(nonce)}
 		}
-		entryNonce, nonce := m.GenerateID(), m.GenerateID()
+		entryNonce, nonce := m.Random.GenerateID(), m.Random.GenerateID()
 		if ref.bases[index].IsZero() {
-			barrierNonce := m.GenerateID()
+			barrierNonce := m.Random.GenerateID()
 			appendToRecord(barrierNonce, commitlog.EncodeBarrier(barrierNonce))
 		}
 		update := commitlog.Update{Name: name, Epoch: m.GetMembership().Epoch, IsOnPeer: index > 0, Moves: []commitlog.Move{move}}
@@ -93,7 +93,7 @@ func (w *writer) writeMove(name string, ref *refState, move commitlog.Move) erro
 		if err != nil {
 			return err
 		}
-		w.appendBytes(m, m.GetFeedPath(id.GetFeed()), commitlog.Note{Ref: id, BaseOffset: ref.bases[index].Offset, Nonce: nonce}.Encode())
+		w.appendBytes(m, m.Files.GetFeedPath(id.GetFeed()), commitlog.Note{Ref: id, BaseOffset: ref.bases[index].Offset, Nonce: nonce}.Encode())
 		appendToRecord(entryNonce, entry)
 		appendToRecord(nonce, commitlog.EncodeConfirmation(nonce, entryNonce, move.LatestTime))
 	}
@@ -110,7 +110,7 @@ func (w *writer) flushAppends(directory string) error {
 			return err
 		}
 		if _, name, isPack := strings.Cut(path, "/packs/"); isPack {
-			linkPath := filepath.Join(GetServerRoot(directory, 1), w.session.Members[1].GetPath("packs/"+name))
+			linkPath := filepath.Join(GetServerRoot(directory, 1), w.session.Members[1].Files.GetPath("packs/"+name))
 			for _, err := range []error{os.MkdirAll(filepath.Dir(linkPath), 0o777), os.Link(filepath.Join(directory, path), linkPath)} {
 				if err != nil && !errors.Is(err, os.ErrExist) {
 					return err

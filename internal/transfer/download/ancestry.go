@@ -43,9 +43,9 @@ type ancestryCache struct {
 // ReadAncestryFile is an ancestry.ReadFunc for the index of m.
 func ReadAncestryFile(ctx context.Context, m *replica.Member, name string, offset, length int64) (data []byte, err error) {
 	if name == ManifestName {
-		data, err = m.Client.ReadReplaceable(ctx, m.GetPath(AncestryDirectory+name), 0, maxManifestSize)
+		data, err = m.Client.ReadReplaceable(ctx, m.Files.GetPath(AncestryDirectory+name), 0, maxManifestSize)
 	} else {
-		data, err = m.Client.ReadImmutable(ctx, m.GetPath(AncestryDirectory+name), offset, length)
+		data, err = m.Client.ReadImmutable(ctx, m.Files.GetPath(AncestryDirectory+name), offset, length)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -75,7 +75,7 @@ func (d *Downloader) getAncestry(ctx context.Context, failed ancestry.Pair, err 
 	switch hasFailed := err != nil && c.pair == failed; {
 	case hasFailed && (c.isRetry || !errors.Is(err, failure.ErrCorrupt) && !errors.Is(err, errIndexUnreachable)):
 		if c.pair = (ancestry.Pair{}); errors.Is(err, ancestry.ErrDisagreement) && !d.options.IsQuiet {
-			d.session.Members[0].Warnf("%v, so history is downloaded instead; delete %s on both", err, AncestryDirectory)
+			d.session.Members[0].Files.Warnf("%v, so history is downloaded instead; delete %s on both", err, AncestryDirectory)
 		}
 	case hasFailed || !now.Before(c.expiry):
 		c.pair, c.isRetry, c.expiry = d.openAncestry(ctx), hasFailed, now.Add(ancestryLifetime)
@@ -100,12 +100,12 @@ func (d *Downloader) openAncestry(ctx context.Context) (pair ancestry.Pair) {
 	indexes := make([]*ancestry.Index, len(r.servers))
 	_ = replica.RunParallel(ctx, sliceutil.ListIndexes(indexes), func(ctx context.Context, index int) error { // No call fails.
 		s := r.servers[index]
-		if s.hasFailed.Load() || s.GetDirectory() == "" {
+		if s.hasFailed.Load() || s.member.Files.GetDirectory() == "" {
 			return nil
 		}
 		readFile := func(ctx context.Context, name string, offset, length int64) (data []byte, _ error) {
 			err := r.run(ctx, s, func(ctx context.Context) (err error) {
-				data, err = ReadAncestryFile(ctx, s.Member, name, offset, length)
+				data, err = ReadAncestryFile(ctx, s.member, name, offset, length)
 				return err
 			})
 			if failed := r.getFailure(s); failed != nil {

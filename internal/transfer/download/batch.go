@@ -35,7 +35,7 @@ func (r *Reader) readFromBoth(ctx context.Context, batches []batch) (slowIndex i
 	defer cancel(nil)
 	startTime, startBytes := time.Now(), [2]int64{}
 	for index, s := range r.servers {
-		startBytes[index] = s.Client.GetCounters().ReceivedBytes
+		startBytes[index] = s.member.Client.GetCounters().ReceivedBytes
 		go func() { results <- result{index, r.readBatches(bothContext, index, stageAcrossSlices, batches, &next)} }()
 	}
 	first := <-results
@@ -43,9 +43,9 @@ func (r *Reader) readFromBoth(ctx context.Context, batches []batch) (slowIndex i
 	if first.err != nil {
 		cancel(first.err)
 	} else if windowSize := idle.windowSize.Load(); windowSize > 0 && r.getFailure(idle) == nil {
-		delay := 2*windowDuration*time.Duration(busy.activeBytes.Load())/time.Duration(windowSize) + idle.Client.GetHedgeDelay(false)/4
-		received := busy.Client.GetCounters().ReceivedBytes - startBytes[1-first.index]
-		transferTime := transport.GetTransferTime(time.Since(startTime), busy.Client.GetTiming().GetRoundTripTime())
+		delay := 2*windowDuration*time.Duration(busy.activeBytes.Load())/time.Duration(windowSize) + idle.member.Client.GetHedgeDelay(false)/4
+		received := busy.member.Client.GetCounters().ReceivedBytes - startBytes[1-first.index]
+		transferTime := transport.GetTransferTime(time.Since(startTime), busy.member.Client.GetTiming().GetRoundTripTime())
 		if received > 0 && transferTime.Seconds()*float64(busy.activeBytes.Load()-received)/float64(received) > minOvertakeFactor*delay.Seconds() {
 			delay = 0
 		}
@@ -53,7 +53,7 @@ func (r *Reader) readFromBoth(ctx context.Context, batches []batch) (slowIndex i
 	}
 	second := <-results
 	if first.err == nil && errors.Is(second.err, errOvertaken) {
-		busy.Client.DiscardReplies()
+		busy.member.Client.DiscardReplies()
 		busy.isSlow.Store(true)
 		return second.index, nil
 	}
@@ -143,10 +143,10 @@ func (r *Reader) readBatches(ctx context.Context, index, stage int, batches []ba
 
 // measureWindow returns a function that follows a request, and sets s.windowSize from the rate of all requests since now.
 func (s *server) measureWindow(now func() time.Time) func() {
-	startTime, startBytes := now(), s.Client.GetCounters().ReceivedBytes
+	startTime, startBytes := now(), s.member.Client.GetCounters().ReceivedBytes
 	return func() {
 		elapsed := max(now().Sub(startTime), time.Millisecond)
-		size := min((s.Client.GetCounters().ReceivedBytes-startBytes)*int64(windowDuration/time.Millisecond)/elapsed.Milliseconds(), maxActiveBytes)
+		size := min((s.member.Client.GetCounters().ReceivedBytes-startBytes)*int64(windowDuration/time.Millisecond)/elapsed.Milliseconds(), maxActiveBytes)
 		// A short request has too few bytes to show that the link is slow.
 		if size > s.windowSize.Load() || elapsed > 2*windowDuration {
 			s.windowSize.Store(size)
@@ -160,7 +160,7 @@ func (r *Reader) readBatch(ctx context.Context, index, stage int, b batch) error
 	var filePath string
 	// The listing of a directory is long, and the slice is more likely to be on the other server.
 	options := packstore.ReadOptions{Cache: &s.ranges, SkipsListing: stage != stageWithinSlice, OnRead: func(path string) { filePath = path }}
-	_, err := s.GetPacks().ReadRangeWithOptions(ctx, first.Address, first.Offset, b.end-b.start, options, func(data []byte) (corruption error) {
+	_, err := s.member.Files.GetPacks().ReadRangeWithOptions(ctx, first.Address, first.Offset, b.end-b.start, options, func(data []byte) (corruption error) {
 		for _, extent := range b.extents {
 			if extent.IsRead {
 				continue

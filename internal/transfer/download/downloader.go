@@ -114,7 +114,7 @@ func (d *Downloader) start(ctx context.Context) (*Reader, *finder, error) {
 	d.mutex.Unlock()
 	if len(servers) == 0 { // The last usable member has failed before the caller has listed Options.Members.
 		return nil, nil, d.session.GetFailure(ctx)
-	} else if !slices.ContainsFunc(servers, func(s *server) bool { return s.GetDirectory() != "" }) {
+	} else if !slices.ContainsFunc(servers, func(s *server) bool { return s.member.Files.GetDirectory() != "" }) {
 		if _, err := d.refreshServers(ctx, servers); err != nil {
 			return nil, nil, err
 		}
@@ -156,8 +156,8 @@ func (d *Downloader) refreshServers(ctx context.Context, previous []*server) (ha
 	}
 	err = run(ctx, func(ctx context.Context) error { return fork.Refresh(ctx, nil) })
 	for _, s := range d.servers {
-		m := fork.Members[slices.Index(fork.GetURLs(), s.URL)]
-		hasChanged = hasChanged || (m.GetDirectory() != s.GetDirectory() && !m.HasFailed())
+		m := fork.Members[slices.Index(fork.GetURLs(), s.member.URL)]
+		hasChanged = hasChanged || (m.Files.GetDirectory() != s.member.Files.GetDirectory() && !m.HasFailed())
 	}
 	if !hasChanged {
 		return false, err
@@ -211,7 +211,7 @@ func (d *Downloader) DownloadRecords(ctx context.Context, hashes []object.Hash) 
 			return objectcache.NewAcceptedLossError(l.missing[0])
 		}
 		if err = l.reader.GetFailure(); err == nil && l.reader.getFinding() != nil {
-			if err := l.reader.servers[0].CheckFeatures(ctx); err != nil {
+			if err := l.reader.servers[0].member.Files.CheckFeatures(ctx); err != nil {
 				return err
 			}
 		}
@@ -224,9 +224,9 @@ func (d *Downloader) DownloadRecords(ctx context.Context, hashes []object.Hash) 
 	if finding := l.reader.getFinding(); finding != nil {
 		return failure.Errorf(failure.ErrNoIntactCopy, "object %s has no intact copy: %w", hash, finding)
 	} else if l.hasCorruptCopy {
-		return failure.Errorf(failure.ErrNoIntactCopy, "%w: a pack of %s is incomplete; run `bkv repair`", object.NewMissingError(hash), l.reader.servers[0].URL)
+		return failure.Errorf(failure.ErrNoIntactCopy, "%w: a pack of %s is incomplete; run `bkv repair`", object.NewMissingError(hash), l.reader.servers[0].member.URL)
 	}
-	return fmt.Errorf("%w on %s; run `bkv verify` on the remote", object.NewMissingError(hash), l.reader.servers[0].URL)
+	return fmt.Errorf("%w on %s; run `bkv verify` on the remote", object.NewMissingError(hash), l.reader.servers[0].member.URL)
 }
 
 // ListCopyDownloaders implements objectcache.Source. A slice has the same address on both servers, so one function serves both.
@@ -250,7 +250,7 @@ func (d *Downloader) readLosses(ctx context.Context, r *Reader) {
 // readAbsent returns the list of losses of s, or nil if that fails.
 func readAbsent(ctx context.Context, r *Reader, s *server) (data []byte) {
 	_ = r.run(ctx, s, func(ctx context.Context) error {
-		extent, err := s.ReadExtent(ctx, s.GetPath(absentPath), 0, maxAbsentSize)
+		extent, err := s.member.Files.ReadExtent(ctx, s.member.Files.GetPath(absentPath), 0, maxAbsentSize)
 		if err == nil {
 			data = extent.Data
 		}
@@ -280,13 +280,15 @@ func (d *Downloader) reportFindings(ctx context.Context, r *Reader) {
 			}
 		}
 	}
-	d.session.UpdateCorruptions(sliceutil.Map(findings, func(f finding) replica.Corruption { return replica.Corruption{URL: f.server.URL, Address: f.address} }), nil)
+	d.session.UpdateCorruptions(sliceutil.Map(findings, func(f finding) replica.Corruption {
+		return replica.Corruption{URL: f.server.member.URL, Address: f.address}
+	}), nil)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, f := range findings {
-		if !d.isWarned[f.server.URL] {
-			d.isWarned[f.server.URL] = true
-			f.server.Warnf("%v; run `bkv repair`", f.err)
+		if !d.isWarned[f.server.member.URL] {
+			d.isWarned[f.server.member.URL] = true
+			f.server.member.Files.Warnf("%v; run `bkv repair`", f.err)
 		}
 	}
 }

@@ -123,7 +123,7 @@ func (d *Downloader) findPush(ctx context.Context, descendants []object.Hash, ab
 	s, ref := r.servers[0], heads[0].GetRef()
 	return r.run(ctx, s, func(ctx context.Context) error {
 		getGeneration := func(entry replica.Entry) int64 { return entry.Moves[0].Generation }
-		entry, _, err := s.SearchEntries(ctx, ref, s.GetCachedRecord(ref).Entry, getGeneration, absent.maxGeneration)
+		entry, _, err := s.member.Files.SearchEntries(ctx, ref, s.member.GetCachedRecord(ref).Entry, getGeneration, absent.maxGeneration)
 		if errors.Is(err, failure.ErrCorrupt) {
 			return nil
 		}

@@ -54,7 +54,7 @@ func (r *Reader) openIndex(ctx context.Context, s *server) (_ *objectindex.Index
 	}
 	defer s.index.slot.Release(1)
 	if err = r.getFailure(s); err == nil && s.index.opened == nil {
-		s.index.opened, err = catalog.OpenIndex(ctx, s.Member, false)
+		s.index.opened, err = catalog.OpenIndex(ctx, s.member, false)
 		s.recordTimeout(err)
 	}
 	return s.index.opened, err
@@ -149,9 +149,9 @@ func (l *lookup) readPackIndexes(ctx context.Context, s *server, index *objectin
 
 // readPackIndex adds the tables in the index file of a pack, if that has at most maxSize bytes. It waits for a concurrent lookup that does so.
 func (l *lookup) readPackIndex(ctx context.Context, s *server, packID codec.ID, maxSize int64) error {
-	indexPath, usage := s.GetPacks().GetPackPath(packID, packstore.IndexSuffix), l.updateUsage(packID, func(*packUsage) {})
+	indexPath, usage := s.member.Files.GetPacks().GetPackPath(packID, packstore.IndexSuffix), l.updateUsage(packID, func(*packUsage) {})
 	if usage.indexSize == 0 {
-		info, err := s.Client.Stat(ctx, indexPath)
+		info, err := s.member.Client.Stat(ctx, indexPath)
 		if errors.Is(err, fs.ErrNotExist) {
 			info.Size = math.MaxInt64
 		} else if err != nil {
@@ -167,7 +167,7 @@ func (l *lookup) readPackIndex(ctx context.Context, s *server, packID codec.ID, 
 		}
 	})
 	if usage.loaded == loaded {
-		data, err := s.Client.ReadImmutable(ctx, indexPath, 0, usage.indexSize)
+		data, err := s.member.Client.ReadImmutable(ctx, indexPath, 0, usage.indexSize)
 		if l.addTables(decodePackIndex(data)); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

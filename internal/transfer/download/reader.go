@@ -43,7 +43,7 @@ const (
 
 // server is what the Readers of one Downloader know of a member.
 type server struct {
-	*replica.Member
+	member *replica.Member
 	ranges packstore.RangeCache
 	// budget has maxActiveBytes, and a request takes its share of windowSize.
 	budget                  *semaphore.Weighted
@@ -73,7 +73,7 @@ func (r *Reader) acquireSlot(ctx context.Context, slot *semaphore.Weighted) erro
 	defer r.mutex.Unlock()
 	for index, s := range r.servers {
 		if last := s.lastTimeout.Load(); last != earlier[index] {
-			r.failures[s] = fmt.Errorf("%s: %w", s.URL, *last)
+			r.failures[s] = fmt.Errorf("%s: %w", s.member.URL, *last)
 		}
 	}
 	return nil
@@ -81,7 +81,7 @@ func (r *Reader) acquireSlot(ctx context.Context, slot *semaphore.Weighted) erro
 
 func newServers(members []*replica.Member) (servers []*server) {
 	for _, m := range members {
-		next := &server{Member: m, budget: semaphore.NewWeighted(maxActiveBytes), index: serverIndex{slot: semaphore.NewWeighted(1)}}
+		next := &server{member: m, budget: semaphore.NewWeighted(maxActiveBytes), index: serverIndex{slot: semaphore.NewWeighted(1)}}
 		next.hasFailed.Store(m.GetError() != nil)
 		servers = append(servers, next)
 	}
@@ -129,21 +129,21 @@ func (e localError) Unwrap() error { return e.error }
 // run calls step unless s has failed. It returns an error only if no server is left, or for a localError.
 func (r *Reader) run(ctx context.Context, s *server, step func(context.Context) error) error {
 	if r.getFailure(s) == nil {
-		err := s.GetError()
-		if s.GetDirectory() != "" {
-			err = s.RunMonitored(ctx, func(ctx context.Context, _ *replica.Member) error { return step(ctx) })
+		err := s.member.GetError()
+		if s.member.Files.GetDirectory() != "" {
+			err = s.member.RunMonitored(ctx, func(ctx context.Context, _ *replica.Member) error { return step(ctx) })
 		}
 		if local, isLocal := errors.AsType[localError](err); isLocal || ctx.Err() != nil {
 			return cmp.Or(context.Cause(ctx), error(local))
 		}
 		// An empty disk has answered, and has no object.
-		if s.hasFailed.Store(err != nil || s.GetError() != nil); err != nil && !errors.Is(err, failure.ErrServerLost) && r.getFailure(s) == nil {
+		if s.hasFailed.Store(err != nil || s.member.GetError() != nil); err != nil && !errors.Is(err, failure.ErrServerLost) && r.getFailure(s) == nil {
 			s.recordTimeout(err)
 			r.mutex.Lock()
-			r.failures[s] = fmt.Errorf("%s: %w", s.URL, err)
+			r.failures[s] = fmt.Errorf("%s: %w", s.member.URL, err)
 			r.mutex.Unlock()
 			if r.isOperation && !errors.Is(err, replica.ErrChanged) {
-				s.SetError(err)
+				s.member.SetError(err)
 			}
 		}
 	}
@@ -154,8 +154,8 @@ func (r *Reader) run(ctx context.Context, s *server, step func(context.Context) 
 }
 
 func (r *Reader) getFailure(s *server) error {
-	if r.isOperation && s.HasFailed() {
-		return s.GetError()
+	if r.isOperation && s.member.HasFailed() {
+		return s.member.GetError()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -177,7 +177,7 @@ func (r *Reader) getFinding() error {
 	if len(r.findings) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s: %w; run `bkv repair`", r.findings[0].server.URL, r.findings[0].err)
+	return fmt.Errorf("%s: %w; run `bkv repair`", r.findings[0].server.member.URL, r.findings[0].err)
 }
 
 // Extent is a range of a slice that is to be read.

@@ -205,7 +205,7 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 	if err = l.runWalk(ctx, searched, others); err == nil && len(l.missing) > 0 && len(l.unreadable) > 0 {
 		// The links of a lost slice are lost too, so the heads and the index may not lead to the slice of an earlier move.
 		if err = l.reader.run(ctx, searched.server, func(ctx context.Context) (err error) {
-			others, err = listAllMoves(ctx, searched.server.Member)
+			others, err = listAllMoves(ctx, searched.server.member)
 			return err
 		}); err == nil {
 			err = l.runWalk(ctx, searched, others)
@@ -219,7 +219,7 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 func (l *lookup) listUnindexed(ctx context.Context, searched boundary) (targets []Target, err error) {
 	var progress catalog.Progress
 	if searched.index != nil {
-		if progress, err = catalog.ReadProgress(ctx, searched.server.Member, searched.cursor); err != nil {
+		if progress, err = catalog.ReadProgress(ctx, searched.server.member, searched.cursor); err != nil {
 			return nil, err
 		}
 	}
@@ -228,10 +228,10 @@ func (l *lookup) listUnindexed(ctx context.Context, searched boundary) (targets 
 	}
 	if l.skipsOtherRefs {
 		return targets, nil
-	} else if err := progress.ReadFeeds(ctx, searched.server.Member, false); err != nil {
+	} else if err := progress.ReadFeeds(ctx, searched.server.member, false); err != nil {
 		return nil, err
 	}
-	moves, err := catalog.ReadMoves(ctx, searched.server.Member, progress.Refs)
+	moves, err := catalog.ReadMoves(ctx, searched.server.member, progress.Refs)
 	for _, move := range moves {
 		targets = append(targets, NewTarget(move.Ref, move.Move))
 	}

@@ -65,7 +65,7 @@ func (r *Reader) readIndexCopy(ctx context.Context, t *Table) (err error) {
 			break
 		}
 		err = r.run(ctx, s, func(ctx context.Context) error {
-			data, err := s.GetPacks().ReadIndex(ctx, t.Address.Pack)
+			data, err := s.member.Files.GetPacks().ReadIndex(ctx, t.Address.Pack)
 			for _, copied := range decodePackIndex(data) {
 				if copied.Address == t.Address {
 					*t = *copied

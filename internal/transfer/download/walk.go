@@ -147,7 +147,7 @@ func (w *Walk) AddEarlierMoves(ctx context.Context, r *Reader, targets []Target,
 	earlier, ranges := make([][]Target, len(refs)), make([]sequenceRange, len(refs))
 	err := r.run(ctx, s, func(ctx context.Context) error {
 		return replica.RunParallel(ctx, sliceutil.ListIndexes(refs), func(ctx context.Context, index int) (err error) {
-			earlier[index], ranges[index], err = w.readMoves(ctx, s.Member, refs[index], newest[refs[index]], generations[refs[index]], moveCount/len(refs))
+			earlier[index], ranges[index], err = w.readMoves(ctx, s.member, refs[index], newest[refs[index]], generations[refs[index]], moveCount/len(refs))
 			return err
 		})
 	})

@@ -51,7 +51,7 @@ var readers = map[string]func(*fleet, object.Hash) (*clone, error){
 
 // listSectionOffsets returns an offset in each section of the slice at address.
 func (f *fleet) listSectionOffsets(address slice.Address) map[string]int64 {
-	header, start := mustReturn(f.session.Members[0].GetPacks().ReadHeader(f.t.Context(), address)), address.GetRecordsOffset()
+	header, start := mustReturn(f.session.Members[0].Files.GetPacks().ReadHeader(f.t.Context(), address)), address.GetRecordsOffset()
 	return map[string]int64{
 		"marker": 10, "header": start - 3, "commit": start + header.CommitLength/2, "node": start + header.CommitLength + header.NodeLength/2,
 		"record tag": start + header.CommitLength + header.NodeLength, "blob": start + header.GetRecordsLength() - 10,
@@ -124,7 +124,7 @@ func TestSlicesAreFoundInSideFilesAndRangeFiles(t *testing.T) {
 		for range 40 {
 			addresses = append(addresses, f.links[f.pushValues(mainName, 3, 1000)].Address)
 		}
-		dataPath, packs := f.getPackPath(0, addresses[0], packstore.DataSuffix), f.session.Members[0].GetPacks()
+		dataPath, packs := f.getPackPath(0, addresses[0], packstore.DataSuffix), f.session.Members[0].Files.GetPacks()
 		data, rangeFile := mustReturn(os.ReadFile(dataPath)), packstore.NewRangeFile(addresses[10:38])
 		MustSucceed(t, os.WriteFile(filepath.Join(f.Servers[0].Root, packs.GetRangePath(rangeFile)), data[rangeFile.From:rangeFile.To], 0o666))
 		if hasList {

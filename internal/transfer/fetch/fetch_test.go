@@ -269,7 +269,7 @@ func TestProvisionalHeadOfASingleServerWasNotDurable(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
 	f.pushValues(mainName, 1, 100)
-	recordPath := filepath.Join(f.Servers[0].Root, f.session.Members[0].GetRecordPath(commitlog.GetRefID(mainName)))
+	recordPath := filepath.Join(f.Servers[0].Root, f.session.Members[0].Files.GetRecordPath(commitlog.GetRefID(mainName)))
 	size := mustReturn(os.Stat(recordPath)).Size()
 	f.omitsConfirmation = true
 	head, c := backend.Head{Name: mainName, Commit: f.pushValues(mainName, 1, 100)}, f.newClone(true)

@@ -164,7 +164,7 @@ func (f *fleet) writeSlice(name string, links []slice.Link, records []slice.Reco
 	}
 	next.SetLocation(last.Pack, last.GetEnd())
 	for _, index := range f.servers {
-		packs := f.session.Members[index].GetPacks()
+		packs := f.session.Members[index].Files.GetPacks()
 		if packs.Append(f.t.Context(), next, packstore.AppendOptions{}) != nil {
 			MustSucceed(f.t, packs.WriteSideFile(f.t.Context(), next.Address, next.Data))
 		}
@@ -195,9 +195,9 @@ func (f *fleet) moveRef(name string, head object.Hash, address slice.Address) (m
 	}
 	for _, index := range f.servers {
 		if m, record := f.session.Members[index], records[0]; len(records) == len(f.Servers) && !f.omitsConfirmation {
-			extent := mustReturn(m.ReadExtent(f.t.Context(), m.GetRecordPath(record.Ref), max(records[index].Start-commitlog.LookbehindSize, 0), 1<<20))
+			extent := mustReturn(m.Files.ReadExtent(f.t.Context(), m.Files.GetRecordPath(record.Ref), max(records[index].Start-commitlog.LookbehindSize, 0), 1<<20))
 			accepted := extent.Decode().Accepted
-			MustSucceed(f.t, m.Client.Append(f.t.Context(), m.GetRecordPath(record.Ref), commitlog.EncodeConfirmation(m.GenerateID(), accepted[len(accepted)-1].Nonce, 1)))
+			MustSucceed(f.t, m.Client.Append(f.t.Context(), m.Files.GetRecordPath(record.Ref), commitlog.EncodeConfirmation(m.Random.GenerateID(), accepted[len(accepted)-1].Nonce, 1)))
 		}
 	}
 	f.heads[name] = head
@@ -206,7 +206,7 @@ func (f *fleet) moveRef(name string, head object.Hash, address slice.Address) (m
 
 // getPackPath returns the local path of a file of the pack of address.
 func (f *fleet) getPackPath(serverIndex int, address slice.Address, suffix string) string {
-	return filepath.Join(f.Servers[serverIndex].Root, f.session.Members[serverIndex].GetPacks().GetPackPath(address.Pack, suffix))
+	return filepath.Join(f.Servers[serverIndex].Root, f.session.Members[serverIndex].Files.GetPacks().GetPackPath(address.Pack, suffix))
 }
 
 func flipByte(t testing.TB, path string, offset int64) {

@@ -22,7 +22,7 @@ func (c Client) ListRefs(ctx context.Context, patterns backend.Patterns) (refs [
 		}
 		for _, head := range compared.missing {
 			for _, m := range r.ListUsable() {
-				m.Warnf("%q no longer has commit %s; run `bkv fetch` to push it back", head.Name, head.Commit)
+				m.Files.Warnf("%q no longer has commit %s; run `bkv fetch` to push it back", head.Name, head.Commit)
 			}
 		}
 		refs = r.omitMergedRecoveredRefs(ctx, compared.refs)

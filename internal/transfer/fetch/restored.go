@@ -26,7 +26,7 @@ func (r *reading) downloadRestored(ctx context.Context) {
 		return
 	}
 	if err := download.NewDownloader(r.Session, r.Config.Local.Store, download.Options{Heads: heads, IsQuiet: true}).DownloadRestored(ctx); err != nil {
-		r.Members[0].Warnf("cannot look for restored copies of the accepted losses: %v", err)
+		r.Members[0].Files.Warnf("cannot look for restored copies of the accepted losses: %v", err)
 	} else {
 		_ = r.Config.Files.WriteFile(fileName, encodeState(), false) // The next fetch then looks again.
 	}

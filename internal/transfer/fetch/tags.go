@@ -26,7 +26,7 @@ func (r *reading) syncProvisionalTags(ctx context.Context) error {
 	}
 	hasChanged := make([]bool, len(provisional))
 	err := r.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) error {
-		err := m.ProbeStorage(ctx)
+		err := m.Files.ProbeStorage(ctx)
 		if err == nil {
 			err = replica.RunParallel(ctx, sliceutil.ListIndexes(provisional), func(ctx context.Context, index int) error {
 				read := r.refs[m][provisional[index]]
@@ -37,7 +37,7 @@ func (r *reading) syncProvisionalTags(ctx context.Context) error {
 		}
 		// A fetch needs no write access.
 		if errors.Is(err, transport.ErrRejected) || errors.Is(err, transport.ErrNoSpace) || errors.Is(err, failure.ErrInvalid) {
-			m.Warnf("%q is not known to be durable, so a power loss of the server can still remove it", provisional[0])
+			m.Files.Warnf("%q is not known to be durable, so a power loss of the server can still remove it", provisional[0])
 			return nil
 		}
 		return err

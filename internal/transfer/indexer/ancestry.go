@@ -77,12 +77,12 @@ func (u *update) extendAncestry(ctx context.Context) (hasMore bool, _ error) {
 		if slices.Contains(kept, name) || strings.Contains(name, ".") { // The scrub deletes old temporary files.
 			return nil
 		}
-		return u.member.Client.Delete(ctx, u.member.GetPath(download.AncestryDirectory+name))
+		return u.member.Client.Delete(ctx, u.member.Files.GetPath(download.AncestryDirectory+name))
 	})
 }
 
 func (u *update) getAncestryDirectory() string {
-	return u.member.GetPath(strings.TrimSuffix(download.AncestryDirectory, "/"))
+	return u.member.Files.GetPath(strings.TrimSuffix(download.AncestryDirectory, "/"))
 }
 
 func (u *update) writeAncestryFile(ctx context.Context, name string, data []byte) error {
@@ -90,7 +90,7 @@ func (u *update) writeAncestryFile(ctx context.Context, name string, data []byte
 		if err := u.member.Client.Mkdir(ctx, u.getAncestryDirectory()); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		return u.member.Client.Replace(ctx, u.member.GetPath(download.AncestryDirectory+name), data)
+		return u.member.Client.Replace(ctx, u.member.Files.GetPath(download.AncestryDirectory+name), data)
 	})
 }
 
@@ -196,7 +196,7 @@ func (u *update) takeOldestMoves(ctx context.Context, progress *catalog.Progress
 
 // readMovesFrom returns the moves in about size bytes from ref.BaseOffset, and whether the record may be longer.
 func (u *update) readMovesFrom(ctx context.Context, ref catalog.ChangedRef, size int64) (moves []recordedMove, isCut bool, _ error) {
-	extent, err := u.member.ReadExtent(ctx, u.member.GetRecordPath(ref.RefID), max(ref.BaseOffset-commitlog.LookbehindSize, 0), size)
+	extent, err := u.member.Files.ReadExtent(ctx, u.member.Files.GetRecordPath(ref.RefID), max(ref.BaseOffset-commitlog.LookbehindSize, 0), size)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	}

@@ -68,7 +68,7 @@ func Update(ctx context.Context, session *replica.Session, m *replica.Member, op
 	u := &update{Options: options, session: session, member: m, members: members, reader: download.NewReader(session, members...), sliceLimit: firstSliceLimit}
 	if hasMore, err = u.run(ctx); errors.Is(err, catalog.ErrCorrupt) {
 		// No run has a cursor in the new catalog, so the merges delete them all.
-		if err = m.Client.Delete(ctx, m.GetPath(catalog.Path)); err == nil {
+		if err = m.Client.Delete(ctx, m.Files.GetPath(catalog.Path)); err == nil {
 			u.hasReadFeeds = false
 			hasMore, err = u.run(ctx)
 		}
@@ -120,7 +120,7 @@ func (u *update) run(ctx context.Context) (hasMore bool, err error) {
 }
 
 func (u *update) runWrite(ctx context.Context, write func() error) error {
-	if err := u.member.ProbeStorage(ctx); err != nil {
+	if err := u.member.Files.ProbeStorage(ctx); err != nil {
 		return err
 	}
 	return write()
@@ -147,7 +147,7 @@ func (u *update) extendIndex(ctx context.Context) (hasWorked bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	batch := catalog.Batch{Base: cursor, Nonce: u.member.GenerateID(), Progress: previous}
+	batch := catalog.Batch{Base: cursor, Nonce: u.member.Random.GenerateID(), Progress: previous}
 	if !u.hasReadFeeds {
 		if err := batch.ReadFeeds(ctx, u.member, u.ListsRecords); err != nil {
 			return false, err
@@ -186,7 +186,7 @@ func (u *update) appendToCatalog(ctx context.Context, data []byte) error {
 	return u.runWrite(ctx, func() error {
 		for retry := u.member.StartRetry(); ; {
 			_, err := u.member.Client.RunBatch(ctx, 0, transport.Request{
-				Operation: transport.OperationAppend, Path: u.member.GetPath(catalog.Path), Data: data, CreatesParent: true,
+				Operation: transport.OperationAppend, Path: u.member.Files.GetPath(catalog.Path), Data: data, CreatesParent: true,
 			})
 			if err == nil {
 				return nil

@@ -41,7 +41,7 @@ func (s *Sync) CancelOffers(ctx context.Context) backend.Cancellation {
 func (s *Sync) cancelEarlierOffers(ctx context.Context) backend.Cancellation {
 	result := backend.CancellationConfirmed
 	for _, m := range s.session.Members {
-		q := &queue{member: m, path: m.GetPath(s.fileName)}
+		q := &queue{member: m, path: m.Files.GetPath(s.fileName)}
 		earlier := slices.DeleteFunc(slices.Clone(s.previous.Offers), func(o storedOffer) bool { return o.Path != q.path })
 		if len(earlier) == 0 {
 			continue
@@ -81,7 +81,7 @@ func (s *Sync) cancelIn(ctx context.Context, q *queue, ids []codec.ID, areEarlie
 		if attemptCount == 3 || q.member.HasFailed() {
 			return backend.CancellationUnconfirmed
 		}
-		if s.sendItem(ctx, q, &commitlog.Item{Kind: commitlog.ItemCancellation, ID: q.member.GenerateID(), Offers: ids}) != nil {
+		if s.sendItem(ctx, q, &commitlog.Item{Kind: commitlog.ItemCancellation, ID: q.member.Random.GenerateID(), Offers: ids}) != nil {
 			q.reset(q.extent.Offset) // it may not be durable
 		}
 	}

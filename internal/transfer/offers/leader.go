@@ -170,7 +170,7 @@ func (l *leader) startWatch(ctx context.Context) (_ context.Context, stop func()
 	ctx, cancel := context.WithCancel(ctx)
 	host, heartbeat := l.queue.member, commitlog.Item{Kind: commitlog.ItemHeartbeat, ID: l.id}.Encode()
 	if pending := l.queue.listPending(l.scope); len(pending) > 0 && pending[0].ID != l.own.ID {
-		host.AppendUnsynced(l.queue.path, heartbeat)
+		host.Files.AppendUnsynced(l.queue.path, heartbeat)
 	}
 	// The claim uses l.queue meanwhile.
 	view := &queue{member: host, path: l.queue.path}
@@ -180,7 +180,7 @@ func (l *leader) startWatch(ctx context.Context) (_ context.Context, stop func()
 	var group sync.WaitGroup
 	group.Go(func() {
 		for reliable.Sleep(ctx, heartbeatInterval) == nil {
-			host.AppendUnsynced(view.path, heartbeat)
+			host.Files.AppendUnsynced(view.path, heartbeat)
 		}
 	})
 	group.Go(func() {

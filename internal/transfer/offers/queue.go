@@ -64,7 +64,7 @@ func (o *offer) isPending() bool {
 
 // openQueue returns an empty view near the end of the file.
 func openQueue(ctx context.Context, m *replica.Member, name string) (*queue, error) {
-	q := &queue{member: m, path: m.GetPath(name)}
+	q := &queue{member: m, path: m.Files.GetPath(name)}
 	info, err := m.Client.Stat(ctx, q.path)
 	if q.initialSize, q.initialTime = info.Size, info.ModTime; errors.Is(err, fs.ErrNotExist) {
 		err = nil
@@ -99,14 +99,14 @@ func (q *queue) update(ctx context.Context, item *commitlog.Item, now time.Time)
 		known := q.extent.Data[max(0, len(q.extent.Data)-commitlog.AnchorSize-1):]
 		read := transport.NewReadRequest(q.path, q.extent.GetEnd()-int64(len(known)), length)
 		read.IsOptional, read.ZeroesBadSectors = true, true
-		replies, err := q.member.RunBatch(ctx, 0, append(writes, read)...)
+		replies, err := q.member.Files.RunBatch(ctx, 0, append(writes, read)...)
 		if err != nil {
 			return err
 		}
 		data := replies[len(writes)].Data
 		if writes = nil; !bytes.HasPrefix(data, known) || (len(data) == 0 && q.extent.Offset > 0) {
 			// The file has been deleted or shortened.
-			next, err := q.member.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: q.path, IsOptional: true})
+			next, err := q.member.Files.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: q.path, IsOptional: true})
 			if err != nil {
 				return err
 			}

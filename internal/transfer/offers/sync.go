@@ -169,7 +169,7 @@ func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) err
 	cancel()
 	reads.Wait()
 	for _, q := range opened {
-		if q != nil && q.path == q.member.GetPath(s.fileName) && q.member.GetIndex() >= 0 {
+		if q != nil && q.path == q.member.Files.GetPath(s.fileName) && q.member.GetIndex() >= 0 {
 			s.queues[q.member] = q
 			s.isCrowded = s.isCrowded || q.initialSize > s.previous.Sizes[q.member.GetIndex()]+crowdedGrowth || len(q.listPending(getScope(s.session.GetSnapshot()))) > 0
 		}
@@ -325,7 +325,7 @@ func (s *Sync) listHosts() []*replica.Member {
 // sendOffer offers s.upload on the first host that answers, and reports whether it may have done so.
 func (s *Sync) sendOffer(ctx context.Context) bool {
 	for _, m := range s.listHosts() {
-		if q := s.queues[m]; q == nil || q.path != m.GetPath(s.fileName) {
+		if q := s.queues[m]; q == nil || q.path != m.Files.GetPath(s.fileName) {
 			if s.session.RunOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) (err error) {
 				s.queues[m], err = openQueue(ctx, m, s.fileName)
 				return err
@@ -336,7 +336,7 @@ func (s *Sync) sendOffer(ctx context.Context) bool {
 		}
 		now := s.session.EstimateTime()
 		item := commitlog.Item{
-			Kind: commitlog.ItemOffer, ID: m.GenerateID(), Servers: s.upload.Servers, Scope: s.scope,
+			Kind: commitlog.ItemOffer, ID: m.Random.GenerateID(), Servers: s.upload.Servers, Scope: s.scope,
 			Head: s.upload.Head, Address: s.upload.Address, Rules: s.rulesDigest,
 			UnixTime: max(0, now), RoundTripMilliseconds: m.Client.GetTiming().GetRoundTripTime().Milliseconds(),
 		}
@@ -427,8 +427,8 @@ func (s *Sync) startProbe(ctx context.Context) {
 			ctx, s.stopProbe = context.WithCancel(ctx)
 			s.tasks.Go(func() {
 				_, err := m.Client.Stat(ctx, replica.FormatPath)
-				if err == nil && m.GetDirectory() != "" {
-					_, err = m.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationAppend, Path: m.GetPath(probePath), Data: []byte{0}})
+				if err == nil && m.Files.GetDirectory() != "" {
+					_, err = m.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationAppend, Path: m.Files.GetPath(probePath), Data: []byte{0}})
 				}
 				s.hasServerReturned.Store(err == nil)
 			})

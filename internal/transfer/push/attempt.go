@@ -167,7 +167,7 @@ func newAttempt(ctx context.Context, p *push) (*attempt, error) {
 		if s := (&server{Member: m, index: m.GetIndex(), refs: make([]serverRef, len(a.refs))}); s.index >= 0 {
 			a.servers = append(a.servers, s)
 			destinations[s.index] = upload.Server{
-				Packs: m.GetPacks(), Prepare: m.ProbeStorage, UseReserve: m.UseReserve, ListUnreadable: a.newReadBack(m),
+				Packs: m.Files.GetPacks(), Prepare: m.Files.ProbeStorage, UseReserve: m.Files.UseReserve, ListUnreadable: a.newReadBack(m),
 				StartClockReading: func() func(time.Time) {
 					observeClock := m.StartClockReading()
 					return func(modTime time.Time) { observeClock(modTime); a.hasClock.Store(true) }

@@ -29,7 +29,7 @@ func (a *attempt) reduceUnchecked(s *server) {
 // newProbes returns reads of the first unchecked slices of s, which save checkSlices its round trip. After they have run, finish
 // removes from s.unchecked what they have found.
 func (a *attempt) newProbes(s *server) (probes []*replica.Probe, finish func()) {
-	addresses, packs := map[*replica.Probe]slice.Address{}, s.GetPacks()
+	addresses, packs := map[*replica.Probe]slice.Address{}, s.Files.GetPacks()
 	for _, address := range s.unchecked[:min(len(s.unchecked), maxProbeCount)] {
 		addProbe := func(path string, end int64) {
 			request := transport.NewReadRequest(path, end-slice.TrailerSize, slice.TrailerSize)
@@ -54,7 +54,7 @@ func (a *attempt) newProbes(s *server) (probes []*replica.Probe, finish func()) 
 // checkSlices follows the entries on s. It reports a loss unless s has each of its unchecked slices.
 func checkSlices(ctx context.Context, s *server) error {
 	return replica.RunParallel(ctx, s.unchecked, func(ctx context.Context, address slice.Address) error {
-		if found, err := s.GetPacks().HasTrailer(ctx, address); found || err != nil {
+		if found, err := s.Files.GetPacks().HasTrailer(ctx, address); found || err != nil {
 			return err
 		}
 		// `remote gc` may have deleted an upload that no move reaches.
@@ -66,6 +66,6 @@ func checkSlices(ctx context.Context, s *server) error {
 			return err
 		}
 		return s.ReportLoss(commitlog.StaleLoss, "%s is missing or incomplete in %s, and has no other file", address,
-			s.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
+			s.Files.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
 	})
 }

@@ -70,16 +70,16 @@ func (w *historyWriter) addPush(name string, isRepeat bool, indexes ...int) {
 	witness := commitlog.Witness{Ref: ref}
 	for _, index := range indexes {
 		m, files := w.members[index], w.files[index]
-		record := append(files[m.GetRecordPath(ref)], commitlog.EncodeBarrier(id)...)
+		record := append(files[m.Files.GetRecordPath(ref)], commitlog.EncodeBarrier(id)...)
 		base := commitlog.Position{Offset: int64(len(record)), Anchor: commitlog.GetAnchor(id)}
 		update := commitlog.Update{Name: name, Epoch: m.GetMembership().Epoch, IsRepeat: isRepeat, Moves: []commitlog.Move{move}}
 		record = append(record, MustReturn(commitlog.EncodeEntry(newID(id), base, update.Encode()))...)
 		witness.Epochs[index], witness.Positions[index] = update.Epoch, commitlog.Position{Offset: int64(len(record)), Anchor: commitlog.GetAnchor(newID(id))}
-		files[m.GetRecordPath(ref)] = append(record, commitlog.EncodeConfirmation(id, newID(id), w.now)...)
-		files[m.GetFeedPath(ref.GetFeed())] = append(files[m.GetFeedPath(ref.GetFeed())], commitlog.Note{Ref: ref, BaseOffset: base.Offset, Nonce: id}.Encode()...)
+		files[m.Files.GetRecordPath(ref)] = append(record, commitlog.EncodeConfirmation(id, newID(id), w.now)...)
+		files[m.Files.GetFeedPath(ref.GetFeed())] = append(files[m.Files.GetFeedPath(ref.GetFeed())], commitlog.Note{Ref: ref, BaseOffset: base.Offset, Nonce: id}.Encode()...)
 	}
 	for index, m := range w.members[:len(indexes)/2*2] {
-		w.files[index][m.GetWitnessPath()] = append(w.files[index][m.GetWitnessPath()], witness.Encode()...)
+		w.files[index][m.Files.GetWitnessPath()] = append(w.files[index][m.Files.GetWitnessPath()], witness.Encode()...)
 	}
 }
 

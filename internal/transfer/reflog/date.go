@@ -114,9 +114,9 @@ func (r Reader) resolveDate(ctx context.Context, date backend.Date) (interval, e
 			} else if !isWriteRefused(err) {
 				return err
 			}
-			info, err := m.Client.Stat(ctx, m.GetWitnessPath())
+			info, err := m.Client.Stat(ctx, m.Files.GetWitnessPath())
 			if errors.Is(err, fs.ErrNotExist) {
-				info, err = m.Client.Stat(ctx, m.GetPath(replica.StatePath))
+				info, err = m.Client.Stat(ctx, m.Files.GetPath(replica.StatePath))
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -143,7 +143,7 @@ func searchRecord(ctx context.Context, m *replica.Member, record replica.Record,
 	result := &estimate{member: m, record: replica.Record{Ref: record.Ref}}
 	// findMove returns the last move up to the entry last whose key is at most limit, with its entry, and the move after it.
 	findMove := func(last replica.Entry, getKey func(commitlog.Move) int64, limit int64) (found replica.Entry, next commitlog.Move, _ error) {
-		found, following, err := m.SearchEntries(ctx, record.Ref, last, func(entry replica.Entry) int64 { return getKey(entry.Moves[0]) }, limit)
+		found, following, err := m.Files.SearchEntries(ctx, record.Ref, last, func(entry replica.Entry) int64 { return getKey(entry.Moves[0]) }, limit)
 		if index := slices.IndexFunc(found.Moves, func(candidate commitlog.Move) bool { return getKey(candidate) > limit }); index >= 0 {
 			following.Moves, found.Moves = found.Moves[index:], found.Moves[:index]
 		}
@@ -152,7 +152,7 @@ func searchRecord(ctx context.Context, m *replica.Member, record replica.Record,
 	last := record.Entry
 	if nextSequence > last.GetMove().RunStart {
 		// Sequences are evenly spaced, so their search takes few steps.
-		hinted, _, err := m.SearchEntries(ctx, record.Ref, last, func(entry replica.Entry) int64 { return entry.Moves[0].Sequence }, nextSequence)
+		hinted, _, err := m.Files.SearchEntries(ctx, record.Ref, last, func(entry replica.Entry) int64 { return entry.Moves[0].Sequence }, nextSequence)
 		if err != nil {
 			return nil, err
 		} else if hinted.GetMove().EarliestTime > date && hinted.GetMove().RunStart == last.GetMove().RunStart {

@@ -38,13 +38,13 @@ func readTail(ctx context.Context, m *replica.Member, path string, length int64)
 	} else if err != nil {
 		return commitlog.Extent{}, err
 	}
-	return m.ReadExtent(ctx, path, max(0, info.Size-length), min(info.Size, length))
+	return m.Files.ReadExtent(ctx, path, max(0, info.Size-length), min(info.Size, length))
 }
 
 // readWitnesses returns the ends of the last recentCount saved pushes on m, and for enough older ones that each feed has one, the last
 // end by ref.
 func readWitnesses(ctx context.Context, m *replica.Member, recentCount int) (recent []entryEnd, olderEnds map[commitlog.RefID]int64, _ error) {
-	extent, err := readTail(ctx, m, m.GetWitnessPath(), int64(recentCount+2*witnessStepCount)*commitlog.WitnessSize)
+	extent, err := readTail(ctx, m, m.Files.GetWitnessPath(), int64(recentCount+2*witnessStepCount)*commitlog.WitnessSize)
 	for err == nil {
 		recent, olderEnds = nil, map[commitlog.RefID]int64{}
 		for _, witness := range commitlog.IterateWitnesses(extent.Data) {
@@ -63,7 +63,7 @@ func readWitnesses(ctx context.Context, m *replica.Member, recentCount int) (rec
 		}
 		var earlier commitlog.Extent
 		length := min(extent.Offset, witnessStepCount*commitlog.WitnessSize)
-		earlier, err = m.ReadExtent(ctx, m.GetWitnessPath(), extent.Offset-length, length)
+		earlier, err = m.Files.ReadExtent(ctx, m.Files.GetWitnessPath(), extent.Offset-length, length)
 		extent = commitlog.Extent{Offset: earlier.Offset, Data: append(earlier.Data, extent.Data...)}
 	}
 	return nil, nil, err
@@ -101,7 +101,7 @@ const maxReceiptSize = commitlog.WindowSize
 // first such note of those that it has read.
 func readRecentNotes(ctx context.Context, m *replica.Member, feed int, olderEnds map[commitlog.RefID]int64) (notes []commitlog.Note, _ error) {
 	for count := int64(firstNoteCount); count <= maxNoteCount; count *= 4 {
-		extent, err := readTail(ctx, m, m.GetFeedPath(feed), count*commitlog.NoteSize)
+		extent, err := readTail(ctx, m, m.Files.GetFeedPath(feed), count*commitlog.NoteSize)
 		hasOlder := false
 		for _, note := range commitlog.IterateNotes(extent.Data) {
 			if note.BaseOffset < olderEnds[note.Ref] {
@@ -149,7 +149,7 @@ func (r Reader) readRecentMoves(ctx context.Context, maxCount int) (map[*replica
 		if err := r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
 			return replica.RunParallel(ctx, slices.SortedFunc(maps.Keys(refs), commitlog.RefID.Compare), func(ctx context.Context, ref commitlog.RefID) error {
 				offset, isRecent := offsets[m][ref]
-				moves, err := collectMoves(m, ref, m.IterateLastEntries(ctx, ref), func(count int, oldest *move) bool {
+				moves, err := collectMoves(m, ref, m.Files.IterateLastEntries(ctx, ref), func(count int, oldest *move) bool {
 					isOld := count > 0 && (!isRecent || len(oldest.entryEnds) > 0 && oldest.entryEnds[0].offset < offset)
 					return isOld || count >= maxCount
 				})

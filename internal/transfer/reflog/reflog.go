@@ -54,7 +54,7 @@ func (m *move) boundByEqualHead(other commitlog.Move) {
 // readMoves returns the moves of one record from last backwards, up to the first for which isOldest is true. That is called with
 // the number of newer moves.
 func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last replica.Entry, isOldest func(int, *move) bool) ([]*move, error) {
-	return collectMoves(m, ref, m.IterateEntries(ctx, ref, last), isOldest)
+	return collectMoves(m, ref, m.Files.IterateEntries(ctx, ref, last), isOldest)
 }
 
 func collectMoves(m *replica.Member, ref commitlog.RefID, entries iter.Seq2[replica.Entry, error], isOldest func(int, *move) bool) (moves []*move, _ error) {
@@ -169,9 +169,9 @@ func (r Reader) ListMoves(ctx context.Context, patterns backend.Patterns, maxCou
 	}
 	shown := listed[:min(len(listed), cmp.Or(maxCount, len(listed)))]
 	if index := slices.IndexFunc(shown, func(next backend.Move) bool { return next.FollowsGap }); index >= 0 {
-		r.session.GetPrimary().Warnf("the reflog may omit pushes, most recently before the move of %s to %.12s", shown[index].Name, shown[index].Commit)
+		r.session.GetPrimary().Files.Warnf("the reflog may omit pushes, most recently before the move of %s to %.12s", shown[index].Name, shown[index].Commit)
 	} else if slices.ContainsFunc(r.session.GetSnapshot().Losses, func(loss commitlog.Loss) bool { return !loss.HadIntactPeer }) {
-		r.session.GetPrimary().Warnf("the reflog may omit pushes: after a loss of data, no intact server has supplied the entries")
+		r.session.GetPrimary().Files.Warnf("the reflog may omit pushes: after a loss of data, no intact server has supplied the entries")
 	}
 	return listed, nil
 }

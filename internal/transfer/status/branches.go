@@ -36,13 +36,13 @@ func (r Reporter) SendHeartbeat(ctx context.Context, name string, heartbeat back
 	encoded, _ := json.Marshal(heartbeat) // no field can fail
 	return r.session.RunOperation(ctx, func(ctx context.Context) error {
 		return r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
-			filePath := m.GetPath(path.Join(heartbeatDirectory, commitlog.GetRefID(name).Digest.String()))
+			filePath := m.Files.GetPath(path.Join(heartbeatDirectory, commitlog.GetRefID(name).Digest.String()))
 			err := m.Client.Replace(ctx, filePath, encoded)
 			if !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			for _, directory := range []string{replica.BucketDirectory, heartbeatDirectory} {
-				if err := m.Client.Mkdir(ctx, m.GetPath(directory)); err != nil && !errors.Is(err, fs.ErrExist) {
+				if err := m.Client.Mkdir(ctx, m.Files.GetPath(directory)); err != nil && !errors.Is(err, fs.ErrExist) {
 					return err
 				}
 			}
@@ -105,7 +105,7 @@ func (r *branchReader) readShare(ctx context.Context, m *replica.Member) error {
 		records, err = m.ReadRefs(ctx, backend.Patterns{backend.BranchPrefix + "*"})
 		return err
 	})
-	files, err := m.Client.List(ctx, m.GetPath(heartbeatDirectory))
+	files, err := m.Client.List(ctx, m.Files.GetPath(heartbeatDirectory))
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = r.readHeartbeats(ctx, m, slices.DeleteFunc(slices.Clone(files), func(file transport.FileInfo) bool { return (file.Name < "8") == (m.GetIndex() > 0) }))
 	}
@@ -125,7 +125,7 @@ func (r *branchReader) readHeartbeats(ctx context.Context, m *replica.Member, fi
 		if _, isDigest := codec.ParseID(file.Name); !isDigest || file.ModTime.Before(status.HeartbeatTime.Add(time.Minute)) {
 			return nil
 		}
-		data, err := m.Client.ReadReplaceable(ctx, m.GetPath(path.Join(heartbeatDirectory, file.Name)), 0, maxHeartbeatSize)
+		data, err := m.Client.ReadReplaceable(ctx, m.Files.GetPath(path.Join(heartbeatDirectory, file.Name)), 0, maxHeartbeatSize)
 		if status = (backend.BranchStatus{HeartbeatTime: file.ModTime}); err == nil && json.Unmarshal(data, &status.Heartbeat) == nil {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()

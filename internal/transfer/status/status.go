@@ -92,7 +92,7 @@ func (r Reporter) readStatus(ctx context.Context, expected []backend.Head, maxRe
 	}
 	for index, m := range s.Members {
 		status := &statuses[index]
-		if status.URL, status.Epoch = m.URL, m.GetMembership().EpochCount; !m.HasFailed() && m.GetDirectory() != "" {
+		if status.URL, status.Epoch = m.URL, m.GetMembership().EpochCount; !m.HasFailed() && m.Files.GetDirectory() != "" {
 			status.Format = replica.FormatVersion
 		}
 		switch err := errors.Unwrap(m.GetError()); {
@@ -202,7 +202,7 @@ func (r Reporter) compareListings(ctx context.Context, listings []packListing, s
 // readUsage lists the packs. Only a walk of all moves could tell an upload that was never saved, so only torn slices count as uncommitted.
 // With isSample, it lists only the directories of the newest moves, and returns no counts of packs and their bytes.
 func (r Reporter) readUsage(ctx context.Context, m *replica.Member, records []replica.Record, isSample bool, listing *packListing) (usage backend.Usage, _ error) {
-	packs, environment := m.GetPacks(), r.session.Config.Environment
+	packs, environment := m.Files.GetPacks(), r.session.Config.Environment
 	moveCount := cmp.Or(environment.Sizes.StatusMoveCount, defaultCheckedMoveCount)
 	if isSample {
 		slices.SortFunc(records, func(a, b replica.Record) int { return cmp.Compare(b.GetMove().Order, a.GetMove().Order) })
@@ -300,14 +300,14 @@ func checkSlices(ctx context.Context, m *replica.Member, addresses []slice.Addre
 	var byteCount atomic.Int64
 	var example atomic.Value
 	err := replica.RunParallel(ctx, addresses, func(ctx context.Context, address slice.Address) error {
-		found, err := m.GetPacks().HasTrailer(ctx, address)
+		found, err := m.Files.GetPacks().HasTrailer(ctx, address)
 		if !found && err == nil {
 			if beyondEnd := address.GetEnd() - dataSizes[address.Pack]; beyondEnd > 0 {
 				byteCount.Add(min(beyondEnd, address.Length))
 			} else { // other bytes have its position
 				byteCount.Add(address.Length)
 			}
-			example.Store(m.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
+			example.Store(m.Files.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
 		}
 		return err
 	})

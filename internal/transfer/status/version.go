@@ -19,12 +19,12 @@ func (r Reporter) ReadRefVersion(ctx context.Context, name string) (string, erro
 	group, ctx := errgroup.WithContext(ctx)
 	for index, m := range r.session.Members {
 		group.Go(func() error {
-			if m.GetDirectory() == "" {
+			if m.Files.GetDirectory() == "" {
 				return fmt.Errorf("%s has not been contacted yet: %w", m.URL, fs.ErrNotExist)
 			}
 			replies, err := m.Client.RunBatch(ctx, 1,
-				transport.Request{Operation: transport.OperationStat, Path: m.GetPath(replica.StatePath)},
-				transport.Request{Operation: transport.OperationStat, Path: m.GetRecordPath(commitlog.GetRefID(name)), IsOptional: true})
+				transport.Request{Operation: transport.OperationStat, Path: m.Files.GetPath(replica.StatePath)},
+				transport.Request{Operation: transport.OperationStat, Path: m.Files.GetRecordPath(commitlog.GetRefID(name)), IsOptional: true})
 			for _, reply := range replies {
 				versions[index] += fmt.Sprintln(m.URL, reply.Info.Size, reply.Info.ModTime.UnixNano())
 			}
