@@ -221,7 +221,7 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 	var positions []knownPosition
 	if note != nil {
 		m.waitForWitness(ctx)
-		writes, positions = append(writes, m.Files.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck()
+		writes, positions = append(writes, m.Files.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck(true)
 	}
 	requests, observeClock := slices.Concat(writes, read.listRequests(), stateRead.listRequests(), listPositionReads(positions)), m.StartClockReading()
 	for _, probe := range probes {

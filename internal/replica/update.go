@@ -248,7 +248,7 @@ func (s *Session) FinishRepair(ctx context.Context, begun commitlog.Snapshot, ta
 	err := s.publishSnapshot(ctx, next, func() error {
 		// The bases follow the copy, so a disk snapshot from before this check lacks them, and makes the entries void.
 		if err := s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *Member) error {
-			positions := m.listPositionsToCheck()
+			positions := m.listPositionsToCheck(true)
 			replies, err := m.Files.RunBatch(ctx, 0, listPositionReads(positions)...)
 			if err != nil {
 				return err

@@ -36,7 +36,7 @@ type lossCheck struct {
 	// read ends once witness is the newest one in this member's file that concerns the other member, or a single server itself.
 	read    *task
 	witness *commitlog.Witness
-	// verification is the latest check of this member's positions.
+	// verification is the latest check of this member's positions. It is nil until that has started.
 	verification *task
 }
 
@@ -75,7 +75,7 @@ func (t *task) isDone() bool {
 	}
 }
 
-func (s *Session) startLossChecks() {
+func (s *Session) startLossChecks(precedesEntries bool) {
 	members := s.ListReachable()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -86,16 +86,17 @@ func (s *Session) startLossChecks() {
 		check := &lossCheck{}
 		check.ctx, check.cancel = context.WithCancel(s.attempt.ctx)
 		check.read = s.startTask(func() (err error) {
-			check.witness, err = m.readNewestWitness(check.ctx)
+			check.witness, err = m.readNewestWitness(check.ctx, precedesEntries)
 			return err
 		})
-		m.check = check
-		m.startVerification()
+		if m.check = check; !precedesEntries {
+			m.startVerification(true)
+		}
 	}
 }
 
 // startVerification needs the session's mutex.
-func (m *Member) startVerification() {
+func (m *Member) startVerification(includesLatest bool) {
 	check := m.check
 	check.verification = m.session.startTask(func() error {
 		if source := m.getWitnessSource(); source != nil {
@@ -104,7 +105,7 @@ func (m *Member) startVerification() {
 		if m.GetError() != nil {
 			return nil
 		}
-		positions := m.listPositionsToCheck()
+		positions := m.listPositionsToCheck(includesLatest)
 		replies, err := m.Files.RunBatch(check.ctx, 0, listPositionReads(positions)...)
 		if err != nil {
 			return err
@@ -127,7 +128,7 @@ func (m *Member) getWitnessSource() *lossCheck {
 // GetWitnessCount returns about the number of pushes that were saved before the last operation.
 func (m *Member) GetWitnessCount() int64 { return m.witnessCount.Load() }
 
-func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witness, _ error) {
+func (m *Member) readNewestWitness(ctx context.Context, precedesEntries bool) (newest *commitlog.Witness, _ error) {
 	snapshot := m.session.GetSnapshot()
 	index := snapshot.FindMember(m.Files.GetDirectory()) // GetIndex could use a newer snapshot, since this runs beside a refresh
 	if index < 0 || (len(snapshot.Members) == 2 && m.GetPeer() == nil) {
@@ -140,7 +141,8 @@ func (m *Member) readNewestWitness(ctx context.Context) (newest *commitlog.Witne
 	guess := transport.NewReadRequest(path, max(m.witnessSize-commitlog.WitnessSize, 0), guessedWitnessCount*commitlog.WitnessSize)
 	guess.IsOptional = true
 	requests := []transport.Request{newOptionalStat(path), guess}
-	if m.witnessSize == 0 || !m.session.Config.IsExclusive { // Only an exclusive session stores the size.
+	// Only an exclusive session stores the size. The entries on a pair leave time for a second round trip.
+	if m.witnessSize == 0 || !m.session.Config.IsExclusive || (precedesEntries && len(snapshot.Members) == 2) {
 		requests = requests[:1]
 	}
 	unlock()
@@ -186,12 +188,11 @@ func (m *Member) waitForWitness(ctx context.Context) {
 	}
 }
 
-// listPositionsToCheck returns this clone's latest entry on m, and the position of the witness if that has been read.
-func (m *Member) listPositionsToCheck() (positions []knownPosition) {
+// listPositionsToCheck returns the position of the witness if that has been read, and with includesLatest this clone's latest entry on m.
+func (m *Member) listPositionsToCheck(includesLatest bool) (positions []knownPosition) {
 	unlock := m.Files.lock()
 	latest := m.latest
-	unlock()
-	if !latest.IsZero() {
+	if unlock(); includesLatest && !latest.IsZero() {
 		positions = append(positions, latest)
 	}
 	if source, index := m.getWitnessSource(), m.GetIndex(); source != nil && source.read.isDone() && source.witness != nil && index >= 0 && m.GetError() == nil {
@@ -200,7 +201,7 @@ func (m *Member) listPositionsToCheck() (positions []knownPosition) {
 	for index := range positions {
 		positions[index].path = m.Files.GetRecordPath(positions[index].ref)
 	}
-	return positions
+	return slices.Compact(positions)
 }
 
 func listPositionReads(positions []knownPosition) (requests []transport.Request) {
@@ -246,7 +247,9 @@ func (m *Member) finishCommitCheck(ctx context.Context, record Record, positions
 		m.latest = knownPosition{ref: record.Ref, Position: record.view.own}
 	}
 	if m.check != nil && !hasCheckedWitness {
-		m.startVerification()
+		m.startVerification(false)
+	} else if m.check != nil && m.check.verification == nil {
+		m.check.verification = m.session.startTask(func() error { return nil })
 	}
 	return nil
 }
@@ -260,6 +263,9 @@ func (s *Session) CheckLosses(ctx context.Context) error {
 			if m.check == nil {
 				unlock()
 				return errors.New("the operation has not read the server's state")
+			}
+			if m.check.verification == nil {
+				m.startVerification(true)
 			}
 			selected := selectTask(m.check)
 			unlock()

@@ -69,7 +69,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := a.startEarlyUpload(ctx); err != nil {
 		return err
 	}
-	if err := a.session.Refresh(ctx, a.bypassStalls(a.servers, a.beginOn, bypassesStall)); err != nil {
+	if err := a.session.RefreshForPush(ctx, a.bypassStalls(a.servers, a.beginOn, bypassesStall), a.early != nil); err != nil {
 		return err
 	}
 	a.compareTags(ctx)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
-func TestPushTakesThreeFsyncsOfEachOpenSSHServer(t *testing.T) {
+func TestPushTakesThreeFsyncsAndFewRequestsOfEachOpenSSHServer(t *testing.T) {
 	t.Parallel()
 	const serverPath = "/usr/lib/openssh/sftp-server"
 	if _, err := os.Stat(serverPath); err != nil {
@@ -20,25 +21,38 @@ func TestPushTakesThreeFsyncsOfEachOpenSSHServer(t *testing.T) {
 	}
 	directory := t.TempDir()
 	logPath, scriptPath := filepath.Join(directory, "log"), filepath.Join(directory, "logging-sftp-server")
-	MustSucceed(os.WriteFile(scriptPath, fmt.Appendf(nil, "#!/bin/sh\nexec %s -e -l VERBOSE 2>>%q\n", serverPath, logPath), 0o700))
+	MustSucceed(os.WriteFile(scriptPath, fmt.Appendf(nil, "#!/bin/sh\nexec %s -e -l DEBUG3 2>>%q\n", serverPath, logPath), 0o700))
 	server := sshtest.MustStart(t, sshtest.Config{Subsystem: scriptPath})
 	roots := []string{filepath.Join(directory, "first"), filepath.Join(directory, "second")}
 	urls := []string{server.GetURL(roots[0]), server.GetURL(roots[1])}
 	options := bkv.RemoteOptions{SSHKeyPath: server.KeyPath, KnownHostsPath: server.KnownHostsPath}
 	MustSucceed(bkv.InitRemote(t.Context(), urls, options))
-	author, _, err := bkv.Clone(t.Context(), urls, t.TempDir(), bkv.CloneOptions{Options: bkv.Options{Remote: options}})
-	MustSucceed(err)
-	defer func() { MustSucceed(author.Close()) }()
-	SaveNewCommit(t, author, "first")
-	for _, values := range [][2]int{{3, 2000}, {50, 17_000}} {
+	openClone := func(branch string) *bkv.Repository {
+		clone, _, err := bkv.Clone(t.Context(), urls, t.TempDir(), bkv.CloneOptions{Options: bkv.Options{Remote: options}})
+		MustSucceed(err)
+		t.Cleanup(func() { MustSucceed(clone.Close()) })
+		MustReturn(clone.SwitchToNewBranch(t.Context(), branch, "HEAD"))
+		return clone
+	}
+	other := openClone("other")
+	SaveNewCommit(t, other, "first")
+	author := openClone("author")
+	// A first push also syncs its barrier, and two directories each for its record and its pack.
+	for index, push := range []struct{ valueCount, valueSize, fsyncCount, maxRequestCount int }{
+		{3, 2000, 8, 88}, {3, 2000, 3, 64}, {50, 17_000, 3, 150},
+	} {
+		SaveNewCommit(t, other, fmt.Sprint("other", index))
 		MustSucceed(os.Truncate(logPath, 0))
-		CommitRandomValues(t, author, fmt.Sprint(values), values[0], values[1])
+		CommitRandomValues(t, author, fmt.Sprint(index), push.valueCount, push.valueSize)
 		expectAtMost(t, "the number of bytes read", ExpectPush(t, author, bkv.PushSaved, nil).IndexBytes, 4000)
 		log := string(MustReturn(os.ReadFile(logPath)))
+		requestCount := len(replyPattern.FindAllString(log, -1)) / len(roots)
 		for _, root := range roots {
-			if fsyncCount := strings.Count(log, `fsync "`+root); fsyncCount != 3 {
-				t.Errorf("%s had %d fsyncs, expected 3; the log is:\n%s", root, fsyncCount, log)
+			if fsyncCount := strings.Count(log, `fsync "`+root); fsyncCount != push.fsyncCount || requestCount > push.maxRequestCount {
+				t.Errorf("push %d took %d fsyncs of %s and %d requests a server, expected %+v; the log is:\n%s", index, fsyncCount, root, requestCount, push, log)
 			}
 		}
 	}
 }
+
+var replyPattern = regexp.MustCompile(`request \d+: sent (status|handle|data|attrib|names)`)

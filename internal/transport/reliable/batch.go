@@ -2,8 +2,10 @@ package reliable
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -76,9 +78,41 @@ func (c *Client) runPipeline(ctx context.Context, requests []transport.Request) 
 	return replies, err
 }
 
+// maxPipelinedReadCount and maxPipelinedReadSize keep a pipeline of reads so short that any usable connection outlasts it.
+const maxPipelinedReadCount, maxPipelinedReadSize = 16, 4 << 10
+
+// runPipelinedReads sends a few short reads as one pipeline, in which those of one file share an open. It returns no reply for other
+// requests, or after a bad sector.
+func (c *Client) runPipelinedReads(ctx context.Context, requests []transport.Request) ([]transport.Reply, error) {
+	size := 0
+	for _, request := range requests {
+		if size += int(min(request.Length, smallSize)); size > maxPipelinedReadSize || !request.Operation.IsFileRead() {
+			return nil, nil
+		}
+	}
+	if len(requests) == 0 || len(requests) > maxPipelinedReadCount || !c.CanPipeline() {
+		return nil, nil
+	}
+	return runRead(ctx, c, func(ctx context.Context) (replies []transport.Reply, _ error) {
+		start := time.Now()
+		err := c.UseTransport(ctx, func(ctx context.Context, server transport.Transport) (err error) {
+			replies, err = server.(transport.Pipeliner).RunPipeline(ctx, requests)
+			return err
+		})
+		if c.noteResult(start, false, size, err); errors.Is(err, transport.ErrUnreadable) {
+			return nil, nil
+		}
+		return replies, err
+	})
+}
+
 // runReads returns a reply to each of requests, or none.
 func (c *Client) runReads(ctx context.Context, requests []transport.Request) ([]transport.Reply, error) {
-	replies := make([]transport.Reply, len(requests))
+	replies, err := c.runPipelinedReads(ctx, requests)
+	if err != nil || len(replies) == len(requests) {
+		return replies, err
+	}
+	replies = make([]transport.Reply, len(requests))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelRequestCount)
 	for index, request := range requests {
