@@ -75,8 +75,8 @@ func limitServiceMemory() {
 	}
 }
 
-// applyMemoryLimit sets the memory limit of the named command, and never returns. It raises the limit while
-// the live heap is close to it, as the collector would then run without a pause.
+// applyMemoryLimit sets the memory limit of the named command. After each collection, it raises the limit while
+// the live heap is close to it, as the collector would then run without a pause. An idle agent thus needs no timer.
 func applyMemoryLimit(commandName string) {
 	limit := int64(memoryLimit)
 	if commandName == "repair" || commandName == "copy" || commandName == "maintain" || commandName == "sync" || commandName == "push" {
@@ -85,7 +85,9 @@ func applyMemoryLimit(commandName string) {
 	limit = min(limit, debug.SetMemoryLimit(-1)) // see limitServiceMemory
 	debug.SetMemoryLimit(limit)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for range time.Tick(100 * time.Millisecond) {
+	var adjustLimit func(struct{})
+	adjustLimit = func(struct{}) {
+		defer runtime.AddCleanup(new(*byte), adjustLimit, struct{}{})
 		metrics.Read(samples)
 		if liveBytes := int64(samples[0].Value.Uint64()); liveBytes > limit*7/8 {
 			debug.SetMemoryLimit(liveBytes * pipeline.SelectBufferSize[int64](8, 6) / 5)
@@ -93,4 +95,5 @@ func applyMemoryLimit(commandName string) {
 			debug.SetMemoryLimit(limit)
 		}
 	}
+	adjustLimit(struct{}{})
 }
