@@ -27,7 +27,7 @@ func TestChecksCatchEachMutation(t *testing.T) {
 			{"slice: omit the fsync", "^I3: ",
 				packs + "write.go", "if s.Client.CanPipeline() {", "requests[0].IsUnsynced = true"},
 			{"slice: trust an unacknowledged append", "^I[35]: ",
-				"internal/transfer/upload/write.go", "if errors.Is(err, transport.ErrNoSpace) ||", "if validLength == address.Offset { return nil }"},
+				"internal/transfer/upload/write.go", "if errors.Is(err, transport.ErrNoSpace) ||", "if validLength == address.Offset { return true, nil }"},
 			{"slice: trust an acknowledged append without its checks", "^I[235]: ",
 				packs + "write.go", "if len(replies) > len(checks)+1 {", "if len(replies) > 0 { return group.Wait() }"},
 			{"rollback: truncate without a seal", "^I2: .* not durably sealed",
