@@ -59,6 +59,7 @@ func (a *attempt) checkLostNodes(ctx context.Context, s *server, uploads []*uplo
 		return nil
 	}
 	isSent, replacers := map[object.Hash]bool{}, map[object.Hash]object.Hash{}
+	holders := map[object.Hash]*upload.Upload{}
 	for _, next := range a.refs[0].restored {
 		isSent[next.Hash] = true
 	}
@@ -72,7 +73,7 @@ func (a *attempt) checkLostNodes(ctx context.Context, s *server, uploads []*uplo
 				}
 			})
 			for _, node := range nodes {
-				replacers[node] = commits[index]
+				replacers[node], holders[node] = commits[index], u
 			}
 		}
 		if err != nil {
@@ -87,6 +88,11 @@ func (a *attempt) checkLostNodes(ctx context.Context, s *server, uploads []*uplo
 	for _, node := range unreadable {
 		restored, err := a.listRestoredObjects(ctx, s, node)
 		if failure.IsUnavailable(err) {
+			// The refused upload of another branch is only a base, which a new plan does without.
+			if isNeeded, historyErr := a.isInHistory(ctx, replacers[node], a.refs); historyErr == nil && !isNeeded {
+				a.exclude(holders[node].GetSource().Link.Address, true)
+				return a.restart(err)
+			}
 			return &backend.UnsendableCommitError{Commit: replacers[node], Cause: failure.Errorf(failure.ErrCorrupt,
 				"a commit changes the keys of tree node %s, whose loss has been accepted, and this clone cannot restore the commit that added it (%w); "+
 					"run `bkv repair` in a clone that has that commit, or fetch, start the branch again from a remote branch, and cherry-pick the later commits",

@@ -113,3 +113,18 @@ func TestPushOnALostTreeNodeThatHidesALostValueIsRefused(t *testing.T) {
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 	expectValueAfterReplacements(t, servers, "origin/again", "later", "value")
 }
+
+// The refused upload reaches the start of the new branch, and must not become its base.
+func TestRefusedUploadOnALostTreeNodeBlocksNoOtherBranch(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 2)
+	lab, _, root := commitOnRootNode(t, servers)
+	lab = loseObjects(t, servers, lab, root, object.ComputeHash(object.KindBlob, []byte(getVersion("incomplete"))))
+	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
+	if _, err := lab.Push(ctx, bkv.PushOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Fatalf("Push = %v, expected ErrCorrupt", err)
+	}
+	MustSucceed(SwitchTo(ctx, lab, "again", "lab~2"))
+	CommitKey(t, lab, "later", "value")
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+	expectValueAfterReplacements(t, servers, "origin/again", "later", "value")
+}
