@@ -137,7 +137,7 @@ Format 3 replaced about 37,000 lines by 34,000, including 3,900 for the upgrade.
 | The subcommands of `bkv-bench` | One list and one generic constructor replace ten files. |
 | `storm --mix` and `--table-rules` | They stay. No figure needs their 170 lines, but they check deltas and table merges under load and faults. |
 
-Together these removed about 1,150 lines. The guess that layers of delegation lie between the root package, `backend` and `protocol` was wrong: `backend` is interfaces and their
+Together these removed 1,130 lines. The guess that layers of delegation lie between the root package, `backend` and `protocol` was wrong: `backend` is interfaces and their
 documentation, and `protocol` has 150 lines. Only the removal of a feature would close the gap.
 
 No type declared over 95 methods, but 23 had up to 209 through embedding. Their parts became named fields, by a rewrite of each selector from the type checker's path, so no call changed its target.
