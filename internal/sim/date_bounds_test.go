@@ -111,3 +111,22 @@ func TestStepRefutesAFastClockOfANotedRef(t *testing.T) {
 		w.killsBackgroundSteps = false
 	})
 }
+
+// Only the lost commits could show whether the second server's head contained the first one's.
+func TestDateAtALostUnsavedHeadIsRefused(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps, w.sizes.Pack = true, 100
+		s, start := w.servers[1], time.Now()
+		for index, c := range w.addClones(2) {
+			reconnect := w.refuseConnections(c, w.servers[1-index])
+			for range 1 + 2*index {
+				w.requireStatus(w.startPush(c, 1), bkv.PushPartial)
+			}
+			reconnect()
+		}
+		w.runFor(20 * time.Second)
+		w.loseSlices(s, getPackStem(s.getHeadAddress(sharedRef).Pack))
+		w.runCommand(lab, "repair --quick", repairRemote(true))
+		w.checkDatesSince(w.addClone(false), start)
+	})
+}

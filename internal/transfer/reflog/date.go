@@ -235,7 +235,9 @@ func (r Reader) combineEstimates(ctx context.Context, estimates []*estimate, dat
 	} else if !older.current.Head.IsZero() {
 		history := fetch.NewHistory(r.session, []download.Target{download.NewTarget(newer.record.Ref, current.Move)})
 		defer history.Close()
-		if isContained, err := history.Contains(ctx, newer.member, newer.record, older.current.Head, older.current.Generation); err != nil {
+		if isContained, err := history.Contains(ctx, newer.member, newer.record, older.current.Head, older.current.Generation); failure.IsUnavailable(err) {
+			result.addCandidates(gapCause, current.Head, older.current.Head) // the commits of an unsaved head are lost
+		} else if err != nil {
 			return current.Head, result, err
 		} else if !isContained {
 			result.addCandidates(splitCause, current.Head, older.current.Head)
@@ -338,7 +340,8 @@ func (r Reader) addRecoveredHeads(ctx context.Context, name string, found *estim
 				contains[index], err = history.Contains(ctx, found.member, record, bound.Head, bound.Generation)
 			}
 		}
-		if history.Close(); contains[0] && !contains[1] {
+		if history.Close(); contains[0] && !contains[1] || failure.IsUnavailable(err) {
+			err = failure.Ignore(err, failure.ErrCorrupt)
 			result.addCandidates(gapCause, found.current.Head, record.GetMove().Head)
 		}
 	}
