@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
 )
 
 // dateTolerance is the documented precision of BRANCH@{DATE}, and the second to which a move's time is rounded.
@@ -61,8 +62,14 @@ func (w *world) queryDate(name string, date time.Time) step {
 // checkHeadAtDate checks that some server had accepted found by date, and that it contains each head that every server had kept by then.
 func (w *world) checkHeadAtDate(p *process, found savedHead, date time.Time) {
 	moves := slices.DeleteFunc(slices.Clone(w.history.moves), func(move acceptedMove) bool { return move.name != found.name })
-	if slices.ContainsFunc(moves, func(move acceptedMove) bool { return move.isOriginal() && move.sender.mayTrustWrongClock() }) {
-		return
+	for index, move := range moves {
+		// A healer dates its move to a recovered/ branch, and keeps the author of that head.
+		isCopy := slices.ContainsFunc(moves[:index], func(earlier acceptedMove) bool {
+			return earlier.Head == move.Head && earlier.EarliestTime == move.EarliestTime
+		})
+		if (move.isOriginal() || !isCopy) && move.sender.mayTrustWrongClock() {
+			return
+		}
 	}
 	w.countEvent("command: date (checked)")
 	isEarlyEnough := func(move acceptedMove) bool {
@@ -88,7 +95,17 @@ func (w *world) checkHeadAtDate(p *process, found savedHead, date time.Time) {
 
 // isSavingMove reports whether the sender of move has reported it as saved, so that it was durable.
 func (h *history) isSavingMove(move acceptedMove) bool {
-	return move.sender.status == bkv.PushSaved && move.sender.isFinished && move.sender.number > h.lastExemptProcess && move.isOriginal()
+	return move.sender.status == bkv.PushSaved && move.sender.isFinished && move.sender.number > h.lastExemptProcess && move.isOriginal() &&
+		!move.hasVanished()
+}
+
+// hasVanished reports whether a power loss has removed the unsynced entry of m. Its sender may still be saved by another client's descendant.
+func (m acceptedMove) hasVanished() bool {
+	hasHead := func(entry acceptedEntry) bool {
+		return slices.ContainsFunc(entry.update.Moves, func(stored commitlog.Move) bool { return stored.Head == m.Head })
+	}
+	return !m.server.hasEverLostData && slices.ContainsFunc(m.server.powerLossTimes, func(lossTime time.Time) bool { return !lossTime.Before(m.time) }) &&
+		!slices.ContainsFunc(m.server.auditor.getVisible().listEntries(m.name), hasHead)
 }
 
 // mayHideLoss reports whether p may have read only servers that have lost data and look current.
