@@ -23,6 +23,7 @@ var (
 type additions struct {
 	added       []*node
 	addedClocks []byte
+	addedStarts []byte
 	// Index.mutex also guards addedForks.
 	addedForks []byte
 	// tips has the last position of each chain, or 0 if that is unknown. Only a builder reads those of the files.
@@ -179,7 +180,7 @@ func (x *Index) addCommit(ctx context.Context, commit unindexedCommit) error {
 	n, parents := &node{hash: commit.hash, position: uint32(x.GetCommitCount()) + uint32(len(x.added)) + 1, runLength: 1}, []*node{}
 	for _, hash := range commit.Parents {
 		if parent, found := lookUp(x, x.nodesByHash, hash); found {
-			n.generation, parents = max(n.generation, parent.generation), append(parents, parent)
+			n.generation, n.time, parents = max(n.generation, parent.generation), max(n.time, parent.time), append(parents, parent)
 		}
 	}
 	if n.generation++; len(parents) < len(commit.Parents) || int64(n.generation) != commit.Generation || commit.Generation > math.MaxInt32 {
@@ -189,7 +190,10 @@ func (x *Index) addCommit(ctx context.Context, commit unindexedCommit) error {
 		n.chain, n.clock, n.runLength, n.beforeRun, n.origin = parents[0].chain, parents[0].clock, parents[0].runLength+1, parents[0].beforeRun, parents[0].origin
 	} else if err := x.startRun(ctx, n, parents); err != nil {
 		return err
+	} else {
+		x.addedStarts = appendRunStart(x.addedStarts, n, parents)
 	}
+	n.time = cmp.Or(commit.Time, n.time)
 	x.tips[n.chain], x.added, x.maxTime = n.position, append(x.added, n), max(x.maxTime, commit.Time)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"hash/crc32"
 	"math"
 	"slices"
 
@@ -66,10 +67,20 @@ func (b *Builder) Add(ctx context.Context, heads []object.Hash) error {
 func (b *Builder) Finish(ctx context.Context) (name string, file, manifest []byte, err error) {
 	next := &segment{chainCount: int64(len(b.tips)), maxTime: b.maxTime}
 	var nodes, state []byte
+	var digest uint32
+	if count := b.GetCommitCount(); count > 0 {
+		last, err := b.readNodes(ctx, []uint32{uint32(count)})
+		if err != nil {
+			return "", nil, nil, err
+		}
+		digest = last[0].digest
+	}
 	for _, n := range b.added {
+		digest = crc32.Update(digest, crc32.IEEETable, n.hash[:])
+		n.digest = digest
 		nodes, next.maxGeneration = appendNode(nodes, n), max(next.maxGeneration, int64(n.generation))
 	}
-	kept, clocks, forks := b.segments, b.addedClocks, b.addedForks
+	kept, clocks, forks, starts := b.segments, b.addedClocks, b.addedForks, b.addedStarts
 	for ; len(kept) > 0; kept = kept[:len(kept)-1] {
 		s, count := kept[len(kept)-1], int64(len(nodes)/nodeSize)
 		if s.commitCount > 2*count || s.commitCount+count > maxMergedCount {
@@ -79,6 +90,7 @@ func (b *Builder) Finish(ctx context.Context) (name string, file, manifest []byt
 		if err != nil {
 			return "", nil, nil, err
 		}
+		columns, starts = columns[:int64(len(columns))-s.startSize], slices.Concat(columns[int64(len(columns))-s.startSize:], starts)
 		clockStart, forkStart := s.commitCount*nodeSize, s.commitCount*nodeSize+s.clockSize
 		nodes, clocks, forks = slices.Concat(columns[:clockStart], nodes), slices.Concat(columns[clockStart:forkStart], clocks), slices.Concat(columns[forkStart:], forks)
 		next.maxGeneration, next.maxTime = max(next.maxGeneration, s.maxGeneration), max(next.maxTime, s.maxTime)
@@ -86,7 +98,7 @@ func (b *Builder) Finish(ctx context.Context) (name string, file, manifest []byt
 	for _, tip := range b.tips {
 		state = codec.AppendInt(state, int64(tip))
 	}
-	file, err = next.encodeFile(nodes, clocks, forks, codec.AppendBytes(state, b.Progress))
+	file, err = next.encodeFile(nodes, clocks, forks, starts, codec.AppendBytes(state, b.Progress))
 	return next.id.String(), file, encodeManifest(append(slices.Clip(kept), next)), err
 }
 

@@ -16,13 +16,13 @@ import (
 )
 
 // A segment is an immutable file with consecutive positions. Its columns are the buckets of a hash table, the nodes, the clocks, the forks,
-// and the state of the builder. The file has them in blocks, each with a checksum, so that a reader can verify any range.
+// the run starts, and the state of the builder. The file has them in blocks, each with a checksum, so that a reader can verify any range.
 const (
 	payloadSize = 124
 	blockSize   = payloadSize + 4
 	// A bucket is one payload of entries: 3 bytes of the hash, and 3 of the node's index in the segment plus 1.
 	entrySize = 6
-	nodeSize  = 68
+	nodeSize  = 80
 	forkSize  = 12
 	// maxGapBlockCount is the number of unneeded blocks that cost less than another request.
 	maxGapBlockCount = 2
@@ -47,6 +47,9 @@ type node struct {
 	origin uint32
 	// forkCount is the number of forks whose child has at most this position.
 	forkCount uint32
+	// digest is the CRC-32 of the hashes up to this position, so that the key index can tell two orders apart. time is Commit.Time.
+	digest uint32
+	time   int64
 	// clock may lack the node's own position, so that a whole run shares it.
 	clock clockRange
 }
@@ -58,10 +61,10 @@ type clockRange struct{ offset, length int64 }
 
 func appendNode(buffer []byte, n *node) []byte {
 	buffer = append(buffer, n.hash[:]...)
-	for _, field := range []uint32{n.generation, n.chain, n.runLength, n.beforeRun, n.origin, n.forkCount, uint32(n.clock.length)} {
+	for _, field := range []uint32{n.generation, n.chain, n.runLength, n.beforeRun, n.origin, n.forkCount, uint32(n.clock.length), n.digest} {
 		buffer = binary.LittleEndian.AppendUint32(buffer, field)
 	}
-	return binary.LittleEndian.AppendUint64(buffer, uint64(n.clock.offset))
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(n.time)), uint64(n.clock.offset))
 }
 
 func decodeNode(data []byte, position uint32) *node {
@@ -69,13 +72,14 @@ func decodeNode(data []byte, position uint32) *node {
 	return &node{
 		hash: object.Hash(data), position: position, generation: getField(0), chain: getField(1), runLength: getField(2), beforeRun: getField(3),
 		origin: getField(4), forkCount: getField(5), clock: clockRange{int64(binary.LittleEndian.Uint64(data[nodeSize-8:]) & (1<<48 - 1)), int64(getField(6))},
+		digest: getField(7), time: int64(binary.LittleEndian.Uint64(data[nodeSize-16:])),
 	}
 }
 
 // segment is an entry of the manifest.
 type segment struct {
-	id                                                                    codec.ID
-	commitCount, bucketCount, clockSize, forkCount, stateSize, chainCount int64
+	id                                                                               codec.ID
+	commitCount, bucketCount, clockSize, forkCount, startSize, stateSize, chainCount int64
 	// No commit of the segment exceeds maxGeneration or maxTime, so a lookup of a recent commit skips the old segments.
 	maxGeneration, maxTime int64
 	// start is the position before the first, clockStart the offset of the first clock, and forkStart the number of earlier forks.
@@ -83,13 +87,15 @@ type segment struct {
 }
 
 func (s *segment) listFields() []*int64 {
-	return []*int64{&s.commitCount, &s.bucketCount, &s.clockSize, &s.forkCount, &s.stateSize, &s.chainCount, &s.maxGeneration, &s.maxTime}
+	return []*int64{&s.commitCount, &s.bucketCount, &s.clockSize, &s.forkCount, &s.startSize, &s.stateSize, &s.chainCount, &s.maxGeneration, &s.maxTime}
 }
 
 func (s *segment) getNodeOffset() int64  { return s.bucketCount * payloadSize }
 func (s *segment) getClockOffset() int64 { return s.getNodeOffset() + s.commitCount*nodeSize }
 func (s *segment) getForkOffset() int64  { return s.getClockOffset() + s.clockSize }
-func (s *segment) getStateOffset() int64 { return s.getForkOffset() + s.forkCount*forkSize }
+func (s *segment) getStateOffset() int64 {
+	return s.getForkOffset() + s.forkCount*forkSize + s.startSize
+}
 
 func (s *segment) getBucketOffset(hash object.Hash) int64 {
 	return int64(binary.BigEndian.Uint64(hash[3:])%uint64(s.bucketCount)) * payloadSize
@@ -100,17 +106,18 @@ func (s *segment) computeChecksum(blockIndex int64, payload []byte) uint32 {
 }
 
 // encodeFile sets the ID and the sizes of s, and returns its file.
-func (s *segment) encodeFile(nodes, clocks, forks, state []byte) ([]byte, error) {
+func (s *segment) encodeFile(nodes, clocks, forks, starts, state []byte) ([]byte, error) {
+	s.startSize = int64(len(starts))
 	s.commitCount, s.clockSize, s.forkCount, s.stateSize = int64(len(nodes)/nodeSize), int64(len(clocks)), int64(len(forks)/forkSize), int64(len(state))
 	var buckets []byte
 	for s.bucketCount = s.commitCount/8 + 1; ; s.bucketCount += s.bucketCount/8 + 1 {
-		if s.commitCount > maxCommitCount || s.chainCount > maxChainCount || max(len(clocks), len(forks)) > maxColumnSize || s.bucketCount > s.commitCount+1 {
+		if s.commitCount > maxCommitCount || s.chainCount > maxChainCount || max(len(clocks), len(forks), len(starts)) > maxColumnSize || s.bucketCount > s.commitCount+1 {
 			return nil, failure.Errorf(failure.ErrInvalid, "%d commits on %d chains exceed a segment of the ancestry index", s.commitCount, s.chainCount)
 		} else if buckets = s.fillBuckets(nodes); buckets != nil {
 			break
 		}
 	}
-	columns := slices.Concat(buckets, nodes, clocks, forks, state)
+	columns := slices.Concat(buckets, nodes, clocks, forks, starts, state)
 	columns = append(columns, make([]byte, payloadSize-len(columns)%payloadSize)...)
 	s.id = codec.ComputeDigest(columns)
 	file := make([]byte, 0, len(columns)/payloadSize*blockSize)
@@ -168,7 +175,7 @@ func decodeManifest(data []byte) (segments []*segment) {
 		for _, field := range s.listFields() {
 			*field = decoder.ReadInt()
 		}
-		if s.commitCount > maxCommitCount || s.bucketCount == 0 || s.bucketCount > s.commitCount+1 || max(s.clockSize, s.stateSize) > maxColumnSize ||
+		if s.commitCount > maxCommitCount || s.bucketCount == 0 || s.bucketCount > s.commitCount+1 || max(s.clockSize, s.startSize, s.stateSize) > maxColumnSize ||
 			s.chainCount > maxChainCount || s.forkCount > maxColumnSize/forkSize || s.start > 1<<31 {
 			return nil
 		}

@@ -22,15 +22,15 @@ const readSize = 2 << 10
 // ErrCorrupt means that the catalog lacks a batch that the index has relied on. Both must then be built again.
 var ErrCorrupt = failure.Errorf(failure.ErrCorrupt, "the catalog of the object index is corrupt")
 
-// indexClient reads a bad sector as a corrupt file, which the index then does without.
-type indexClient struct{ *reliable.Client }
+// IndexClient reads a bad sector as a corrupt file, which the index then does without.
+type IndexClient struct{ *reliable.Client }
 
-func (c indexClient) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+func (c IndexClient) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
 	return c.ReadReplaceable(ctx, path, offset, length)
 }
 
 // Replace writes a run in pieces if no connection outlasts it. No manifest names the run until it has been read back.
-func (c indexClient) Replace(ctx context.Context, path string, data []byte) error {
+func (c IndexClient) Replace(ctx context.Context, path string, data []byte) error {
 	const maxAttemptCount = 3
 	if objectindex.IsManifest(path) {
 		return c.Client.Replace(ctx, path, data)
@@ -54,7 +54,7 @@ func (c indexClient) Replace(ctx context.Context, path string, data []byte) erro
 // OpenIndex returns the object index of m. Only a writer checks that its cursors are in the catalog: the entries of any run are
 // valid for a reader, which verifies each object.
 func OpenIndex(ctx context.Context, m *replica.Member, isWriter bool) (*objectindex.Index, error) {
-	return objectindex.Open(ctx, indexClient{m.Client}, m.Files.GetPath(objectindex.Directory), func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
+	return objectindex.Open(ctx, IndexClient{m.Client}, m.Files.GetPath(objectindex.Directory), func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
 		if !isWriter {
 			return true, nil
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/keyindex"
 	"github.com/cuvela/bkv/internal/object"
 )
 
@@ -33,6 +34,16 @@ func (s *Store) QueryAncestry(ctx context.Context, query func(ancestry.Pair) err
 	s.visitDownloaders(ctx, func(downloader backend.Downloader) {
 		if remote, hasIndexes := downloader.(graph.AncestryReader); hasIndexes && !isAnswered {
 			isAnswered = remote.QueryAncestry(ctx, query)
+		}
+	})
+	return isAnswered
+}
+
+// QueryKeys reports whether a call of query with the key index of a server, of which it may make several, has succeeded.
+func (s *Store) QueryKeys(ctx context.Context, query func(context.Context, *keyindex.Index) error) (isAnswered bool) {
+	s.visitDownloaders(ctx, func(downloader backend.Downloader) {
+		if remote, hasIndexes := downloader.(keyindex.Remote); hasIndexes && !isAnswered {
+			isAnswered = remote.QueryKeys(ctx, query)
 		}
 	})
 	return isAnswered

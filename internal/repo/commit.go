@@ -52,9 +52,13 @@ func (r *Repository) LoadCommit(ctx context.Context, hash Hash) (Commit, error) 
 	if err != nil {
 		return Commit{}, err
 	}
-	commit := Commit{Hash: hash, Parents: stored.Parents, Tree: stored.Tree, Generation: stored.Generation, Author: stored.Author, Message: stored.Message}
-	if stored.Time != 0 {
-		commit.Time = time.Unix(min(stored.Time, lastSecond), 0).UTC()
+	return Commit{hash, stored.Parents, stored.Tree, stored.Generation, stored.Author, ConvertTime(stored.Time), stored.Message}, nil
+}
+
+// ConvertTime returns the Commit.Time for the stored time seconds.
+func ConvertTime(seconds int64) time.Time {
+	if seconds == 0 {
+		return time.Time{}
 	}
-	return commit, nil
+	return time.Unix(min(seconds, lastSecond), 0).UTC()
 }

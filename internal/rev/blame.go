@@ -54,7 +54,7 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules
 	if err := checkSelector(key, rule, selector); err != nil {
 		return nil, err
 	}
-	history, err := r.readKeyHistory(ctx, key, []string{head.String()})
+	history, err := r.readKeyHistory(ctx, key, []Hash{head})
 	if err != nil {
 		return nil, err
 	}
@@ -139,8 +139,11 @@ func (r *Resolver) LogElement(
 	} else if location.Field == nil && (len(location.Row) == 0 || location.Column == "") {
 		return nil, failure.Errorf(failure.ErrInvalid, "the history of a cell needs both a row and a column")
 	}
-	included, _ := SplitRanges(revisions)
-	history, err := r.readKeyHistory(ctx, key, included)
+	span, err := r.resolveRange(ctx, revisions)
+	if err != nil {
+		return nil, err
+	}
+	history, err := r.readKeyHistory(ctx, key, span.heads)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +158,7 @@ func (r *Resolver) LogElement(
 	if err != nil {
 		return nil, err
 	}
-	changes := map[Hash]Attribution{}
+	changes, hashes := map[Hash]Attribution{}, []Hash(nil)
 	trace := tracer{
 		keyHistory: history,
 		isReadable: func(v version) bool {
@@ -165,17 +168,18 @@ func (r *Resolver) LogElement(
 		matchElements: func(older, current version) ([]rules.ElementMatch, error) {
 			return []rules.ElementMatch{{IsEqual: cells[older.stored].identity == cells[current.stored].identity}}, nil
 		},
-		reportChange: func(v version) { changes[v.Hash] = Attribution{location, v.Commit, cells[v.stored].value} },
+		reportChange: func(v version) {
+			changes[v.Hash], hashes = Attribution{location, v.Commit, cells[v.stored].value}, append(hashes, v.Hash)
+		},
 	}
 	if _, err := trace.traceChanges(); err != nil {
 		return nil, err
 	}
-	for commit, err := range r.Log(ctx, filter, revisions) {
+	for commit, err := range r.filterSubset(ctx, filter, span, hashes, len(span.excluded) == 0) {
 		if err != nil {
 			return nil, err
-		} else if change, found := changes[commit.Hash]; found {
-			attributions = append(attributions, change)
 		}
+		attributions = append(attributions, changes[commit.Hash])
 	}
 	return attributions, nil
 }

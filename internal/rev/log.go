@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/glob"
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/tree"
@@ -18,23 +19,31 @@ import (
 
 // WalkHistory calls visit in the order of Log until it returns false. It holds only the frontier of the walk.
 func (r *Resolver) WalkHistory(ctx context.Context, revisions []string, visit func(repo.Commit) bool) error {
-	return r.walkHistory(ctx, revisions, 0, visit)
+	span, err := r.resolveRange(ctx, revisions)
+	if err != nil {
+		return err
+	}
+	return r.walkHistory(ctx, span, 0, visit)
 }
 
-// walkHistory is WalkHistory with LogFilter.ExpectedCount.
-func (r *Resolver) walkHistory(ctx context.Context, revisions []string, expectedCount int, visit func(repo.Commit) bool) error {
+// commitRange is the ancestors of heads that are none of excluded. A commit is its own ancestor.
+type commitRange struct{ heads, excluded []Hash }
+
+func (r *Resolver) resolveRange(ctx context.Context, revisions []string) (commitRange, error) {
 	included, excluded := SplitRanges(revisions)
 	refs, err := r.ExpandRevisions(ctx, included)
 	if err != nil {
-		return err
+		return commitRange{}, err
 	}
 	excludedRefs, err := r.ExpandRevisions(ctx, excluded)
-	if err != nil {
-		return err
-	}
-	hashes, isExcluded := repo.CollectCommits(append(refs, excludedRefs...)), map[Hash]bool{}
-	for _, ref := range excludedRefs {
-		isExcluded[ref.Commit] = true
+	return commitRange{repo.CollectCommits(refs), repo.CollectCommits(excludedRefs)}, err
+}
+
+// walkHistory is WalkHistory with LogFilter.ExpectedCount.
+func (r *Resolver) walkHistory(ctx context.Context, span commitRange, expectedCount int, visit func(repo.Commit) bool) error {
+	hashes, isExcluded := slices.Concat(span.heads, span.excluded), map[Hash]bool{}
+	for _, hash := range span.excluded {
+		isExcluded[hash] = true
 	}
 	var frontier []repo.Commit // oldest first
 	areParents, areExcluded, isReported := false, false, map[Hash]bool{}
@@ -115,12 +124,55 @@ type LogFilter struct {
 
 // Log yields the commits of revisions and their ancestors that filter selects, in the order of bkv.Repository.Log.
 func (r *Resolver) Log(ctx context.Context, filter LogFilter, revisions []string) iter.Seq2[repo.Commit, error] {
-	commits := func(yield func(repo.Commit, error) bool) {
-		if err := r.walkHistory(ctx, revisions, filter.ExpectedCount, func(commit repo.Commit) bool { return yield(commit, nil) }); err != nil {
+	if filter.Key != nil {
+		if err := tree.ValidateKey([]byte(*filter.Key)); err != nil {
+			return pipeline.Fail[repo.Commit](err)
+		}
+	}
+	return func(yield func(repo.Commit, error) bool) {
+		span, err := r.resolveRange(ctx, revisions)
+		if err != nil {
+			yield(repo.Commit{}, err)
+			return
+		}
+		commits, localCount := r.applyFilter(ctx, filter, r.iterateRange(ctx, span, filter.ExpectedCount)), 0
+		if term, _, _ := filter.splitTerm(); r.Objects.IsLazy() && (term != "" || len(span.excluded) > 0) {
+			// The walk continues for as long as it needs no server.
+			offline := lazy.WithoutDownloads(ctx)
+			for commit, localErr := range r.applyFilter(offline, filter, r.iterateRange(offline, span, 0)) {
+				if err = localErr; err != nil {
+					break
+				} else if localCount++; !yield(commit, nil) {
+					return
+				}
+			}
+			if err == nil {
+				return
+			} else if indexed := r.logByIndex(ctx, filter, span); indexed != nil {
+				commits = indexed
+			}
+		}
+		for commit, err := range commits {
+			if localCount--; (localCount < 0 || err != nil) && !yield(commit, err) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Resolver) iterateRange(ctx context.Context, span commitRange, expectedCount int) iter.Seq2[repo.Commit, error] {
+	return func(yield func(repo.Commit, error) bool) {
+		if err := r.walkHistory(ctx, span, expectedCount, func(commit repo.Commit) bool { return yield(commit, nil) }); err != nil {
 			yield(repo.Commit{}, err)
 		}
 	}
-	if !filter.Since.IsZero() || !filter.Until.IsZero() {
+}
+
+func (f LogFilter) hasTimes() bool { return !f.Since.IsZero() || !f.Until.IsZero() }
+
+// applyFilter returns those of commits that filter selects. With times, commits must be a whole log if one of them is a merge.
+func (r *Resolver) applyFilter(ctx context.Context, filter LogFilter, commits iter.Seq2[repo.Commit, error]) iter.Seq2[repo.Commit, error] {
+	if filter.hasTimes() {
 		commits = r.filterByTime(ctx, commits, filter.Since, filter.Until)
 	}
 	if filter.Author != "" {
@@ -133,13 +185,9 @@ func (r *Resolver) Log(ctx context.Context, filter LogFilter, revisions []string
 	if filter.Key == nil {
 		return commits
 	}
-	key := []byte(*filter.Key)
-	if err := tree.ValidateKey(key); err != nil {
-		return pipeline.Fail[repo.Commit](err)
-	}
-	tasks := pipeline.Group(commits, CommitsPerTask, func(repo.Commit) int64 { return 1 })
+	tasks := pipeline.Group(commits, CommitsPerTask, pipeline.CountOne)
 	return pipeline.Flatten(pipeline.Map(ctx, tasks, func(ctx context.Context, commits []repo.Commit) ([]repo.Commit, error) {
-		return r.selectCommitsChanging(ctx, commits, key)
+		return r.selectCommitsChanging(ctx, commits, []byte(*filter.Key))
 	}))
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/ancestry"
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
@@ -24,7 +26,7 @@ type version struct {
 	stored        value.Ref
 }
 
-// keyHistory has the version of a key in every ancestor of some heads, parents first.
+// keyHistory has the versions of a key that matter in the ancestors of some heads, parents first.
 type keyHistory struct {
 	resolver *Resolver
 	key      string
@@ -33,43 +35,27 @@ type keyHistory struct {
 	distinct []version
 }
 
-// readKeyHistory looks up key in all ancestors of revisions together. A lazy clone also downloads the values in batches.
-func (r *Resolver) readKeyHistory(ctx context.Context, key string, revisions []string) (*keyHistory, error) {
+// readKeyHistory returns the history of key in the ancestors of heads. A lazy clone also downloads the values in batches.
+func (r *Resolver) readKeyHistory(ctx context.Context, key string, heads []Hash) (_ *keyHistory, err error) {
 	if err := tree.ValidateKey([]byte(key)); err != nil {
 		return nil, err
 	}
 	h := &keyHistory{resolver: r, key: key}
-	if err := r.WalkHistory(ctx, revisions, func(commit repo.Commit) bool {
-		h.versions = append(h.versions, version{Commit: commit})
-		return true
-	}); err != nil {
-		return nil, err
+	if r.Objects.IsLazy() {
+		if h.versions, err = r.walkVersions(lazy.WithoutDownloads(ctx), key, heads); err != nil {
+			h.versions = r.readIndexedVersions(ctx, key, heads)
+		}
 	}
-	slices.Reverse(h.versions)
-	refs, err := tree.GetInTrees(ctx, r.Objects, sliceutil.Map(h.versions, func(v version) Hash { return v.Tree }), []byte(key))
-	if err != nil {
-		return nil, err
+	if h.versions == nil {
+		if h.versions, err = r.walkVersions(ctx, key, heads); err != nil {
+			return nil, err
+		}
 	}
 	var ranges []value.Range
-	indexes, isListed := make(map[Hash]int, len(refs)), map[value.Ref]bool{}
-	for index, ref := range refs {
-		current := &h.versions[index]
-		current.stored, indexes[current.Hash] = ref, index
-		parents, _ := r.Graph.GetLosses().SkipGaps(current.Parents)
-		if gap, isGap := r.Graph.GetLosses().FindGap(current.Hash); isGap {
-			parents, _ = r.Graph.GetLosses().SkipGaps(gap.Ancestors)
-		}
-		var parentTime time.Time
-		for _, parent := range parents {
-			if parentIndex, found := indexes[parent]; found {
-				current.parentIndexes, parentTime = append(current.parentIndexes, parentIndex), getLaterTime(parentTime, h.versions[parentIndex].Time)
-			}
-		}
-		if current.Time.IsZero() {
-			current.Time = parentTime
-		}
-		if !isListed[ref] {
-			if isListed[ref], h.distinct = true, append(h.distinct, *current); r.Objects.IsLazy() && ref.Size > 0 && ref.Size <= rules.MaxValueSize {
+	isListed := map[value.Ref]bool{}
+	for _, v := range h.versions {
+		if ref := v.stored; !isListed[ref] {
+			if isListed[ref], h.distinct = true, append(h.distinct, v); r.Objects.IsLazy() && ref.Size > 0 && ref.Size <= rules.MaxValueSize {
 				ranges = append(ranges, value.Range{Value: ref, End: ref.Size})
 			}
 		}
@@ -80,6 +66,58 @@ func (r *Resolver) readKeyHistory(ctx context.Context, key string, revisions []s
 		}
 	}
 	return h, nil
+}
+
+// walkVersions looks up key in all ancestors of heads together. It keeps the versions that the key index would give, if those suffice.
+func (r *Resolver) walkVersions(ctx context.Context, key string, heads []Hash) (versions []version, _ error) {
+	if err := r.walkHistory(ctx, commitRange{heads: heads}, 0, func(commit repo.Commit) bool {
+		versions = append(versions, version{Commit: commit})
+		return true
+	}); err != nil {
+		return nil, err
+	}
+	slices.Reverse(versions)
+	values, err := tree.GetInTrees(ctx, r.Objects, sliceutil.Map(versions, func(v version) Hash { return v.Tree }), []byte(key))
+	if err != nil {
+		return nil, err
+	}
+	// Each commit has a chain of its own.
+	getRef := func(index int) ancestry.Ref { return ancestry.Ref{Position: uint32(index), Chain: uint32(index)} }
+	indexes, finder, hasGap := make(map[Hash]int, len(values)), newEventFinder(), false
+	for index, stored := range values {
+		current := &versions[index]
+		current.stored, indexes[current.Hash] = stored, index
+		parents, skipped := r.Graph.GetLosses().SkipGaps(current.Parents)
+		gap, isGap := r.Graph.GetLosses().FindGap(current.Hash)
+		if hasGap = hasGap || isGap || len(skipped) > 0; isGap {
+			parents, _ = r.Graph.GetLosses().SkipGaps(gap.Ancestors)
+		}
+		var parentTime time.Time
+		isWriter := len(parents) > 0 || !stored.IsZero()
+		for _, parent := range parents {
+			if parentIndex, found := indexes[parent]; found {
+				current.parentIndexes, parentTime = append(current.parentIndexes, parentIndex), getLaterTime(parentTime, versions[parentIndex].Time)
+				isWriter = isWriter && values[parentIndex] != stored
+			}
+		}
+		if current.Time.IsZero() {
+			current.Time = parentTime
+		}
+		finder.addCommit(ancestry.RunStart{Ref: getRef(index), Parents: sliceutil.Map(current.parentIndexes, getRef)}, isWriter)
+	}
+	if hasGap {
+		return versions, nil
+	}
+	headRefs := sliceutil.Map(heads, func(head Hash) ancestry.Ref { return getRef(indexes[head]) })
+	reduced, err := finder.readVersions(ctx, r, key, headRefs, func(_ context.Context, positions []uint32) ([]ancestry.Commit, error) {
+		return sliceutil.Map(positions, func(index uint32) ancestry.Commit {
+			return ancestry.Commit{Hash: versions[index].Hash, Time: max(versions[index].Time.Unix(), 0)}
+		}), nil
+	})
+	if errors.Is(err, errUnexpectedValue) {
+		return versions, nil
+	}
+	return reduced, err
 }
 
 // unreadableError says why a version has no cells, fields or lines.

@@ -37,10 +37,14 @@ func (u *update) readAncestryFile(ctx context.Context, name string, offset, leng
 	return download.ReadAncestryFile(ctx, u.member, name, offset, length)
 }
 
+func (u *update) needsAncestry() bool {
+	losses, _ := u.session.Config.Local.Graph.GetLosses().ListEntries() // No descendant of a lost commit can be indexed.
+	return len(u.session.GetSnapshot().Members) == 2 && u.index.GetStats().EntryCount >= minAncestryEntryCount && !slices.ContainsFunc(losses, loss.Entry.IsGap)
+}
+
 // extendAncestry adds a segment to the ancestry index if one is due, or removes the corrupt ones. It reports whether work remains.
 func (u *update) extendAncestry(ctx context.Context) (hasMore bool, _ error) {
-	losses, _ := u.session.Config.Local.Graph.GetLosses().ListEntries() // No descendant of a lost commit can be indexed.
-	if len(u.session.GetSnapshot().Members) < 2 || u.index.GetStats().EntryCount < minAncestryEntryCount || slices.ContainsFunc(losses, loss.Entry.IsGap) {
+	if !u.needsAncestry() {
 		return false, nil
 	}
 	manifest, err := u.readAncestryFile(ctx, download.ManifestName, 0, 0)

@@ -1,4 +1,4 @@
-// Package indexer maintains the catalog, the object index and the ancestry index of one server of a remote.
+// Package indexer maintains the catalog, the object index, the ancestry index and the key index of one server of a remote.
 //
 // Any number of clients may run it at once, and be killed at any point. Its cost follows the pushes since the last update: it
 // reads the change feeds, the new entries of the records that those name, and the tables of the new slices.
@@ -52,6 +52,8 @@ type update struct {
 	races *replica.Retry
 	// sliceLimit bounds the next batch. It starts low, so that a slow link completes one.
 	sliceLimit int
+	// commitLimit is that of the last work on the key index, or 0.
+	commitLimit int
 	// lastSliceCount is that of the update's last batch. An empty batch follows a long one, as every update reads the last for its progress.
 	lastSliceCount int
 	// hasVerifiedAncestry and hasTruncated limit each of those steps on the ancestry index to one.
@@ -105,6 +107,9 @@ func (u *update) run(ctx context.Context) (hasMore bool, err error) {
 		}
 		if err == nil && !hasMore {
 			hasMore, err = u.extendAncestry(ctx)
+		}
+		if err == nil && !hasMore {
+			hasMore, err = u.extendKeys(ctx)
 		}
 		if u.Duration > 0 && now().Sub(startTime) >= u.Duration {
 			break

@@ -1,0 +1,143 @@
+package rev
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/big"
+	"slices"
+	"sort"
+
+	"github.com/cuvela/bkv/internal/ancestry"
+	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// errUnexpectedValue means that a merge has dropped a write although no other write was concurrent with it.
+var errUnexpectedValue = errors.New("a commit lacks the value of its latest write")
+
+// event is a commit that writes a key, or a merge that is the first with two concurrent events. Any other commit has one latest event
+// among its ancestors, and a three-way merge gives it that event's value. So the events suffice to trace the key.
+type event struct {
+	number   int
+	position uint32
+	// ancestors has a bit for the number of this event and of each that precedes it.
+	ancestors big.Int
+	// latest has the latest events among the ancestors, or one nil. parentIndexes has a parent of the commit with each of them.
+	latest        []*event
+	parentIndexes []int
+}
+
+// eventFinder receives, by position, each writer and each commit whose only parent is not its predecessor on its chain.
+type eventFinder struct {
+	events []*event
+	// chains has the positions of each chain from which it has another latest event.
+	chains map[uint32][]chainEvent
+}
+
+type chainEvent struct {
+	position uint32
+	latest   *event
+}
+
+func newEventFinder() *eventFinder { return &eventFinder{chains: map[uint32][]chainEvent{}} }
+
+// findLatest returns the latest event among commit and its ancestors, or nil.
+func (f *eventFinder) findLatest(commit ancestry.Ref) *event {
+	list := f.chains[commit.Chain]
+	if count := sort.Search(len(list), func(index int) bool { return list[index].position > commit.Position }); count > 0 {
+		return list[count-1].latest
+	}
+	return nil
+}
+
+func (f *eventFinder) addCommit(commit ancestry.RunStart, isWriter bool) {
+	next, inherited := &event{number: len(f.events), position: commit.Position}, sliceutil.Map(commit.Parents, f.findLatest)
+	for index, candidate := range inherited {
+		if candidate != nil && !slices.Contains(next.latest, candidate) && !slices.ContainsFunc(inherited, func(other *event) bool {
+			return other != nil && other != candidate && other.ancestors.Bit(candidate.number) == 1
+		}) {
+			next.latest, next.parentIndexes = append(next.latest, candidate), append(next.parentIndexes, index)
+		}
+	}
+	if len(next.latest) == 0 {
+		next.latest, next.parentIndexes = []*event{nil}, []int{0}
+	}
+	if !isWriter && len(next.latest) == 1 {
+		next = next.latest[0]
+	} else {
+		next.ancestors.SetBit(&next.ancestors, next.number, 1)
+		for _, earlier := range next.latest {
+			if earlier != nil {
+				next.ancestors.Or(&next.ancestors, &earlier.ancestors)
+			}
+		}
+		f.events = append(f.events, next)
+	}
+	if next != f.findLatest(commit.Ref) {
+		f.chains[commit.Chain] = append(f.chains[commit.Chain], chainEvent{commit.Position, next})
+	}
+}
+
+// readVersions returns the versions of key in the events and in heads, parents first. It checks the value of each head, and of the
+// parents with which the events are compared. readCommits describes positions.
+func (f *eventFinder) readVersions(
+	ctx context.Context, r *Resolver, key string, heads []ancestry.Ref, readCommits func(context.Context, []uint32) ([]ancestry.Commit, error),
+) ([]version, error) {
+	positions := sliceutil.Map(f.events, func(e *event) uint32 { return e.position })
+	described, err := readCommits(ctx, append(positions, sliceutil.Map(heads, func(head ancestry.Ref) uint32 { return head.Position })...))
+	if err != nil {
+		return nil, err
+	}
+	commits, err := r.loadCommits(ctx, sliceutil.Map(described, func(commit ancestry.Commit) Hash { return commit.Hash }))
+	if err != nil {
+		return nil, err
+	}
+	// expected has the event whose value each of heads and of parents must have.
+	expected, parents := sliceutil.Map(heads, f.findLatest), []Hash(nil)
+	for _, e := range f.events {
+		for index := 0; index < len(e.latest) && e.parentIndexes[index] < len(commits[e.number].Parents); index++ {
+			expected, parents = append(expected, e.latest[index]), append(parents, commits[e.number].Parents[e.parentIndexes[index]])
+		}
+	}
+	parentCommits, err := r.loadCommits(ctx, parents)
+	if err != nil {
+		return nil, err
+	}
+	values, err := tree.GetInTrees(ctx, r.Objects, sliceutil.Map(slices.Concat(commits, parentCommits), func(c repo.Commit) Hash { return c.Tree }), []byte(key))
+	if err != nil {
+		return nil, err
+	}
+	for index, e := range expected {
+		if actual := values[len(f.events)+index]; e == nil && !actual.IsZero() || e != nil && actual != values[e.number] {
+			return nil, errUnexpectedValue
+		}
+	}
+	order := sliceutil.ListIndexes(commits)
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(compareAge(commits[a], commits[b]), a-b) })
+	order = slices.CompactFunc(order, func(a, b int) bool { return commits[a].Hash == commits[b].Hash })
+	versions, indexes := make([]version, len(order)), make([]int, len(commits))
+	for index, number := range order {
+		indexes[number], versions[index] = index, version{Commit: commits[number], stored: values[number]}
+		versions[index].Time = repo.ConvertTime(described[number].Time)
+		latest := expected[max(number-len(f.events), 0):][:1]
+		if number < len(f.events) {
+			latest = f.events[number].latest
+		}
+		for _, e := range latest {
+			if e != nil {
+				versions[index].parentIndexes = append(versions[index].parentIndexes, indexes[e.number])
+			}
+		}
+	}
+	return versions, nil
+}
+
+func (r *Resolver) loadCommits(ctx context.Context, hashes []Hash) (commits []repo.Commit, err error) {
+	commits, err = make([]repo.Commit, len(hashes)), r.Objects.Prefetch(ctx, sliceutil.RemoveDuplicates(slices.Clone(hashes)))
+	for index := 0; index < len(hashes) && err == nil; index++ {
+		commits[index], err = r.LoadCommit(ctx, hashes[index])
+	}
+	return commits, err
+}
