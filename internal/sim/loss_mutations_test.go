@@ -8,9 +8,9 @@ func TestChecksCatchEachMutationOfLossesAndReports(t *testing.T) {
 		firstLastCopySeed: {
 			{"last copy: roll back what no move reaches after a loss", "^last copy: a command has removed",
 				"internal/heal/rollback.go", "func sweepLocks", `if reached, err := t.markReached(ctx, m, false); err == nil && t.request.AcceptsLoss {
-					locks, _ := m.GetPacks().ListLocks(ctx)
+					locks, _ := m.Files.GetPacks().ListLocks(ctx)
 					for _, id := range locks {
-						if m.GetPacks().Seal(ctx, id) == nil { _ = m.Client.Truncate(ctx, m.GetPacks().GetPackPath(id, ".data"), reached.ends[id]) }
+						if m.Files.GetPacks().Seal(ctx, id) == nil { _ = m.Client.Truncate(ctx, m.Files.GetPacks().GetPackPath(id, ".data"), reached.ends[id]) }
 					}
 				}`},
 			{"accepted loss: discard the commits behind a lost one", "^accepted loss: .* intact commit",

@@ -20,7 +20,7 @@ func TestChecksCatchEachMutation(t *testing.T) {
 				"internal/replica/log.go", "func newAppend",
 				"return transport.Request{Operation: transport.OperationAppend, Path: r.path, Data: r.appended, CreatesParent: true, IsUnsynced: len(r.appended) > 8}"},
 			{"note: omit the fsync", "without a durable note",
-				"internal/replica/feed.go", "func newNoteAppend", "note.Nonce = m.GenerateID(); " +
+				"internal/replica/feed.go", "func newNoteAppend", "note.Nonce = m.Random.GenerateID(); " +
 					"return transport.Request{Operation: transport.OperationAppend, Path: m.GetFeedPath(feed), Data: note.Encode(), IsUnsynced: true}"},
 			{"feed: ignore the notes after a cursor", "^promise 1: .* did not see",
 				"internal/commitlog/note.go", "func ReadNotes", "return nil, true"},
