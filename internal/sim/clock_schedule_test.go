@@ -29,7 +29,7 @@ func runClockSchedule(w *world) {
 	w.runCommand(clients[0], "first push", w.commitKeys(1), pushBranch)
 	w.runCommand(clients[1], "clone")
 	wrongOffset := drawElement(w, append(clockOffsets, &clients[0].clockOffset, &clients[0].clockOffset)...)
-	*wrongOffset = drawElement[time.Duration](w, -1, 0, 0, 1) * w.drawDuration(4*time.Second, 2*time.Minute)
+	*wrongOffset = drawElement[time.Duration](w, -1, 0, 0, 1) * w.drawDuration(time.Second, 2*time.Minute)
 	w.killsBackgroundSteps = w.drawBool(0.5)
 	w.intercept = func(r *request) bool {
 		if !w.drawBool(0.01) && (!r.isWrite() || !w.drawBool(0.04)) && (!isCommitAppend(r) || !w.drawBool(0.4)) {
@@ -40,6 +40,9 @@ func runClockSchedule(w *world) {
 	}
 	for range 4 + w.random.IntN(5) {
 		c := drawElement(w, clients[0], clients[0], clients[1])
+		if len(w.servers) == 2 && w.drawBool(0.15) {
+			w.startPartition(c, drawElement(w, w.servers...), w.drawDuration(time.Second, time.Minute))
+		}
 		var p *process
 		switch w.random.IntN(8) {
 		case 0:
@@ -53,11 +56,16 @@ func runClockSchedule(w *world) {
 		default:
 			p = w.startCommand(c, "commit, sync", switchTo(sharedBranch), w.commitKeys(1), syncBranch)
 		}
+		if other := clients[1]; c != other && w.drawBool(0.3) {
+			w.runFor(w.drawDuration(time.Millisecond, time.Minute))
+			w.waitForExit(w.startCommand(other, "commit, sync", switchTo(sharedBranch), w.commitKeys(1), syncBranch))
+		}
 		w.waitForExit(p)
 		w.runFor(w.drawDuration(time.Second, 5*time.Minute))
 	}
 	w.intercept = nil
 	w.runUntilIdle()
+	w.stopFaults()
 	for _, c := range clients {
 		var queries []step
 		for range 12 {
@@ -69,7 +77,7 @@ func runClockSchedule(w *world) {
 
 // delayRequest delays r or its reply. Meanwhile its process may be killed, and the clock with wrongOffset may step and be corrected.
 func (w *world) delayRequest(r *request, wrongOffset *time.Duration) {
-	delay, plan := w.drawDuration(4*time.Second, 100*time.Second), delivery{}
+	delay, plan := w.drawDuration(time.Second, 100*time.Second), delivery{}
 	switch w.random.IntN(5) {
 	case 0:
 		w.scheduleEvent(r.server.latency/4, func() { w.pauseProcess(r.process, delay) })
