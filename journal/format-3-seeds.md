@@ -83,3 +83,35 @@ docs/known-issues.md describes these. `go test ./internal/sim -run '^TestTrace$'
 | 7000000300249; 7000000300914; 8000000301471 | maintenance does not heal an unsaved upload; a diverged partial push; a missing object. [Fixed](scrub-period.md#the-four-seeds), with the superseded entry |
 
 Seeds 7000000000208 (a superseded entry) and 9000000000189 (a lazy fetch after `--accept-loss`) failed on a draft of the switch. [local-gc.md](local-gc.md) has the two of `gc`.
+
+## Continuous run
+
+New seeds of every kind ran on the newest commit, rebuilt about every 12 minutes. A replay is of the failing seed at its commit, with only the fix applied.
+
+| seed | commit | failure | cause | evidence |
+|---|---|---|---|---|
+| 7000020000328 | 13e83d30 | Both members returned to service with an incomplete head | One had copied the list of replaced slices, and the other then lost the move to the substitute | directed test |
+| 7000020000052 | 13e83d30 | An incomplete head got a move that looked complete | An unsettled salvage dropped the link to a listed slice | directed test |
+| 8000020008057 | 992dbda3 | A server lacked a substitute | A paused salvage appended its move over another's, and linked to the older slice | directed test, replay |
+| 7000020007080 | f18f60ff | A date gave a head too early | The latest time lacked a part of the lead that was later subtracted. [Fixed](format-3-dates.md#independent-check) before it was found | replay |
+| 9000000000173 | 6a1d1609 | `--accept-loss` left a `recovered/` branch on one server | A salvage ran after the catch-up | replay |
+| 7000020011016 | 992dbda3 | A push was refused | A salvage's move made a removed branch real again | directed test |
+| 9000020013101 | c8f3573b | A push of a new branch was refused | Its base was the refused upload of a discarded commit | directed test, replay |
+| 9500020015037 | c8f3573b | A date reported corruption | It compared a lost, unsaved head | directed test, replay |
+| 7000020010304 | 992dbda3 | `remote gc` reported corruption | A zeroed reply hid a line of `absent` | directed test |
+| 7000000000225 | 6a1d1609 | An admission refused its directory | A zeroed reply for `format` | directed test |
+| 9700020003006, and three more | 13e83d30 | `gc` reported corruption | A power loss had removed a provisional head | directed test |
+| 9700000000065 | 6a1d1609 | The same | Only the second server had lost such an entry | replay. A directed test passed without the fix |
+| 8000020001051; 5000000803013 | 13e83d30; d406409b | A sync ended with "context canceled" | A cancelled step was recorded as a failure of a server | replay. A directed test of the second passed without the fix |
+
+For the first, the list cannot simply follow the moves: a catch-up needs it to copy the older moves that reach the replaced slice. Not copying it from a stale server would block an empty disk for good.
+So two stale members that list a replaced slice get a closure check, which a bounded step leaves to `repair`.
+
+Three checks were wrong. Their changes need an independent review.
+
+| seed | check | change |
+|---|---|---|
+| 7000000500080 at 7e2e89d3 | I3 | Bit rot hit a side file, and the late append of that slice then landed without an fsync. Every read and scrub finds that copy, and a real kernel writes it back. It now counts after a minute |
+| 20017052 at 94a25a1b | reflog, date | They required an unsynced entry that a power loss had removed, since a descendant had saved its push. Such an entry is now exempt |
+| 20017019 at 94a25a1b | date | Two clocks of the healer that dated a `recovered/` branch were wrong. The exemption had looked only at authors |
+

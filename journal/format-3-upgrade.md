@@ -156,6 +156,15 @@ A synthetic pair with a million pushes on 600 branches; local disk, 4 cores, a l
 
 The live heap grew by 953 bytes a push before; `TestHeapOfAnUpgradeIgnoresThePushCount` now allows 40. One of the two nonces of each receipt had also stayed in a map.
 
+**Independent check (model-labelled).** No value in the file is the only pointer to a heap object, and no goroutine uses it after `Close`. With 60,000 pushes the program gave the same reflog with `TMPDIR` on a disk,
+on tmpfs, on tmpfs of 100 KB and of 20 MB, and missing; the last three warn. A kill left no file and no used block. The package's tests pass as a 32-bit program, although no release is one. Three faults were found by reading:
+
+| fault | now |
+|---|---|
+| Written zeros reserve nothing on a file system with copy-on-write, so a full disk raised SIGBUS | An error that names `TMPDIR`. The test truncates the file instead |
+| After a failed write-back, an evicted page would return older bytes | An fsync before the refs are written, and another before the first snapshot |
+| Windows cannot unlink an open file, so a kill left it | `FILE_FLAG_DELETE_ON_CLOSE`. Compiled only: the installed Wine cannot start a Go program |
+
 ## Left open
 
 - The heap still follows the packs, and the moves of the largest branch at about 100 bytes each by the sizes of the structures. The temporary file was not measured on a machine that cannot cache it.
