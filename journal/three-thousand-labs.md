@@ -46,3 +46,8 @@ makes progress, which a stopped listener or a dead host cannot imitate. A firewa
 
 All 12,000 clones of the two checks succeeded, and every value was on each server. The false `partial` was that of a lab behind the benchmark's fault proxy, which hides TCP's evidence.
 At the power loss, 620 pushes had exited 0, and that server alone listed each of them afterwards. The other 2,380 exited 5, and one more push saved them.
+
+## Warm storms
+
+The third question for the same cluster is which of the client's reactions to a slow server add to its load: replaced connections, keepalives or maintenance steps.
+That needs the queues of 3,000 connections behind one link. A build with switches changes them between the phases of one run.
