@@ -51,3 +51,35 @@ At the power loss, 620 pushes had exited 0, and that server alone listed each of
 
 The third question for the same cluster is which of the client's reactions to a slow server add to its load: replaced connections, keepalives or maintenance steps.
 That needs the queues of 3,000 connections behind one link. A build with switches changes them between the phases of one run.
+
+These machines were faster than those of the first run, and their hosts took under 10% of the CPU time. The build is 8be1caf7 with switches, and runs no maintenance unless a row says so.
+Each figure is the p99 of one phase of 3,000 warm small pushes at 200 Mbit/s. Logins are those of the first server in each such phase.
+
+| variant | without faults, s | with nftables faults, s | logins |
+|---|---|---|---|
+| unchanged | 5.21, 4.90, 4.99 | 5.99 | 640 to 1,180 |
+| keepalives at half of the wait so far | 4.82 | | 970 |
+| no early race against the standby | 3.75 | | 480 |
+| no race for 1.5 s | 3.55 | | 80 |
+| the same with fewer keepalives | 3.87, 3.23, 3.61; with maintenance 3.41 | 3.72 | 120 to 220 |
+| a slow ping delays the replacement; fewer keepalives | 4.53 | 4.96, 4.39 | 910 to 1,080 |
+| the same, and no early race if both servers are late | 4.62 | 3.89 | 370 to 760 |
+| **a slow ping delays it, fewer keepalives, and no early race** | 3.32 | 3.42 | 160 |
+
+The early race began once an acknowledgement was two *minimal* round trips late, provided that a standby made it free. It is not free: a winner costs a second upload as a side file, a new pack, and the login of the next standby.
+I expected the ping's own duration to reveal the congestion, and to make that race harmless. It gained only 10 to 25%, probably because a ping also passes quickly between two bursts.
+
+The early race had been added for 300 standard pushes with faults, so that case was alternated too, at 2.5 Gbit/s:
+
+| | p99, s | slowest, s | repeated requests |
+|---|---|---|---|
+| unchanged | 1.00, 0.87, 0.92 | 1.36, 1.33, 1.19 | 131, 182, 236 |
+| the chosen variant | 0.84, 1.05, 0.81 | 1.07, 1.08, 1.07 | 75, 88, 44 |
+
+So the early race is deleted. The program spaces its keepalives at a third of the wait, up to 0.3 s; the switch had 0.45 s in the last five rows, which is too close to the timeout of a keepalive.
+
+One of the 63,000 small pushes was a false `partial`, after 0.84 s: both connections to one server were unacknowledged, and a SYN was lost. "A kernel acknowledges under any load" holds for the host, but not for
+its link. That timeout now grows with the other server's waits.
+
+**Maintenance.** Every sixteenth saved push starts a step, but simultaneous pushes read the same count. In one storm of sixteen, all of them would have started one, each with two logins (95 of 95 in the new test).
+Past 1,024 unindexed pushes a step also ran inside the push. A push whose turn it is now asks how many pushes have overlapped it, and starts a step with a probability of 4 divided by that.

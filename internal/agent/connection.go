@@ -107,11 +107,6 @@ func (c *connection) recordSignal(signal transport.Signal) {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
 	switch lostCounts := c.pool.lostCounts; signal {
-	case transport.SignalDelayed: // The suspicion is worth a ping on the standby, but not a login.
-		if standby := c.pool.findAvailable(c.key); c.lease == nil || standby == nil || !standby.isReady() {
-			return
-		}
-		signal = transport.SignalUnacknowledged
 	case transport.SignalUnacknowledged:
 		if c.isReady() {
 			lostCounts[c.key.Target]++

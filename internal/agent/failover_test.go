@@ -119,10 +119,6 @@ func TestPoolInterpretsSignalsAcrossConnections(t *testing.T) {
 		_, err := pool.leaseExisting(getOnlyKey(pool), l)
 		MustSucceed(t, err)
 		used = append(used, l.connection)
-		l.connection.recordSignal(transport.SignalDelayed) // Only the first has a standby.
-	}
-	if len(signals) != 1 || <-signals != transport.SignalUnacknowledged {
-		t.Fatal("a delayed acknowledgement must start a race exactly if there is a standby")
 	}
 	for index, expected := range []transport.Signal{transport.SignalDialing, transport.SignalHostLost} {
 		used[index].recordSignal(transport.SignalUnacknowledged)

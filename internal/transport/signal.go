@@ -24,13 +24,11 @@ const (
 	SignalSyncing
 	// SignalTransfer means that part of a large request or reply has arrived.
 	SignalTransfer
-	// SignalDelayed means that the TCP acknowledgement of sent data is late, although a queue may explain that.
-	SignalDelayed
-	// SignalUnacknowledged means that it is later than the recent queues of the path explain.
-	SignalUnacknowledged
 	// SignalQueueFull means that the host has answered a SYN, and has then ignored the connection. Its accept queue had room and is
 	// full again, so sshd is busy with other logins. A new dial follows.
 	SignalQueueFull
+	// SignalUnacknowledged means that the TCP acknowledgement of sent data is later than the recent queues of the path explain.
+	SignalUnacknowledged
 )
 
 // Observable is a Transport with one connection, whose state it can report.

@@ -31,6 +31,8 @@ const (
 	maxQuickRaceCount = 6
 	quickRacePeriod   = time.Minute
 
+	// A ping that takes over congestedRoundTripCount round trips gives the suspect retransmissionFactor times the excess.
+	congestedRoundTripCount, retransmissionFactor = 3, 4
 	// A login that waits for room in the accept queue counts as progress for up to maxQueueFactor retry timeouts.
 	maxQueueFactor = 4
 
@@ -118,8 +120,6 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch signal {
-	case transport.SignalDelayed: // Only the pool knows whether a race would need a login.
-		return
 	case transport.SignalUnacknowledged:
 		if source.loginStage < transport.SignalLoginStep {
 			return // A full accept queue drops the first segments of a connection.
@@ -268,7 +268,7 @@ func (c *Client) runRace(candidate *connection) {
 		var err error
 		observable, isObservable := candidate.transport.(transport.Observable)
 		if isObservable {
-			err = observable.Ping(candidate.lifetime, pingSize)
+			err = c.pingCandidate(candidate, observable, pingSize)
 		} else {
 			_, err = candidate.transport.Stat(candidate.lifetime, ".")
 		}
@@ -285,6 +285,23 @@ func (c *Client) runRace(candidate *connection) {
 			return
 		}
 	}
+}
+
+// pingCandidate sends one ping of size bytes, or an empty one if TCP's evidence makes that the last. A slow reply to that shows a congested
+// path, which also explains the suspect's silence, so TCP gets time to retransmit. A needless replacement would add an upload and a login to the load.
+func (c *Client) pingCandidate(candidate *connection, observable transport.Observable, size int) error {
+	c.mutex.Lock()
+	isUnacknowledged, startTime := c.current.lastSignal == transport.SignalUnacknowledged, time.Now()
+	c.mutex.Unlock()
+	if !isUnacknowledged {
+		return observable.Ping(candidate.lifetime, size)
+	} else if err := observable.Ping(candidate.lifetime, 0); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	queueTime := min(time.Since(startTime), time.Since(candidate.loginEnd)) - congestedRoundTripCount*c.timing.GetRoundTripTime()
+	c.mutex.Unlock()
+	return Sleep(candidate.lifetime, min(retransmissionFactor*queueTime, replyTimeout))
 }
 
 // recordRejectedLogin makes a later failure of the server name err.

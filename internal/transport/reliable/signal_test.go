@@ -36,6 +36,7 @@ var (
 type observableServer struct {
 	dialStalls, mkdirStalls []stall
 	dialCount, mkdirCount   atomic.Int64
+	pingDelay               time.Duration
 }
 
 func takeStall(stalls []stall, count *atomic.Int64) stall {
@@ -101,7 +102,7 @@ func (c *observableConnection) sendRequest(ctx context.Context, s stall) error {
 }
 
 func (c *observableConnection) Ping(ctx context.Context, _ int) error {
-	return c.sendRequest(ctx, stall{})
+	return c.sendRequest(ctx, stall{c.server.pingDelay, 0})
 }
 
 func (c *observableConnection) Stat(ctx context.Context, _ string) (transport.FileInfo, error) {
@@ -254,4 +255,19 @@ func TestSlowServerWithoutKeepalivesStillAnswers(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// The candidate's ping waits in the queue that has dropped the suspect's segment.
+func TestCongestionReplacesNoConnectionThatRecovers(t *testing.T) {
+	for stallDuration, expectedCount := range map[time.Duration]int64{1500 * time.Millisecond: 1, forever: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &observableServer{mkdirStalls: []stall{{}, {stallDuration, transport.SignalUnacknowledged}, {}}, pingDelay: 400 * time.Millisecond}
+			monitor := server.newMonitor(t)
+			_, firstErr := runMkdir(t, monitor)
+			elapsed, err := runMkdir(t, monitor)
+			if count := server.mkdirCount.Load() - 1; errors.Join(firstErr, err) != nil || count != expectedCount || elapsed > 5*time.Second {
+				t.Errorf("Mkdir returned %v after %s and %d attempts, expected %d attempts", err, elapsed, count, expectedCount)
+			}
+		})
+	}
 }

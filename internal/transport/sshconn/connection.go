@@ -16,10 +16,10 @@ import (
 
 const (
 	// The time between two checks of a silent connection is about one round trip, within these bounds. It is
-	// at least 1/waitDivisor of the wait so far.
+	// at least 1/waitDivisor of the wait so far, since each keepalive costs an overloaded server as much as a request.
 	minCheckInterval = 45 * time.Millisecond
-	maxCheckInterval = 200 * time.Millisecond
-	waitDivisor      = 16
+	maxCheckInterval = 300 * time.Millisecond
+	waitDivisor      = 3
 	// maxProbeTime is the silence after which no further keepalive follows an unanswered one.
 	maxProbeTime = time.Second
 	// minTransferSize exceeds the size of a few keepalive messages, and minUploadSize that of a few small requests.
@@ -46,8 +46,8 @@ type Connection struct {
 	waitStart, silenceStart atomic.Pointer[time.Time]
 
 	isLoggedIn, isWaiting, isKeepalivePending atomic.Bool
-	// isDelayed follows transport.SignalDelayed, and both follow transport.SignalUnacknowledged.
-	isDelayed, isUnacknowledged atomic.Bool
+	// isUnacknowledged is set while the last signal is transport.SignalUnacknowledged.
+	isUnacknowledged atomic.Bool
 	// hasReceived is set by the server's first byte. isIgnored is set if the socket was closed for the lack of any acknowledgement.
 	hasReceived, isIgnored atomic.Bool
 }
@@ -99,7 +99,7 @@ func (c *Connection) openSocket(ctx context.Context, hostName, port string) (net
 	c.HostName, c.HostAddress = hostName, socket.RemoteAddr().(*net.TCPAddr).IP
 	go func() {
 		c.watchSocket(ctx, func() tcp.SendState { return tcp.GetSendState(socket) })
-		if c.isDelayed.Load() {
+		if c.isUnacknowledged.Load() {
 			// Otherwise the kernel would keep sending, and the data could land inside its own repetition.
 			_ = socket.(*net.TCPConn).SetLinger(0) // It fails only after Close.
 		}
@@ -123,8 +123,7 @@ func (c *Connection) watchSocket(ctx context.Context, getState func() tcp.SendSt
 				transitStart, nextCheck = time.Time{}, time.After(interval-silentTime)
 			} else {
 				state := getState()
-				interval = min(state.RoundTripBound, state.AcknowledgementBound) / 2
-				interval = min(max(minCheckInterval, interval, time.Since(*c.waitStart.Load())/waitDivisor), maxCheckInterval)
+				interval = min(max(minCheckInterval, state.RoundTripBound/2, time.Since(*c.waitStart.Load())/waitDivisor), maxCheckInterval)
 				transitStart, nextCheck = c.checkSocket(state, transitStart), time.After(interval)
 			}
 		}
@@ -142,17 +141,13 @@ func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) ti
 	isInTransit := state.ExpectsAcknowledgement && !transitStart.IsZero()
 	switch {
 	case isInTransit && state.LastAcknowledgement.Before(transitStart):
-		switch transitTime := time.Since(transitStart); {
-		case transitTime < 2*minCheckInterval || c.isUnacknowledged.Load():
-		case transitTime >= state.RoundTripBound:
+		if time.Since(transitStart) >= max(2*minCheckInterval, state.RoundTripBound) && !c.isUnacknowledged.Load() {
 			c.sendSignal(transport.SignalUnacknowledged)
-		case transitTime >= state.AcknowledgementBound && !c.isDelayed.Load():
-			c.sendSignal(transport.SignalDelayed)
 		}
 		return transitStart
 	case isInTransit && state.QueueLength >= minUploadSize:
 		c.sendSignal(transport.SignalTransfer)
-	case c.isDelayed.Load():
+	case c.isUnacknowledged.Load():
 		c.sendSignal(transport.SignalAlive)
 	}
 	if c.sendProbe(state) || state.ExpectsAcknowledgement {
@@ -177,7 +172,6 @@ func (c *Connection) sendProbe(state tcp.SendState) bool {
 
 func (c *Connection) sendSignal(signal transport.Signal) {
 	c.isUnacknowledged.Store(signal == transport.SignalUnacknowledged)
-	c.isDelayed.Store(signal == transport.SignalUnacknowledged || signal == transport.SignalDelayed)
 	c.onSignal(signal)
 }
 

@@ -46,7 +46,10 @@ func TestKernelStateBecomesSignals(t *testing.T) {
 		}, []transport.Signal{transport.SignalUnacknowledged, transport.SignalAlive}},
 		"loss behind a queue": {func(time.Duration, int64) tcp.SendState {
 			return tcp.SendState{ExpectsAcknowledgement: true, RoundTripBound: time.Second}
-		}, []transport.Signal{transport.SignalDelayed, transport.SignalUnacknowledged}},
+		}, unacknowledged},
+		"queue that ends": {func(elapsed time.Duration, _ int64) tcp.SendState {
+			return tcp.SendState{ExpectsAcknowledgement: elapsed < 900*time.Millisecond, RoundTripBound: time.Second}
+		}, nil},
 		"slow upload": {func(time.Duration, int64) tcp.SendState {
 			return tcp.SendState{QueueLength: queueLength, ExpectsAcknowledgement: true, LastAcknowledgement: time.Now()}
 		}, []transport.Signal{transport.SignalTransfer}},
@@ -68,8 +71,7 @@ func TestKernelStateBecomesSignals(t *testing.T) {
 			c.SetWaiting(true)
 			c.watchSocket(ctx, func() tcp.SendState {
 				state := test.getState(time.Since(start), server.requestCount.Load())
-				state.AcknowledgementBound = 80 * time.Millisecond
-				state.RoundTripBound += state.AcknowledgementBound
+				state.RoundTripBound += 80 * time.Millisecond
 				return state
 			})
 			if signals = slices.Compact(signals); !slices.Equal(signals, test.expected) {

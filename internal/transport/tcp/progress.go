@@ -37,8 +37,6 @@ type SendState struct {
 	LastAcknowledgement    time.Time
 	// RoundTripBound is the time within which nearly every round trip ends, queues included.
 	RoundTripBound time.Duration
-	// AcknowledgementBound is the same without the queues of other connections.
-	AcknowledgementBound time.Duration
 }
 
 // GetSendState returns the zero value on systems without TCP_INFO.

@@ -19,12 +19,8 @@ func getSendState(descriptor int) SendState {
 		return SendState{}
 	}
 	queueLength, _ := getSendQueueLength(descriptor) // It fails only where TCP_INFO does.
-	// The connection moves one congestion window in each round trip, and acknowledgements come in bursts.
-	const burstSize = 12 << 10
-	burstTime := int64(info.Rtt) * int64(2*info.Snd_mss+burstSize) / max(int64(info.Snd_cwnd)*int64(info.Snd_mss), 1)
 	return SendState{
-		AcknowledgementBound: time.Duration(2*int64(info.Min_rtt)+burstTime) * time.Microsecond,
-		QueueLength:          queueLength,
+		QueueLength: queueLength,
 		// A segment that this machine's own firewall drops counts as not sent.
 		ExpectsAcknowledgement: info.Unacked > 0 || info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss,
 		LastAcknowledgement:    time.Now().Add(maxClockTick - time.Duration(info.Last_ack_recv)*time.Millisecond),
