@@ -49,7 +49,7 @@ func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address
 			})
 		}
 		if err == nil {
-			sizer.RecordSuccess(len(data))
+			sizer.RecordSuccess(len(data), *attemptStart.Load())
 		}
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/cuvela/bkv/internal/slice"
 )
 
+const sharedDecay = 0.97
+
 // WriteSizer estimates what the link to one server carries between two interruptions. Its limit of one write falls by a quarter with each
 // interruption, and rises by 1/32 with each success. It thus settles where one write in ten fails, and grows without bound if failures
 // are rarer. A link that fails more writes whatever their size would drive it to the minimum, so it only rises while that is
@@ -19,7 +21,8 @@ type WriteSizer struct {
 	// intervalBytes have been acknowledged since lastReset, and peakBytes is the decaying maximum of that.
 	intervalBytes, peakBytes int
 	lastReset                time.Time
-	isIndependent            bool
+	// sharedScore is the decaying number of the writes that an interruption of another has also failed, less those that it has not.
+	sharedScore float64
 	// These sums over the writes, the interrupted ones, and those that follow another interruption, decay with each write.
 	writeCount, totalSize, failureCount, failedLogSize, repeatedCount float64
 	// runLength counts the latest consecutive interruptions, which may mean that the link has changed.
@@ -33,35 +36,48 @@ func (w *WriteSizer) GetLimit() int {
 	return cmp.Or(w.limit, slice.MaxLength)
 }
 
-// RecordSuccess records an acknowledged write of size bytes.
-func (w *WriteSizer) RecordSuccess(size int) {
+// RecordSuccess records an acknowledged write of size bytes, which began at startTime.
+func (w *WriteSizer) RecordSuccess(size int, startTime time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	divisor := 32
-	if w.isIndependent = w.addWrite(size, 0); w.isIndependent {
+	if startTime.Before(w.lastReset) {
+		w.sharedScore = w.sharedScore*sharedDecay - 1
+	}
+	if w.addWrite(size, 0) {
 		divisor = 8
+	}
+	if w.sharedScore < 0 { // A failure wastes only its own bytes, which costs less than the round trips of small writes.
+		divisor, w.limit = 8, max(w.limit, size)
 	}
 	w.limit, w.intervalBytes = min(w.limit+w.limit/divisor, slice.MaxLength), w.intervalBytes+size
 }
 
-// GetIntervalSize returns about the most bytes that have recently been acknowledged between two interruptions. isLimited is false
-// before the first one, and while failures do not depend on size.
-func (w *WriteSizer) GetIntervalSize() (byteCount int, isLimited bool) {
+// GetIntervalSize returns about the most bytes that have recently been acknowledged between two interruptions. isShared is set
+// if an interruption fails most writes in flight.
+func (w *WriteSizer) GetIntervalSize() (byteCount int, isShared bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return max(w.peakBytes, w.intervalBytes), w.limit > 0 && !w.isIndependent
+	return max(w.peakBytes, w.intervalBytes), w.sharedScore > 1
+}
+
+// IsInterrupted reports whether any write has been interrupted.
+func (w *WriteSizer) IsInterrupted() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.limit > 0
 }
 
 // RecordInterruption records that the connection has failed during a write of size bytes, which began at startTime. A reset fails all
 // writes in flight, so one that began before the last interruption lowers the limit only to what a connection has carried.
 func (w *WriteSizer) RecordInterruption(size int, startTime time.Time) {
 	// The peak is bounded, so that it soon follows a link which has been reliable for long.
-	const maxPeakWriteCount, decayDivisor = 64, 16
+	const maxPeakWriteCount, decayDivisor, maxAbortCount = 64, 16, 3
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	limit := min(cmp.Or(w.limit, size), size) * 3 / 4
 	if startTime.Before(w.lastReset) {
-		limit = max(limit, min(w.limit, w.peakBytes))
+		limit, w.sharedScore = max(limit, min(w.limit, w.peakBytes)), w.sharedScore*sharedDecay+1
 	} else {
 		if w.intervalBytes == 0 {
 			w.peakBytes -= w.peakBytes / 4
@@ -72,7 +88,10 @@ func (w *WriteSizer) RecordInterruption(size int, startTime time.Time) {
 		w.peakBytes = max(w.peakBytes-w.peakBytes/decayDivisor, min(w.intervalBytes, maxPeakWriteCount*size))
 		w.intervalBytes, w.lastReset = 0, time.Now()
 	}
-	if w.isIndependent = w.addWrite(size, 1); !w.isIndependent {
+	if w.sharedScore < 0 && w.runLength < maxAbortCount { // Other writes survive, so the size is not at fault.
+		limit = max(limit, min(w.limit, size))
+	}
+	if !w.addWrite(size, 1) {
 		w.limit = max(limit, minFragmentSize)
 	}
 }

@@ -25,7 +25,7 @@ func TestSizeIndependentFailureSuspendsTheInterruptionLimit(t *testing.T) {
 				if totalSize += size; random.Float64() < test.getFailureRate(float64(size)) {
 					sizer.RecordInterruption(size, time.Now())
 				} else {
-					sizer.RecordSuccess(size)
+					sizer.RecordSuccess(size, time.Now())
 				}
 			}
 			if mean := totalSize / writeCount; mean < test.minMean || mean > test.maxMean {

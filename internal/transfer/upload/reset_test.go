@@ -142,3 +142,32 @@ func TestSideFileOfALostBatchIsSentOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAbortedRequestsDoNotShrinkTheWindow(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		const size = 20_000_000
+		link := NewFastLink()
+		linked := r.WithLinks(link)
+		for index := range 2 {
+			var writeCount atomic.Int64
+			linked = linked.WithRequestHook(index, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+				if len(request.Data) < 10_000 || writeCount.Add(1)%4 != 0 {
+					return send(request)
+				} else if request.Operation == transport.OperationAppend {
+					request.Data = request.Data[:len(request.Data)/2]
+					return errors.Join(send(request), errReset)
+				}
+				return errReset
+			})
+		}
+		lab := linked.OpenClone(false)
+		CommitBytes(t, lab, size)
+		start := time.Now()
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+		fraction := 2 * size / time.Since(start).Seconds() / float64(link.BytesPerSecond)
+		if t.Logf("the push used %.2f of the link", fraction); fraction < 0.6 {
+			t.Error("expected at least 0.6")
+		}
+		r.ExpectSaved(lab)
+	})
+}

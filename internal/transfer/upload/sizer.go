@@ -17,11 +17,13 @@ const (
 	// upload so far over lossDivisor, but at most maxPartDuration.
 	minPartDuration, maxPartDuration = 200 * time.Millisecond, 15 * time.Second
 	partRoundTripCount, lossDivisor  = 6, 50
-	// After an interruption, the window has resetWindowPartCount parts, or up to maxResetPartCount older and smaller ones. A server may then
-	// be queuedWindowCount windows ahead, and so use the link while the other one logs in again. See journal/bad-links.md.
-	resetWindowPartCount, maxResetPartCount, queuedWindowCount = 4, 7, 16
-	minResetDivisor, maxResetDivisor                           = 3.5, 10
-	unlimitedSize                                              = math.MaxInt32
+	// While an interruption fails all writes in flight, the window has resetWindowPartCount parts. A server may be queuedWindowCount
+	// such windows ahead, or maxTimedWindowCount ordinary ones, and so use the link while the other one logs in. See journal/bad-links.md.
+	resetWindowPartCount, queuedWindowCount, maxTimedWindowCount = 4, 16, 6
+	minResetDivisor, maxResetDivisor                             = 3.5, 10
+	// maxWriteCount bounds the writes in flight to a server if older parts are small.
+	maxWriteCount = windowPartCount + 1
+	unlimitedSize = math.MaxInt32
 )
 
 // partSizer chooses the size of slices from the rate of the link, and from how often transfers are interrupted. It is safe
@@ -55,7 +57,7 @@ func (p *partSizer) clampSize(size int64) int {
 // getResetWindow returns the bytes that may be in flight to the server at index, which an interruption wastes. Their share
 // of what a long connection carries is largest while round trips leave the link idle, and falls as writes queue behind each other.
 func (p *partSizer) getResetWindow(index int) int {
-	if byteCount, isLimited := p.servers[index].GetIntervalSize(); isLimited {
+	if byteCount, isShared := p.servers[index].GetIntervalSize(); isShared {
 		queueFactor := float64(p.durations[index].Load()) / float64(max(p.latency.Load(), 1))
 		return int(float64(byteCount) / min(max(2*queueFactor, minResetDivisor), maxResetDivisor))
 	}
@@ -66,14 +68,22 @@ func (p *partSizer) getSmallestResetWindow() int {
 	return min(p.getResetWindow(0), p.getResetWindow(1))
 }
 
+func (p *partSizer) isInterrupted() bool {
+	return p.servers[0].IsInterrupted() || p.servers[1].IsInterrupted()
+}
+
 func (p *partSizer) getPartSize() int {
-	return p.clampSize(min(p.timedSize.Load(), int64(p.getSmallestResetWindow()/resetWindowPartCount)))
+	limit := p.getSmallestResetWindow() / resetWindowPartCount
+	if p.getSmallestResetWindow() == unlimitedSize {
+		limit = min(p.servers[0].GetLimit(), p.servers[1].GetLimit())
+	}
+	return p.clampSize(min(p.timedSize.Load(), int64(limit)))
 }
 
 // getQueueSize returns the bytes that may be in flight or waiting.
 func (p *partSizer) getQueueSize() int {
-	if resetWindow := p.getSmallestResetWindow(); resetWindow < unlimitedSize {
-		return min(queuedWindowCount*min(p.getWindowSize(), resetWindow), windowPartCount*p.maxSize)
+	if p.isInterrupted() {
+		return min(maxTimedWindowCount*p.getWindowSize(), queuedWindowCount*min(p.getSmallestResetWindow(), p.maxSize), 2*windowPartCount*p.maxSize)
 	}
 	return p.getWindowSize()
 }
@@ -88,17 +98,17 @@ func (p *partSizer) getWindowSize() int {
 
 // getInterval returns the least time between the starts of two parts.
 func (p *partSizer) getInterval() time.Duration {
-	if p.getSmallestResetWindow() < p.getWindowSize() {
+	if p.isInterrupted() { // The queues of the servers space the parts.
 		return 0
 	}
 	return time.Duration(p.latency.Load()) / 2
 }
 
-// recordAppend records that the server at index has taken size bytes within elapsed, which may include a login.
-func (p *partSizer) recordAppend(index, size int, elapsed time.Duration) {
-	p.servers[index].RecordSuccess(size)
+// recordAppend records that the server at index has taken size bytes since startTime, which may precede a login.
+func (p *partSizer) recordAppend(index, size int, startTime time.Time) {
+	p.servers[index].RecordSuccess(size, startTime)
 	mean := p.durations[index].Load()
-	p.durations[index].Add((min(int64(elapsed), 2*max(mean, p.latency.Load())) - mean) / 8)
+	p.durations[index].Add((min(int64(time.Since(startTime)), 2*max(mean, p.latency.Load())) - mean) / 8)
 }
 
 // recordDuration records that every server has taken a part of size bytes within elapsed. An empty part would have taken latency.
@@ -106,7 +116,7 @@ func (p *partSizer) recordDuration(size int, elapsed, latency, roundTripTime tim
 	intended := min(max(minPartDuration+partRoundTripCount*roundTripTime, time.Since(p.startTime)/lossDivisor), maxPartDuration)
 	p.latency.Store(int64(max(latency, 1)))
 	timedSize := int64(transport.EstimateRate(int64(size), elapsed, latency) * transport.GetTransferTime(intended, latency).Seconds())
-	if p.getSmallestResetWindow() < unlimitedSize { // The part may have waited for a login.
+	if p.isInterrupted() { // The part may have waited for a login, or for a repeated request.
 		timedSize = max(timedSize, p.timedSize.Load()*7/8)
 	}
 	p.timedSize.Store(timedSize)

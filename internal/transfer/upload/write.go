@@ -121,8 +121,7 @@ func (u *Uploader) acquireWindow(t *target, w *write, size int) {
 		for _, activeSize := range t.activeSizes {
 			activeBytes += activeSize
 		}
-		resetWindow := u.sizer.getResetWindow(t.index)
-		return activeBytes == 0 || activeBytes+size/2 <= resetWindow && (resetWindow == unlimitedSize || len(t.activeSizes) < maxResetPartCount) &&
+		return activeBytes == 0 || len(t.activeSizes) < maxWriteCount && activeBytes+size/2 <= u.sizer.getResetWindow(t.index) &&
 			(w.pack != nil || activeBytes+size <= u.sizer.getWindowSize())
 	}
 	for t.queue[0] != w || !hasRoom() {
@@ -155,7 +154,7 @@ func (u *Uploader) writeOn(t *target, w *write) (isAppended bool, _ error) {
 			options.WindowSize = GetWindowSize(len(w.slice.Data))
 		}
 		if err = t.Packs.Append(t.ctx, w.slice, options); err == nil {
-			u.sizer.recordAppend(t.index, len(w.slice.Data), time.Since(startTime))
+			u.sizer.recordAppend(t.index, len(w.slice.Data), startTime)
 			u.finishAppend(t, w)
 			return true, nil
 		}
