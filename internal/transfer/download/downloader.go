@@ -43,6 +43,8 @@ type Options struct {
 	IsStrict bool
 	// SkipsOtherRefs makes an object missing if only an unindexed push of a ref outside the heads has it.
 	SkipsOtherRefs bool
+	// FindsOnlyCommits skips the parts of an upload that have none.
+	FindsOnlyCommits bool
 	// IsQuiet suppresses the warnings of corruption.
 	IsQuiet bool
 }
@@ -89,7 +91,9 @@ func (d *Downloader) newFinder() *finder {
 		return append(slices.Clone(d.options.Heads), ListSeenHeads(d.session.Members...)...)
 	}
 	f := newFinder(listHeads, d.session.Config.Local.Store, d.options.IsStrict)
-	f.skipsOtherRefs = d.options.SkipsOtherRefs
+	if f.skipsOtherRefs = d.options.SkipsOtherRefs; d.options.FindsOnlyCommits {
+		f.walk.IsNeeded = func(t Target) bool { return !t.IsPart() || t.Address.CommitLength > 0 }
+	}
 	f.addCommitLinks(d.options.Heads)
 	return f
 }

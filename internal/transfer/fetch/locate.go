@@ -58,7 +58,7 @@ func (l *locator) load(ctx context.Context) error {
 	for m := range refs {
 		current := (&reading{refs: refs}).listHeads([]*replica.Member{m}, refs.ListNames())
 		l.downloaders[m] = download.NewDownloader(s, objectcache.NewOverlay(nil), download.Options{
-			Members: []*replica.Member{m}, Heads: append(current, download.ListEvidence(m)...), IsOperation: true, IsStrict: true,
+			Members: []*replica.Member{m}, Heads: append(current, download.ListEvidence(m)...), IsOperation: true, IsStrict: true, FindsOnlyCommits: true,
 			// Most commits that get here are missing on one server. A wrong guess of that only costs the download of a recent push.
 			SkipsOtherRefs: len(refs) == 2,
 		})
