@@ -147,7 +147,7 @@ func (m *merger) readRunsOfSteps(ctx context.Context, steps []step) error {
 		return err
 	})
 	commonRanges, commonLists, err := listRuns(commonIndexes, m.heads, func(index int) (graph.Range, error) {
-		return selectSmallestRange(ctx, history, m.cache.listReferences(steps[index].bases))
+		return m.selectReference(ctx, steps[index].bases)
 	})
 	if err := cmp.Or(group.Wait(), err); err != nil {
 		return err

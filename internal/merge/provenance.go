@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -128,13 +129,36 @@ func (m *merger) findCandidates(ctx context.Context, checks []*stepCheck, set ru
 	return m.runReads(ctx, len(checks), func(ctx context.Context, index int) error { return m.readCandidates(ctx, checks[index], set) })
 }
 
-// listReferences returns the common commits for the few of bases that probably lack the fewest. Any base would be a correct reference.
-func (m *commitCache) listReferences(bases []object.Hash) []graph.Range {
-	newest := slices.SortedFunc(slices.Values(bases), func(a, b object.Hash) int { return m.compareCommits(b, a) })
-	widest := slices.MaxFunc(newest, func(a, b object.Hash) int { return len(m.commits[a].Parents) - len(m.commits[b].Parents) })
-	return sliceutil.Map(sliceutil.RemoveDuplicates(append([]object.Hash{widest}, newest[:2]...)), func(reference object.Hash) graph.Range {
-		return graph.Range{Heads: bases, Others: []object.Hash{reference}}
+// selectReference returns the common commits for the base with the most ancestors, among a sample of them. Any base would be correct, but
+// one that has pulled a day earlier lacks a day of the fleet.
+func (m *merger) selectReference(ctx context.Context, bases []object.Hash) (graph.Range, error) {
+	const maxSampleCount = 64
+	sample := slices.SortedFunc(slices.Values(bases), func(a, b object.Hash) int {
+		return cmp.Or(len(m.cache.commits[b].Parents)-len(m.cache.commits[a].Parents), m.cache.compareCommits(b, a))
 	})
+	// Each round keeps the bases with more ancestors than the first. A comparison counts only up to the shorter side.
+	for sample = sample[:min(len(sample), maxSampleCount)]; len(sample) > 1; {
+		first, isFuller := sample[:1], make([]bool, len(sample))
+		err := m.runReads(ctx, len(sample)-1, func(_ context.Context, index int) error {
+			other := sample[index+1 : index+2]
+			shorter, err := selectSmallestRange(ctx, m.indexedGraph, []graph.Range{{Heads: other, Others: first}, {Heads: first, Others: other}})
+			isFuller[index+1] = shorter.Heads[0] == first[0]
+			return err
+		})
+		if err != nil {
+			return graph.Range{}, err
+		}
+		var fuller []object.Hash
+		for index, base := range sample {
+			if isFuller[index] {
+				fuller = append(fuller, base)
+			}
+		}
+		if sample = fuller; fuller == nil {
+			sample = first
+		}
+	}
+	return graph.Range{Heads: bases, Others: sample}, nil
 }
 
 // applyWritesOfMerge returns the tree root with the values that commit writes or resolves. m.writeSets must have commit.
