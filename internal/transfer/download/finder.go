@@ -37,6 +37,8 @@ type finder struct {
 	isStrict, skipsOtherRefs bool
 	// isFull is set once a table has not been kept.
 	isFull atomic.Bool
+	// isScattered is set if the last sample of the object index has led to many packs.
+	isScattered atomic.Bool
 
 	mutex     sync.Mutex
 	locations map[codec.ID][]objectindex.Location

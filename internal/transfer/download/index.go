@@ -22,6 +22,9 @@ import (
 const (
 	// firstSampleCount is the number of objects of a large batch that are looked up first, to find the packs that have many.
 	firstSampleCount = 16
+	// After a sample from minScatteredPackCount packs, up to maxScatteredCount objects are looked up together, without pack indexes.
+	minScatteredPackCount = 32
+	maxScatteredCount     = 1024
 	// minBulkCount is the size of the smallest batch that is worth the round trips for a pack's index file.
 	minBulkCount = 8
 	// runSearchCost is the bytes of the search of one run for one key: a bucket, and the overhead of two requests.
@@ -71,7 +74,7 @@ type boundary struct {
 // searchIndex adds the locations of l.missing in the index of s to the candidates.
 //
 // Hashes have no locality, so a lookup costs several KB for each. But the objects of a batch are often from a few packs, whose
-// index files list them at 40 bytes each. So samples of growing size are looked up, for as long as they lead to such packs.
+// index files list them at 40 bytes each. So samples of growing size are looked up.
 func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary, err error) {
 	index, err := l.reader.openIndex(ctx, s)
 	if errors.Is(err, failure.ErrCorrupt) {
@@ -83,7 +86,7 @@ func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary,
 	// In this order each prefix is a random sample. In that of whole hashes it would lie in one run, which would then be read whole.
 	pending := slices.SortedStableFunc(slices.Values(l.missing), func(a, b object.Hash) int { return bytes.Compare(a[4:], b[4:]) })
 	for sampleCount := firstSampleCount; len(pending) > 0; sampleCount *= 4 {
-		if len(pending) <= 2*sampleCount || l.isStrict || l.needsEveryCopy {
+		if len(pending) <= 2*sampleCount || l.isScattered.Load() && len(pending) <= maxScatteredCount || l.isStrict || l.needsEveryCopy {
 			sampleCount = len(pending)
 		}
 		sample := pending[:sampleCount]
@@ -132,6 +135,13 @@ func (l *lookup) readPackIndexes(ctx context.Context, s *server, index *objectin
 				packs = append(packs, locations[0].Pack)
 			}
 		}
+	}
+	// The nodes of a merge come from each lab's packs. Their index files would save few bytes, and cost round trips on each level.
+	if len(sample) >= minScatteredPackCount {
+		l.isScattered.Store(len(packs) >= minScatteredPackCount)
+	}
+	if l.isScattered.Load() && len(sample)+pendingCount <= maxScatteredCount {
+		return nil
 	}
 	lookupCost := min(int64(index.GetStats().MaxRunsPerHash)*runSearchCost, index.GetUncachedBytes()/int64(max(pendingCount, 1)))
 	group, ctx := errgroup.WithContext(ctx)
