@@ -176,19 +176,6 @@ func (own *ownChanges) reverseRuns() (reversed []tree.RootPair) {
 	return reversed
 }
 
-// prefetchRuns concurrently downloads the nodes that buildNestedBase would miss one step after another, where several runs meet.
-func (m *merger) prefetchRuns(ctx context.Context, changes []*ownChanges, destination object.Hash) error {
-	return m.runReads(ctx, 2*len(changes), func(ctx context.Context, index int) error {
-		own := changes[index/2]
-		start, runs := destination, own.runs
-		if index%2 == 1 {
-			start, runs = m.cache.getTree(own.head), own.reverseRuns()
-		}
-		_, _, err := m.applyRuns(ctx, newScratch(m.cache.objects), start, runs)
-		return err
-	})
-}
-
 // buildNestedBase is getBaseTree for version 2.
 func (m *merger) buildNestedBase(ctx context.Context, current step, earlierHeads []object.Hash, left object.Hash) (object.Hash, error) {
 	own, err := m.findOwnChanges(ctx, current, earlierHeads)

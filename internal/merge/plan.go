@@ -172,7 +172,7 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 		return cmp.Or(cmp.Compare(len(left.Parents), len(right.Parents)), cmp.Compare(left.Generation, right.Generation))
 	}).head
 	var pairs []tree.RootPair
-	var changes []*ownChanges
+	var others [][3]object.Hash
 	sides := []step{{steps[0].head, steps[1].bases}}
 	for index, current := range steps[1:] {
 		if !m.isVersion2 || len(current.bases) == 0 {
@@ -185,8 +185,16 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 		} else if pairs = append(pairs, own.runs...); index == 0 {
 			sides = nil
 		}
-		if len(own.runs) > 1 && len(steps) > 2 {
-			changes = append(changes, own)
+		// The own side's tree stands in for the base tree, and the first head's for the result of the earlier steps.
+		ownTree, firstTree, common := m.cache.getTree(own.head), m.cache.getTree(steps[0].head), m.commonChanges[index+1]
+		for _, run := range own.runs {
+			others = append(others, [3]object.Hash{run.Side, ownTree, run.Base}, [3]object.Hash{run.Base, firstTree, run.Side})
+		}
+		for _, run := range common.runs {
+			others = append(others, [3]object.Hash{run.Base, ownTree, run.Side})
+		}
+		if !common.reference.IsZero() {
+			others = append(others, [3]object.Hash{ownTree, firstTree, m.cache.getTree(common.reference)})
 		}
 	}
 	for _, step := range slices.DeleteFunc(sides, func(side step) bool { return side.head == destination }) {
@@ -197,8 +205,5 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 			pairs = append(pairs, tree.RootPair{Base: m.cache.getTree(base), Side: m.cache.getTree(step.head)})
 		}
 	}
-	if err := tree.PrefetchMerges(ctx, m.cache.objects, m.cache.getTree(destination), pairs); err != nil {
-		return err
-	}
-	return m.prefetchRuns(ctx, changes, m.cache.getTree(steps[0].head))
+	return tree.PrefetchMerges(ctx, m.cache.objects, m.cache.getTree(destination), pairs, others...)
 }

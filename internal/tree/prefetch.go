@@ -43,10 +43,14 @@ type mergePrefetcher struct {
 // PrefetchMerges prefetches the nodes that merging each side of pairs into destination, one after
 // another, is likely to read, with one Prefetch call for a level of all trees. It descends where a side's
 // changes meet those of destination or of another side, and skips the subtrees that only one changed.
-func PrefetchMerges(ctx context.Context, reader object.Reader, destination object.Hash, pairs []RootPair) error {
+// others has the base and the two sides of further merges.
+func PrefetchMerges(ctx context.Context, reader object.Reader, destination object.Hash, pairs []RootPair, others ...[3]object.Hash) error {
 	var hashes []object.Hash
 	for _, pair := range pairs {
 		hashes = append(hashes, pair.Base, destination, pair.Side)
+	}
+	for _, trees := range others {
+		hashes = append(hashes, trees[:]...)
 	}
 	roots, err := readRoots(ctx, reader, hashes...)
 	if err != nil {
@@ -63,6 +67,9 @@ func PrefetchMerges(ctx context.Context, reader object.Reader, destination objec
 		if index == 0 {
 			addRoots(prefetchSpan{pairIndex: destinationIndex}, trees[baseIndex], trees[leftIndex])
 		}
+	}
+	for trees := range slices.Chunk(roots[maxTreeCount*len(pairs):], maxTreeCount) {
+		addRoots(prefetchSpan{isMerge: true}, trees...)
 	}
 	for len(p.next) > 0 && len(p.endpoints) < 4*maxPrefetchSpanCount {
 		if err := p.descendLevel(ctx); err != nil {
