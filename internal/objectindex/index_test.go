@@ -63,7 +63,7 @@ func TestLookupCost(t *testing.T) {
 		mustSucceed(t, record.addEntries(t.Context(), x, 0, 200_000))
 		mustGrow(t, x, record, 205_000, 700)
 		server.latency = time.Second
-		for _, test := range []struct{ hashCount, maxRequests, maxBytes int64 }{{1, 12, 8 << 10}, {20_000, 8, 205_000 * (entrySize + 1)}} {
+		for _, test := range []struct{ hashCount, maxRequests, maxBytes int64 }{{1, 12, 4 << 10}, {20_000, 8, 205_000 * (entrySize*3 + 4) / 3}} {
 			server.takeCounts()
 			start := time.Now() // the simulated clock counts round trips
 			isComplete, err := checkLookup(t.Context(), x, x.GetCursor(), record.getEntries(0, test.hashCount))

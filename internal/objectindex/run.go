@@ -32,7 +32,7 @@ const (
 )
 
 // entryLayout sorts by the whole entry, which makes the content of a run deterministic.
-var entryLayout = bucket.Layout{KeySize: entrySize, BucketSize: 40}
+var entryLayout = bucket.Layout{KeySize: entrySize, BucketSize: 12}
 
 // encodeEntries returns entries in sorted order, without repetitions.
 func encodeEntries(entries []Entry) ([]byte, error) {

@@ -28,7 +28,7 @@ const (
 	// minBulkCount is the size of the smallest batch that is worth the round trips for a pack's index file.
 	minBulkCount = 8
 	// runSearchCost is the bytes of the search of one run for one key: a bucket, and the overhead of two requests.
-	runSearchCost = 1400
+	runSearchCost = 600
 	// minHitCount is the number of objects of a pack that the index must have located before the pack's index file is considered.
 	minHitCount = 3
 	// maxPackIndexSize bounds the index file of a pack that is read, and maxPackIndexCount those that are read at once.
