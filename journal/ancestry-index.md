@@ -102,4 +102,3 @@ What is given up: a forged index on one server can change a lazy merge while the
 - A pull with several bases reads the tree nodes of the lab's own new commits. The 1,438 KB are probably those of a new clone that lacked them, and I did not examine the 425 KB.
 - A single server has no index, and a pair stops using it after the accepted loss of a commit.
 - A lazy merge of three or more heads that conflicts downloads the whole history, to advise which branches to exclude (`findIndirectMerges`).
-- A corrupt segment on one server still costs the history, although the other server's index would do.

@@ -38,6 +38,17 @@ func askBoth[T any](p Pair, query func(*Index) (T, error)) (T, error) {
 	return results[0], err
 }
 
+// DropCorrupt returns p without the index of which err reports a segment as corrupt. The result is zero if that leaves none, or for another error.
+func (p Pair) DropCorrupt(err error) Pair {
+	corrupt, isLocated := errors.AsType[*segmentError](err)
+	for index, x := range p {
+		if isLocated && x != nil && slices.Contains(x.segments, corrupt.segment) {
+			return Pair{p[1-index]}
+		}
+	}
+	return Pair{}
+}
+
 // AreAncestors reports for each of pairs whether the first commit is the second or one of its ancestors.
 func (p Pair) AreAncestors(ctx context.Context, pairs [][2]object.Hash) ([]bool, error) {
 	return askBoth(p, func(x *Index) ([]bool, error) { return x.areAncestors(ctx, pairs) })

@@ -130,10 +130,15 @@ func TestMergeNeedsNoHistoryAndSurvivesAnyIndex(t *testing.T) {
 		needsHistory bool
 		apply        func()
 	}{
-		{"corrupt segments", true, func() {
+		{"corrupt segments on both servers", true, func() {
+			for index := range servers.Roots {
+				servers.EditFiles(index, "buckets/ancestry/[0-9a-f]*", func(data []byte) []byte { return data[1:] })
+			}
+		}},
+		{"corrupt segments", false, func() {
 			servers.EditFiles(0, "buckets/ancestry/[0-9a-f]*", func(data []byte) []byte { return data[1:] })
 		}},
-		{"a missing segment", true, func() {
+		{"a missing segment", false, func() {
 			MustSucceed(os.Remove(filepath.Join(getDirectory(1), ancestry.ListSegments(MustReturn(os.ReadFile(filepath.Join(getDirectory(1), "manifest"))))[0])))
 		}},
 		{"a corrupt manifest", false, func() { servers.EditFiles(1, "buckets/ancestry/manifest", ZeroMiddle) }},

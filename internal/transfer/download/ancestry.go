@@ -66,7 +66,7 @@ func (d *Downloader) QueryAncestry(ctx context.Context, query func(ancestry.Pair
 }
 
 // getAncestry returns the indexes, or zero. failed is a pair on which a query has ended with err. It is opened once more, since
-// maintenance may have replaced a segment, or only one server may have failed.
+// maintenance may have replaced a segment, or only one server may have failed. After that, only a corrupt index is dropped alone.
 func (d *Downloader) getAncestry(ctx context.Context, failed ancestry.Pair, err error) ancestry.Pair {
 	c, now := &d.ancestry, d.session.Config.Environment.Now()
 	c.createSlot.Do(func() { c.slot = semaphore.NewWeighted(1) })
@@ -74,7 +74,7 @@ func (d *Downloader) getAncestry(ctx context.Context, failed ancestry.Pair, err 
 	defer c.slot.Release(1)
 	switch hasFailed := err != nil && c.pair == failed; {
 	case hasFailed && (c.isRetry || !errors.Is(err, failure.ErrCorrupt) && !errors.Is(err, errIndexUnreachable)):
-		if c.pair = (ancestry.Pair{}); errors.Is(err, ancestry.ErrDisagreement) && !d.options.IsQuiet {
+		if c.pair = failed.DropCorrupt(err); errors.Is(err, ancestry.ErrDisagreement) && !d.options.IsQuiet {
 			d.session.Members[0].Files.Warnf("%v, so history is downloaded instead; delete %s on both", err, AncestryDirectory)
 		}
 	case hasFailed || !now.Before(c.expiry):
