@@ -251,3 +251,61 @@ func TestPushAfterPullNeedsNoHistory(t *testing.T) {
 	}
 	ExpectValue(t, servers.OpenClone(false, "lab/0"), "lab/0", "lab/3/latest", "25 0")
 }
+
+// Two labs conflict, and a third has pulled one of them.
+func TestAdviceAfterAConflictNeedsNoHistory(t *testing.T) {
+	t.Parallel()
+	servers, author, _ := pushFleetHistory(t)
+	ctx := t.Context()
+	for _, branch := range fleetBranches[1:3] {
+		MustSucceed(SwitchTo(ctx, author, branch))
+		MustSucceed(author.Put(ctx, "status", strings.NewReader(branch)))
+		MustReturn(author.Commit(ctx, "Set the status"))
+		ExpectPush(t, author, bkv.PushSaved, nil)
+	}
+	MustSucceed(SwitchTo(ctx, author, "lab/4"))
+	MustReturn(author.Merge(ctx, []string{"lab/2"}, bkv.MergeOptions{}))
+	MustSucceed(author.Delete(ctx, "status"))
+	MustReturn(author.Commit(ctx, "Delete the status"))
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	MustSucceed(SwitchTo(ctx, author, "lab/2"))
+	MustSucceed(author.Put(ctx, "status", strings.NewReader("edited")))
+	MustReturn(author.Commit(ctx, "Edit the status"))
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	var results []bkv.MergeResult
+	for _, isLazy := range []bool{false, true} {
+		clone := servers.OpenClone(isLazy)
+		result, err := clone.Merge(ctx, []string{"origin/lab/*"}, bkv.MergeOptions{})
+		if results = append(results, result); !errors.Is(err, bkv.ErrConflict) || hasOldHistory(t, clone, author) == isLazy {
+			t.Errorf("the merge with isLazy %v fails with %v; expected a conflict, and no download of the history", isLazy, err)
+		}
+		if !slices.Equal(result.ConflictingBranches, results[0].ConflictingBranches) || result.MergeableBranchCount != results[0].MergeableBranchCount ||
+			!slices.Equal(result.ConflictingBranches, []string{"origin/lab/2", "origin/lab/4"}) {
+			t.Errorf("the advice with isLazy %v excludes %v, and keeps %d branches", isLazy, result.ConflictingBranches, result.MergeableBranchCount)
+		}
+	}
+}
+
+// The labs' runs are long, so a merge that read their commits would show.
+func TestMergeDownloadsOnlyTheEndsOfRuns(t *testing.T) {
+	t.Parallel()
+	servers, author, _ := pushFleetHistory(t)
+	ctx := t.Context()
+	var inner []bkv.Hash
+	for day := 25; day < 27; day++ { // The first day's are common commits, and the second day's own ones.
+		for _, branch := range fleetBranches {
+			MustSucceed(SwitchTo(ctx, author, branch))
+			inner = append(inner, PushCommits(t, author, fmt.Sprint(branch, "/", day), 14, 1)[1:12]...)
+		}
+		pushFleetDay(t, author, day)
+	}
+	MustReturn(author.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+	clone, dryRun := servers.OpenClone(true), bkv.MergeOptions{}
+	dryRun.DryRun = true
+	if actual, expected := MustReturn(clone.Merge(ctx, []string{"origin/lab/*"}, dryRun)).Commit, MustReturn(author.Merge(ctx, fleetBranches, dryRun)).Commit; actual != expected {
+		t.Errorf("the merge is %s, expected %s", actual, expected)
+	}
+	if downloaded := slices.DeleteFunc(slices.Clone(inner), GetStore(clone).NeedsDownload); len(downloaded) > len(inner)/5 {
+		t.Errorf("the merge has downloaded %d of the %d commits inside runs", len(downloaded), len(inner))
+	}
+}

@@ -46,6 +46,11 @@ func (m *Merger) adviseExclusions(ctx context.Context, result *Result, branch st
 func (s *exclusionSearch) findExclusions(
 	ctx context.Context, candidates []Hash,
 ) (excluded []Hash, hasChanges bool, err error) {
+	if len(s.heads) > 1 {
+		if err := s.checker.useRecentHistory(ctx, repo.CollectCommits(s.heads)); err != nil {
+			return nil, false, err
+		}
+	}
 	for additional := candidates; len(additional) > 0; {
 		excluded = append(excluded, additional...)
 		if additional, hasChanges, err = s.tryMerge(ctx, excluded); err != nil {

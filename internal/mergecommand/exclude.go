@@ -145,6 +145,8 @@ type exclusionChecker struct {
 	acceptedHeads []Hash
 	// records caches the online results of Remotes.ReadRecords, by the remote's name.
 	records map[string]cachedRecords
+	// hasRecentHistory is set once useRecentHistory has replaced the graph.
+	hasRecentHistory bool
 }
 
 // cachedRecords is a result of readRecords for commits.
@@ -156,7 +158,7 @@ type cachedRecords struct {
 
 // newExclusionChecker ignores the zero hashes in acceptedHeads.
 func (m *Merger) newExclusionChecker(exclusion Exclusion, acceptedHeads ...Hash) *exclusionChecker {
-	return &exclusionChecker{m, exclusion, slices.DeleteFunc(acceptedHeads, Hash.IsZero), map[string]cachedRecords{}}
+	return &exclusionChecker{m, exclusion, slices.DeleteFunc(acceptedHeads, Hash.IsZero), map[string]cachedRecords{}, false}
 }
 
 // readRecords returns at least the moves that contain one of commits, and those of each excluded branch from its fetched head on.
@@ -203,10 +205,12 @@ func (c *exclusionChecker) findIndirectMerges(ctx context.Context, kept, exclude
 		return nil, nil
 	}
 	allHeads := slices.Concat(repo.CollectCommits(kept), repo.CollectCommits(excluded), c.acceptedHeads)
-	if err := c.Objects.EnsureHistory(ctx, allHeads...); err != nil {
-		return nil, err
+	if !c.hasRecentHistory {
+		if err := c.Objects.EnsureHistory(ctx, allHeads...); err != nil {
+			return nil, err
+		}
+		c.Objects.IndexCommits(ctx, allHeads...)
 	}
-	c.Objects.IndexCommits(ctx, allHeads...)
 	added, _, err := c.Graph.ListNew(ctx, repo.CollectCommits(kept), c.acceptedHeads)
 	if err != nil || len(added) == 0 {
 		return nil, err
