@@ -127,6 +127,7 @@ func (f *keyFleet) readAnswers(repository *bkv.Repository, prefix string) map[st
 		answers[name] = CollectItems(repository.LogFiltered(ctx, filter, revisions...))
 	}
 	readLog("author", bkv.LogFilter{Author: "lab/1", Since: since}, "main")
+	readLog("range", bkv.LogFilter{Since: since}, prefix+"lab/0..main")
 	readLog("prefix", bkv.LogFilter{Author: "lab/*", Prefixes: []string{"tables/deep/"}}, "main")
 	for _, key := range append(tableKeys, "absent.csv") {
 		readLog(key, bkv.LogFilter{Key: &key, ExpectedCount: 2}, "main")

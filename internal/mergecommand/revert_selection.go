@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -13,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/rev"
 	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -55,10 +57,26 @@ func (m *Merger) RevertSelection(ctx context.Context, selection CommitSelection,
 
 // selectCommits returns the selected ancestors of HEAD, children first.
 func (m *Merger) selectCommits(ctx context.Context, selection CommitSelection) (commits []repo.Commit, _ error) {
+	isInPeriod := func(commit repo.Commit) bool {
+		return !commit.Time.Before(selection.Since) && (selection.Until.IsZero() || !commit.Time.After(selection.Until))
+	}
+	// A lazy clone answers this filter from the key index. Only the errors need the other commits.
+	filter := rev.LogFilter{Author: selection.Author}
+	if strings.HasSuffix(selection.Prefix, "/") {
+		filter.Prefixes = []string{selection.Prefix}
+	}
+	for commit, err := range pipeline.Filter(m.Log(ctx, filter, []string{"HEAD"}), isInPeriod) {
+		if commits = append(commits, commit); err != nil {
+			return nil, err
+		}
+	}
+	if len(commits) > 0 {
+		return commits, nil
+	}
 	otherAuthors, matchesAuthor := map[string]bool{}, glob.Compile(selection.Author)
 	err := m.WalkHistory(ctx, []string{"HEAD"}, func(commit repo.Commit) bool {
 		switch {
-		case len(commit.Parents) > 1 || commit.Time.Before(selection.Since) || !selection.Until.IsZero() && commit.Time.After(selection.Until):
+		case len(commit.Parents) > 1 || !isInPeriod(commit):
 		case matchesAuthor(commit.Author):
 			commits = append(commits, commit)
 		case len(otherAuthors) < maxListedNames:

@@ -130,11 +130,17 @@ func (r *Resolver) Log(ctx context.Context, filter LogFilter, revisions []string
 		}
 	}
 	return func(yield func(repo.Commit, error) bool) {
-		span, err := r.resolveRange(ctx, revisions)
-		if err != nil {
+		if span, err := r.resolveRange(ctx, revisions); err != nil {
 			yield(repo.Commit{}, err)
-			return
+		} else {
+			r.logRange(ctx, filter, span)(yield)
 		}
+	}
+}
+
+func (r *Resolver) logRange(ctx context.Context, filter LogFilter, span commitRange) iter.Seq2[repo.Commit, error] {
+	return func(yield func(repo.Commit, error) bool) {
+		var err error
 		commits, localCount := r.applyFilter(ctx, filter, r.iterateRange(ctx, span, filter.ExpectedCount)), 0
 		if term, _, _ := filter.splitTerm(); r.Objects.IsLazy() && (term != "" || len(span.excluded) > 0) {
 			// The walk continues for as long as it needs no server.
@@ -150,6 +156,8 @@ func (r *Resolver) Log(ctx context.Context, filter LogFilter, revisions []string
 				return
 			} else if indexed := r.logByIndex(ctx, filter, span); indexed != nil {
 				commits = indexed
+			} else if listed := r.listShortRange(ctx, span, filter.ExpectedCount); listed != nil {
+				commits = r.applyFilter(ctx, filter, listed)
 			}
 		}
 		for commit, err := range commits {
@@ -279,6 +287,10 @@ func (r *Resolver) FindEarliestTime(ctx context.Context, commit repo.Commit, mer
 // listParentTimes returns FindEarliestTime of each parent of merge.
 func (r *Resolver) listParentTimes(ctx context.Context, merge repo.Commit, mergeTimes map[Hash]time.Time) ([]time.Time, error) {
 	parents, _ := r.Graph.GetLosses().SkipGaps(merge.Parents)
+	// The search follows every path of merges, which one download for each commit would make far slower than the whole history.
+	if err := r.Objects.EnsureHistoryIfAbsent(ctx, parents, []Hash{merge.Hash}); err != nil {
+		return nil, err
+	}
 	times := make([]time.Time, len(parents))
 	for index, hash := range parents {
 		parent, err := r.LoadCommit(ctx, hash)

@@ -20,6 +20,9 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
+// The ancestry index lists a range of up to maxRangeCount commits, and up to rangeFactor times the expected ones.
+const maxRangeCount, rangeFactor = 100_000, 100
+
 // splitTerm divides f into a filter that selects the commits with term, and the rest. term is empty if the key index has none for f.
 func (f LogFilter) splitTerm() (term keyindex.Term, indexed, rest LogFilter) {
 	switch rest = f; {
@@ -34,10 +37,32 @@ func (f LogFilter) splitTerm() (term keyindex.Term, indexed, rest LogFilter) {
 	return term, indexed, rest
 }
 
-// queryKeys is lazy.Store.QueryKeys, unless the history has a gap, for which only a walk has rules.
-func (r *Resolver) queryKeys(ctx context.Context, query func(context.Context, *keyindex.Index) error) bool {
+// hasGap reports whether a commit is lost. Only a walk has rules for that.
+func (r *Resolver) hasGap() bool {
 	losses, _ := r.Graph.GetLosses().ListEntries()
-	return !slices.ContainsFunc(losses, loss.Entry.IsGap) && r.Objects.QueryKeys(ctx, query)
+	return slices.ContainsFunc(losses, loss.Entry.IsGap)
+}
+
+// listShortRange returns the log of span from the ancestry index, or nil if a walk is cheaper, or if no index answers.
+func (r *Resolver) listShortRange(ctx context.Context, span commitRange, expectedCount int) (commits iter.Seq2[repo.Commit, error]) {
+	limit := maxRangeCount
+	if expectedCount > 0 {
+		limit = min(limit, rangeFactor*expectedCount)
+	}
+	if len(span.excluded) == 0 || r.hasGap() {
+		return nil
+	}
+	r.Objects.QueryAncestry(ctx, func(pair ancestry.Pair) error {
+		if count, err := pair.CountOwnCommits(ctx, span.heads, span.excluded, limit); err != nil || count > limit {
+			return err
+		}
+		hashes, err := pair.ListOwnCommits(ctx, span.heads, span.excluded)
+		if err == nil {
+			commits = r.filterSubset(ctx, LogFilter{}, span, hashes, true)
+		}
+		return err
+	})
+	return commits
 }
 
 // findIndexed returns, by position, the commits of span that the indexed part of filter selects, and the ancestors of span.heads.
@@ -71,7 +96,7 @@ func listHashes(candidates []keyindex.Candidate) []Hash {
 func (r *Resolver) logByIndex(ctx context.Context, filter LogFilter, span commitRange) iter.Seq2[repo.Commit, error] {
 	term, _, rest := filter.splitTerm()
 	var first, later []keyindex.Candidate
-	if term == "" || !r.queryKeys(ctx, func(ctx context.Context, index *keyindex.Index) (err error) {
+	if term == "" || r.hasGap() || !r.Objects.QueryKeys(ctx, func(ctx context.Context, index *keyindex.Index) (err error) {
 		if first, _, err = r.findIndexed(ctx, index, filter, span); err != nil {
 			return err
 		}
@@ -106,7 +131,7 @@ func (r *Resolver) filterSubset(ctx context.Context, filter LogFilter, span comm
 		// The times select a merge by its descendants.
 		if !isInRange || filter.hasTimes() && slices.ContainsFunc(commits, func(c repo.Commit) bool { return c.Time.IsZero() }) {
 			rest.Since, rest.Until = time.Time{}, time.Time{}
-			subset = pipeline.Filter(r.applyFilter(ctx, LogFilter{Since: filter.Since, Until: filter.Until}, r.iterateRange(ctx, span, 0)), func(c repo.Commit) bool {
+			subset = pipeline.Filter(r.logRange(ctx, LogFilter{Since: filter.Since, Until: filter.Until}, span), func(c repo.Commit) bool {
 				_, found := slices.BinarySearchFunc(commits, c, func(a, b repo.Commit) int { return compareAge(b, a) })
 				return found
 			})
@@ -117,7 +142,10 @@ func (r *Resolver) filterSubset(ctx context.Context, filter LogFilter, span comm
 
 // readIndexedVersions is walkVersions without a walk, or nil if no index of a server answers.
 func (r *Resolver) readIndexedVersions(ctx context.Context, key string, heads []Hash) (versions []version) {
-	r.queryKeys(ctx, func(ctx context.Context, index *keyindex.Index) error {
+	if r.hasGap() {
+		return nil
+	}
+	r.Objects.QueryKeys(ctx, func(ctx context.Context, index *keyindex.Index) error {
 		writers, ancestors, err := r.findIndexed(ctx, index, LogFilter{Key: &key}, commitRange{heads: heads})
 		var starts []ancestry.RunStart
 		if err == nil && len(writers) > 0 {

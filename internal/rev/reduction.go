@@ -8,16 +8,19 @@ import (
 	"slices"
 	"sort"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // errUnexpectedValue means that a merge has dropped a write although no other write was concurrent with it.
 var errUnexpectedValue = errors.New("a commit lacks the value of its latest write")
 
-// event is a commit that writes a key, or a merge that is the first with two concurrent events. Any other commit has one latest event
+// event is a commit that writes a key, or a merge whose parents have two concurrent latest events. Any other commit has one latest event
 // among its ancestors, and a three-way merge gives it that event's value. So the events suffice to trace the key.
 type event struct {
 	number   int
@@ -64,7 +67,14 @@ func (f *eventFinder) addCommit(commit ancestry.RunStart, isWriter bool) {
 	if len(next.latest) == 0 {
 		next.latest, next.parentIndexes = []*event{nil}, []int{0}
 	}
-	if !isWriter && len(next.latest) == 1 {
+	// A merge of three or more heads can have a conflict between two events although a third follows both.
+	ordered := slices.DeleteFunc(inherited, func(e *event) bool { return e == nil })
+	slices.SortFunc(ordered, func(a, b *event) int { return a.number - b.number })
+	isEvent := isWriter
+	for index := 1; index < len(ordered); index++ {
+		isEvent = isEvent || ordered[index].ancestors.Bit(ordered[index-1].number) == 0
+	}
+	if !isEvent {
 		next = next.latest[0]
 	} else {
 		next.ancestors.SetBit(&next.ancestors, next.number, 1)
@@ -101,14 +111,23 @@ func (f *eventFinder) readVersions(
 			expected, parents = append(expected, e.latest[index]), append(parents, commits[e.number].Parents[e.parentIndexes[index]])
 		}
 	}
-	parentCommits, err := r.loadCommits(ctx, parents)
-	if err != nil {
+	var parentValues []value.Ref
+	var group errgroup.Group
+	group.Go(func() error {
+		parentCommits, err := r.loadCommits(ctx, parents)
+		if err == nil {
+			parentValues, err = r.getValues(ctx, parentCommits, key)
+		}
+		return err
+	})
+	values, err := r.getValues(ctx, commits, key)
+	if err == nil {
+		err = r.prefetchValues(ctx, values)
+	}
+	if err := cmp.Or(err, group.Wait()); err != nil {
 		return nil, err
 	}
-	values, err := tree.GetInTrees(ctx, r.Objects, sliceutil.Map(slices.Concat(commits, parentCommits), func(c repo.Commit) Hash { return c.Tree }), []byte(key))
-	if err != nil {
-		return nil, err
-	}
+	values = append(values, parentValues...)
 	for index, e := range expected {
 		if actual := values[len(f.events)+index]; e == nil && !actual.IsZero() || e != nil && actual != values[e.number] {
 			return nil, errUnexpectedValue
@@ -132,6 +151,10 @@ func (f *eventFinder) readVersions(
 		}
 	}
 	return versions, nil
+}
+
+func (r *Resolver) getValues(ctx context.Context, commits []repo.Commit, key string) ([]value.Ref, error) {
+	return tree.GetInTrees(ctx, r.Objects, sliceutil.Map(commits, func(commit repo.Commit) Hash { return commit.Tree }), []byte(key))
 }
 
 func (r *Resolver) loadCommits(ctx context.Context, hashes []Hash) (commits []repo.Commit, err error) {

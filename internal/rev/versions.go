@@ -35,7 +35,7 @@ type keyHistory struct {
 	distinct []version
 }
 
-// readKeyHistory returns the history of key in the ancestors of heads. A lazy clone also downloads the values in batches.
+// readKeyHistory returns the history of key in the ancestors of heads.
 func (r *Resolver) readKeyHistory(ctx context.Context, key string, heads []Hash) (_ *keyHistory, err error) {
 	if err := tree.ValidateKey([]byte(key)); err != nil {
 		return nil, err
@@ -51,21 +51,29 @@ func (r *Resolver) readKeyHistory(ctx context.Context, key string, heads []Hash)
 			return nil, err
 		}
 	}
-	var ranges []value.Range
 	isListed := map[value.Ref]bool{}
 	for _, v := range h.versions {
-		if ref := v.stored; !isListed[ref] {
-			if isListed[ref], h.distinct = true, append(h.distinct, v); r.Objects.IsLazy() && ref.Size > 0 && ref.Size <= rules.MaxValueSize {
-				ranges = append(ranges, value.Range{Value: ref, End: ref.Size})
-			}
+		if !isListed[v.stored] {
+			isListed[v.stored], h.distinct = true, append(h.distinct, v)
+		}
+	}
+	return h, nil
+}
+
+// prefetchValues lets a lazy clone download, in batches, those of values that can be compared.
+func (r *Resolver) prefetchValues(ctx context.Context, values []value.Ref) error {
+	var ranges []value.Range
+	for _, ref := range sliceutil.RemoveDuplicates(slices.Clone(values)) {
+		if r.Objects.IsLazy() && ref.Size > 0 && ref.Size <= rules.MaxValueSize {
+			ranges = append(ranges, value.Range{Value: ref, End: ref.Size})
 		}
 	}
 	for _, err := range value.ReadRanges(ctx, r.Objects, ranges) {
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return h, nil
+	return nil
 }
 
 // walkVersions looks up key in all ancestors of heads together. It keeps the versions that the key index would give, if those suffice.
@@ -106,7 +114,7 @@ func (r *Resolver) walkVersions(ctx context.Context, key string, heads []Hash) (
 		finder.addCommit(ancestry.RunStart{Ref: getRef(index), Parents: sliceutil.Map(current.parentIndexes, getRef)}, isWriter)
 	}
 	if hasGap {
-		return versions, nil
+		return versions, r.prefetchValues(ctx, values)
 	}
 	headRefs := sliceutil.Map(heads, func(head Hash) ancestry.Ref { return getRef(indexes[head]) })
 	reduced, err := finder.readVersions(ctx, r, key, headRefs, func(_ context.Context, positions []uint32) ([]ancestry.Commit, error) {
@@ -115,7 +123,7 @@ func (r *Resolver) walkVersions(ctx context.Context, key string, heads []Hash) (
 		}), nil
 	})
 	if errors.Is(err, errUnexpectedValue) {
-		return versions, nil
+		return versions, r.prefetchValues(ctx, values)
 	}
 	return reduced, err
 }
