@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 const (
 	// maxActiveBytes bounds the slices in transit, each of which is in memory about twice. A run counts as at least minRunWeight.
 	maxActiveBytes = 40 << 20
 	minRunWeight   = 128 << 10
+	// smallBufferDivisor reduces both in a process with small buffers.
+	smallBufferDivisor = 16
 	// targetRunDuration is about how long a run may be in transit.
 	targetRunDuration = 1500 * time.Millisecond
 )
@@ -31,7 +35,7 @@ func (p *Pacer) ForEachRun(ctx context.Context, runs []Run, transfer func(Run) e
 		err     error
 	}
 	results := make(chan result)
-	getWeight := func() int64 { return max(runs[0].GetLength(), minRunWeight) }
+	getWeight := func() int64 { return max(runs[0].GetLength(), scaleToBuffers(minRunWeight)) }
 	for activeBytes := int64(0); activeBytes > 0 || (len(runs) > 0 && err == nil); {
 		if len(runs) > 0 && err == nil && (activeBytes == 0 || activeBytes+getWeight() <= maxRunSize+p.capacity) {
 			run, weight, start := runs[0], getWeight(), time.Now()
@@ -62,5 +66,9 @@ func (p *Pacer) adjustCapacity(weight int64, elapsed time.Duration) {
 	default:
 		weight *= 2
 	}
-	p.capacity, p.hasReachedTarget = min(max(p.capacity+weight, 0), maxActiveBytes), p.hasReachedTarget || weight < 0
+	p.capacity, p.hasReachedTarget = min(max(p.capacity+weight, 0), scaleToBuffers(maxActiveBytes)), p.hasReachedTarget || weight < 0
+}
+
+func scaleToBuffers(size int64) int64 {
+	return pipeline.SelectBufferSize(size, size/smallBufferDivisor)
 }

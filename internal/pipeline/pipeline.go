@@ -14,6 +14,9 @@ const (
 	maxWindow = 48
 )
 
+// smallWindow is the window after UseSmallBuffers. Calls of Map nest, so the buffers in use grow with its square.
+const smallWindow = 3
+
 type result[T any] struct {
 	value T
 	err   error
@@ -24,7 +27,7 @@ type result[T any] struct {
 func Map[In, Out any](ctx context.Context, inputs iter.Seq2[In, error], transform func(context.Context, In) (Out, error)) iter.Seq2[Out, error] {
 	return func(yield func(Out, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
-		window := min(max(2*runtime.GOMAXPROCS(0), minWindow), maxWindow)
+		window := SelectBufferSize(min(max(2*runtime.GOMAXPROCS(0), minWindow), maxWindow), smallWindow)
 		var pending []chan result[Out]
 		defer func() {
 			cancel()

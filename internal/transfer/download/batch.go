@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -146,7 +147,8 @@ func (s *server) measureWindow(now func() time.Time) func() {
 	startTime, startBytes := now(), s.member.Client.GetCounters().ReceivedBytes
 	return func() {
 		elapsed := max(now().Sub(startTime), time.Millisecond)
-		size := min((s.member.Client.GetCounters().ReceivedBytes-startBytes)*int64(windowDuration/time.Millisecond)/elapsed.Milliseconds(), maxActiveBytes)
+		size := min((s.member.Client.GetCounters().ReceivedBytes-startBytes)*int64(windowDuration/time.Millisecond)/elapsed.Milliseconds(),
+			pipeline.SelectBufferSize[int64](maxActiveBytes, maxActiveBytes/8))
 		// A short request has too few bytes to show that the link is slow.
 		if size > s.windowSize.Load() || elapsed > 2*windowDuration {
 			s.windowSize.Store(size)
