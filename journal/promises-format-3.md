@@ -165,3 +165,24 @@ None loses data or gives a wrong answer.
 | `ls-remote` lists a `recovered/` branch that its branch contains | not compared | In 5 of 60 histories, with 15 to 154 commits between the two, and also without a connection fault. The manual allows that only above 1 MiB of commits. Two directed scripts did not reproduce it, and the checker still reports it |
 
 `remote copy` also exits 3 while a partition has split a branch, until a `sync` has merged it. Its page names only other causes.
+
+## Independent review
+
+A second reader, who wrote neither the product nor the checker, compared each relaxed check with the manual. The verdicts are model-labelled.
+
+| relaxation | verdict | change |
+|---|---|---|
+| Another ref of the push explains a refusal | Right. With one diverged ref, git 2.39 moves the other, and both 0.4 and format 3 move neither. "After all are checked" would mean nothing if a failed check stopped nothing, and this reading keeps the most of 0.4's promise. The manual's "as in git" was misleading | A ref that was saved explains nothing. The manual says that none moves |
+| Healing publishes a merge | Too wide: any loss excused every later merge | Not after an empty disk, which has no head to merge, and only of commits that were sent before the loss had ended |
+| `gc` exits 8 after any earlier loss | Too wide, and the last phase then ran no `gc` | Only until the clone has read each remote with that server again. The last phase fetches those remotes, and every `gc` must succeed |
+| The recorder repeats an upgrade that exits 5 | Right: a server was down after the fence. The manual lacked that | Exit 8 is now repeated only in a run with lost data |
+
+Each of the first three has a record that the earlier checker accepted. With the narrower checks, five histories passed: two with partitions, two with disk losses, and an upgrade.
+One more ended early, when an agent that the recorder had paused was found dead. The cause is unknown, and the recorder now reports the agent's exit.
+
+**The merged `recovered/` branch.** A build that logged the swallowed error gave `missing object` for each listed branch, in two ways. The walk reads no commit below the recovered head's generation, but
+the ancestry search reads every parent of a visited commit, and a merge can have an old one. The walk also ends at a cached commit, which can lack its parents even in a full clone. The listing now
+walks again through the cache, and within the same limit of bytes lets the search download the remaining parents. The first way has a directed test; the seeds of both passed afterwards.
+
+**The six statements.** K6, Z3, Z7 and P5 (read in the code only) still hold, K2 has been fixed since, and all five are back in the manual. W1 is gone: the pause needed a sync that reads 64 KB of
+other labs' entries, which format 3 never does. The design does not list that as a change, but it promised no result.
