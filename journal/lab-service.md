@@ -71,8 +71,7 @@ the framing of SSH and TCP, keepalives or the scrub.
 
 ## The simulated month
 
-`bkv-bench month --labs 16 --day 6s`: two OpenSSH servers at 40 ms, a `max-size` of 2 MiB, and 21 MB for each lab. A lab takes about 25 processes, mostly of sshd, and the runs had to
-stay below 500 processes, so **the default of 40 labs has not been run.**
+`bkv-bench month --labs 16 --day 6s`: two OpenSSH servers at 40 ms, a `max-size` of 2 MiB, and 21 MB for each lab. A lab takes about 25 processes, mostly of sshd. Runs 5 and 6 have the defaults: 40 labs, and days of 8 s.
 
 | run | transfers | connection faults | kills | collections | largest clone | result |
 |---|---|---|---|---|---|---|
@@ -80,9 +79,39 @@ stay below 500 processes, so **the default of 40 labs has not been run.**
 | 2, with 18 labs | | | | | | stopped on day 12, at the limit of processes |
 | 3 | | | | | | a watcher crashed after day 23 |
 | 4 | 1,891 | 110 | 66 | 259 | 10.5 MB | every byte on each server; a watcher peaked at 60 MiB |
+| 5 | 5,913 | 410 | 137 | 963 | 7.3 MB | 845 MB, every byte on each server; a watcher peaked at 78 MiB |
+| 6, with [smaller buffers](#memory-after-an-outage) | 4,495 | 270 | 166 | 695 | 13.3 MB | the same bytes; a watcher peaked at 64 MiB |
 
 - The crash: after a collection the commit graph was dropped, to be loaded by the next query, and a concurrent query got none. It is now replaced in one step.
 - A collection during an outage copied all unsaved data to free a few kilobytes. It now copies a pack only for a sixteenth of it, or to reach the limit.
 - A failed collection waited 20 intervals, and unsaved data above the limit was logged as an error.
 - A clone still grows to five times its limit around an outage of two days. Logins and the catch-up are not accelerated, so their 20 s are three more simulated days of unsaved files, and the collection
   afterwards needs space for its copy. Every lab was within the limit at the end.
+
+## Memory after an outage
+
+The 78 MiB did not recur in a month of half the length (49 MiB). One watcher with 25 MB every 4 s and an outage of 12 s did show it, and heap profiles at the peak named the buffers. One run each:
+
+| change | peak |
+|---|---|
+| none: the copy to the returning server holds up to 40 MiB of slices | 79 MiB |
+| a sixteenth of that, and a download window of 2 MiB | 61 MiB |
+| and 3 instead of 16 items in flight in each pipeline, since those nest | 55 MiB |
+
+Only a watcher with a `watch.toml` uses these sizes. The first import of 100,000 files took 2.5 and 4.1 s, against 2.6 and 3.3 s before. Its peak, 62 MiB, comes from the maintenance that indexes the push.
+
+## Followers
+
+600 followers need about 7,500 processes, so 150 ran. All were stopped for longer than their interval during each approval, and continued together, so that they polled at once. The scrub was off.
+
+## Each role's month
+
+A month of each role, from the manual alone, lost nothing and gave no wrong answer. The manual lacked these cases:
+
+- After a rebuild from the offsite copy, a lab that has evicted newer values saves nothing more. A new clone and `import --force` end that in seconds. `repair --accept-loss` also does, but hashes both servers.
+- A second rebuild from the same copy is refused by every clone that has used the first, since the copy does not know that pair.
+- The revert of a lab's day conflicts on its growing log. It also downloads the whole history, since a commit's time bounds no ancestor's.
+
+`metrics` ran the whole status: 7.1 s and 29 MB with 3,000 branches, of which 3.1 s were the headers of 8,192 pushes, 1.1 s the listings, and 1.3 s the clone's own heads. Running those concurrently
+would still have cost 8 GB a day, and grown with the store. Above 256 refs it now checks the 64 newest pushes, so older damage shows only with maintenance or `remote status`. Reading half of the heartbeats
+from each server, beside the records, took `--branches` from 2.0 to 1.2 s. `du` of a million keys stays slow in a new clone: a tree node has no totals, and no hash may change.
