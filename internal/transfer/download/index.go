@@ -2,11 +2,13 @@ package download
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"math"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -16,7 +18,10 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 const (
@@ -29,6 +34,8 @@ const (
 	minBulkCount = 8
 	// runSearchCost is the bytes of the search of one run for one key: a bucket, and the overhead of two requests.
 	runSearchCost = 600
+	// maxNeighborCost is the bytes of a range that are read instead of the lookup and the record of one object.
+	maxNeighborCost = 4 * runSearchCost
 	// minHitCount is the number of objects of a pack that the index must have located before the pack's index file is considered.
 	minHitCount = 3
 	// maxPackIndexSize bounds the index file of a pack that is read, and maxPackIndexCount those that are read at once.
@@ -84,7 +91,12 @@ func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary,
 	}
 	searched = boundary{s, index, index.GetCursor()}
 	// In this order each prefix is a random sample. In that of whole hashes it would lie in one run, which would then be read whole.
-	pending := slices.SortedStableFunc(slices.Values(l.missing), func(a, b object.Hash) int { return bytes.Compare(a[4:], b[4:]) })
+	// The first and the last object of a scan come first, since the others lie between them.
+	pending := slices.Clone(l.missing)
+	if len(pending) > 2 {
+		pending[1], pending[len(pending)-1] = pending[len(pending)-1], pending[1]
+		slices.SortStableFunc(pending[2:], func(a, b object.Hash) int { return bytes.Compare(a[4:], b[4:]) })
+	}
 	for sampleCount := firstSampleCount; len(pending) > 0; sampleCount *= 4 {
 		if len(pending) <= 2*sampleCount || l.isScattered.Load() && len(pending) <= maxScatteredCount || l.isStrict || l.needsEveryCopy {
 			sampleCount = len(pending)
@@ -94,6 +106,14 @@ func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary,
 		locations, err := l.lookUpHashes(ctx, &searched, index, sample)
 		if err != nil {
 			return boundary{}, err
+		}
+		if l.store != nil && len(pending) > 0 {
+			var isStored map[object.Hash]bool
+			if isStored, err = l.readNeighbors(ctx, locations, len(pending)); err != nil {
+				return boundary{}, err
+			}
+			pending = slices.DeleteFunc(pending, func(hash object.Hash) bool { return isStored[hash] })
+			locations = deleteFlagged(locations, sliceutil.Map(sample, func(hash object.Hash) bool { return isStored[hash] }))
 		}
 		if !l.isStrict && len(l.missing) >= minBulkCount {
 			if err := l.readPackIndexes(ctx, s, index, locations, len(pending)); err != nil {
@@ -106,6 +126,45 @@ func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary,
 		})
 	}
 	return searched, nil
+}
+
+// readNeighbors reads the records between the members of sample that are close together in one slice, and stores those that l needs. A slice
+// has its records in key order, so those are most of the pendingCount other objects of a scan. It leaves corrupt ones to their lookups.
+func (l *lookup) readNeighbors(ctx context.Context, sample [][]objectindex.Location, pendingCount int) (map[object.Hash]bool, error) {
+	hits := map[slice.Address][]objectindex.Location{}
+	for _, locations := range sample {
+		if len(locations) > 0 && locations[0].Length > 0 {
+			address := catalog.GetPartialAddress(locations[0])
+			hits[address] = append(hits[address], locations[0])
+		}
+	}
+	var mutex sync.Mutex
+	var extents []*Extent
+	isStored := map[object.Hash]bool{}
+	for _, hash := range l.missing {
+		isStored[hash] = false
+	}
+	for address, locations := range hits {
+		slices.SortFunc(locations, func(a, b objectindex.Location) int { return cmp.Compare(a.Offset, b.Offset) })
+		first, last := locations[0], locations[len(locations)-1]
+		length := last.Offset + int64(last.Length) - first.Offset
+		if len(locations) < minHitCount || length > min(int64((len(locations)-1)*pendingCount/len(sample))*maxNeighborCost, maxBatchSize) {
+			continue
+		}
+		extents = append(extents, &Extent{Address: address, Offset: first.Offset, Length: length, Consume: func(data []byte) (err error) {
+			for entry := range pack.ScanRecords(data) {
+				mutex.Lock()
+				if wasStored, isNeeded := isStored[entry.Hash]; isNeeded && !wasStored && err == nil {
+					isStored[entry.Hash], err = l.storeRecord(entry.Hash, first, data[entry.Offset:][:entry.Length])
+				}
+				mutex.Unlock()
+			}
+			return err
+		}})
+	}
+	err := l.reader.Read(ctx, extents)
+	l.missing = slices.DeleteFunc(l.missing, func(hash object.Hash) bool { return isStored[hash] })
+	return isStored, err
 }
 
 // lookUpHashes adds candidates, and removes the index from searched if it may lack some.
