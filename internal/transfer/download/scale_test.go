@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // globOnEachServer returns the matching paths on both servers.
@@ -91,8 +93,20 @@ func TestLazyExportReadsLittleOfALargeIndex(t *testing.T) {
 	lazy := servers.OpenClone(true)
 	var exported string
 	requestCount, byteCount := servers.CountReads(func() { exported = ExportValues(t, lazy, "main", "key/42") })
-	if exported != ExportValues(t, source, "main", "key/42") || requestCount > 250 || byteCount > 600<<10 {
+	if exported != ExportValues(t, source, "main", "key/42") || requestCount > 250 || byteCount > 300<<10 {
 		t.Errorf("the export of 1,000 values is wrong, or took %d requests and %d bytes", requestCount, byteCount)
+	}
+
+	// Consecutive values are neighbors in their slice, so no table is needed.
+	var tableCount atomic.Int64
+	lazy = servers.WithRequestErrors(0, func(request transport.Request) error {
+		if strings.HasSuffix(request.Path, ".index") && request.Length > 0 {
+			tableCount.Add(1)
+		}
+		return nil
+	}).OpenClone(true)
+	if ExportValues(t, lazy, "main", "key/42") != ExportValues(t, source, "main", "key/42") || tableCount.Load() > 0 {
+		t.Errorf("the second export is wrong, or read %d index files of packs", tableCount.Load())
 	}
 }
 
