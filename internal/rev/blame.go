@@ -10,7 +10,6 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
-	"github.com/cuvela/bkv/internal/value"
 )
 
 // Attribution is the value of an element, and the commit that gave it. Value is nil after a deletion.
@@ -80,16 +79,7 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules
 		_, found := elementCounts[v.stored]
 		return found
 	}
-	// A version is usually compared with the one before it.
-	var lastStored value.Ref
-	var lastData []byte
-	readContent := func(v version) (_ []byte, err error) {
-		if v.stored != lastStored {
-			lastStored = v.stored
-			lastData, err = history.readContent(ctx, v)
-		}
-		return lastData, err
-	}
+	comparer := versionComparer{keyHistory: history, rule: rule, isReadable: trace.isReadable}
 	trace.matchElements = func(older, current version) ([]rules.ElementMatch, error) {
 		if older.stored == current.stored {
 			matches := make([]rules.ElementMatch, elementCounts[current.stored])
@@ -98,13 +88,12 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules
 			}
 			return matches, nil
 		}
-		oldData, oldErr := readContent(older)
-		newData, newErr := readContent(current)
-		if oldErr != nil || newErr != nil {
-			return nil, errors.Join(oldErr, newErr)
+		compared, err := comparer.compareVersions(ctx, older, current)
+		if err != nil {
+			return nil, err
 		}
 		// Two readable versions may be incomparable, or divide differently when they are read together. Every element is then new.
-		matches, err := rule.MatchElements(oldData, newData)
+		matches, err := compared.matches, compared.problem
 		isOutOfRange := func(match rules.ElementMatch) bool { return int(match.OldIndex) >= elementCounts[older.stored] }
 		if count := elementCounts[current.stored]; err != nil || len(matches) != count || slices.ContainsFunc(matches, isOutOfRange) {
 			r.Warn(fmt.Sprintf("commit %.12s counts as rewriting %q, which cannot be compared with its version in commit %.12s", current.Hash, key, older.Hash))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -173,4 +174,52 @@ func mapContents[T any](ctx context.Context, h *keyHistory, convert func([]byte)
 		}
 	}
 	return results, nil
+}
+
+// comparison is the result of rules.Rule.MatchElements for the values of a pair.
+type comparison struct {
+	pair    [2]value.Ref
+	matches []rules.ElementMatch
+	problem error
+}
+
+// versionComparer compares versions, which come in their order, on all cores.
+type versionComparer struct {
+	*keyHistory
+	rule       *rules.Rule
+	isReadable func(version) bool
+	// ahead has the comparisons of the next few versions with their parents. nextIndex is that of the first of them.
+	ahead     []comparison
+	nextIndex int
+}
+
+func (c *versionComparer) compareVersions(ctx context.Context, older, current version) (comparison, error) {
+	if index := slices.IndexFunc(c.ahead, func(next comparison) bool { return next.pair == [2]value.Ref{older.stored, current.stored} }); index >= 0 {
+		return c.ahead[index], nil
+	}
+	for c.versions[c.nextIndex].Hash != current.Hash {
+		c.nextIndex++
+	}
+	pairs := [][2]version{{older, current}}
+	for index := c.nextIndex; index < len(c.versions) && len(pairs) < 4*runtime.GOMAXPROCS(0); index++ {
+		for _, parentIndex := range c.versions[index].parentIndexes {
+			if parent, next := c.versions[parentIndex], c.versions[index]; parent.stored != next.stored && c.isReadable(parent) && c.isReadable(next) &&
+				(index > c.nextIndex || parent.stored != older.stored) {
+				pairs = append(pairs, [2]version{parent, next})
+			}
+		}
+	}
+	c.ahead = nil
+	for next, err := range pipeline.Map(ctx, pipeline.IterateSlice(pairs), func(ctx context.Context, pair [2]version) (next comparison, _ error) {
+		oldData, oldErr := c.readContent(ctx, pair[0])
+		newData, newErr := c.readContent(ctx, pair[1])
+		next.pair = [2]value.Ref{pair[0].stored, pair[1].stored}
+		next.matches, next.problem = c.rule.MatchElements(oldData, newData)
+		return next, errors.Join(oldErr, newErr)
+	}) {
+		if c.ahead = append(c.ahead, next); err != nil {
+			return next, err
+		}
+	}
+	return c.ahead[0], nil
 }

@@ -56,6 +56,9 @@ func (a *attempt) restart(cause error) error {
 // completeOwnUploads follows roots through the uploads of this clone, and completes those on s. It returns them, and the other slices
 // that it reaches, unless s is known to have their closure.
 func (a *attempt) completeOwnUploads(ctx context.Context, s *server, roots []upload.Source) (uploads []*upload.Upload, unproven []slice.Link, _ error) {
+	if len(roots) == 0 { // The evidence has an entry for each saved tag.
+		return nil, nil, nil
+	}
 	isProven, isVisited := a.listEvidence(s), map[slice.Address]bool{}
 	for queue := roots; len(queue) > 0; queue = queue[1:] {
 		link := queue[0].Link
