@@ -233,3 +233,32 @@ func TestMergeThatDropsAWriteIsAChangeOfItsCell(t *testing.T) {
 		t.Errorf("the changes of the cell are %+v, expected the merge and two writes", changes)
 	}
 }
+
+// main has merged the fetched head of lab/2, and lab/4 descends from that only through a later commit of main.
+func TestExclusionNeedsNoHistoryAndFindsUnfetchedPushes(t *testing.T) {
+	t.Parallel()
+	servers, author, _ := pushFleetHistory(t)
+	ctx, options, revisions := t.Context(), bkv.MergeOptions{Exclude: []string{"origin/lab/2"}}, []string{"origin/lab/2", "origin/lab/4"}
+	options.DryRun = true
+	clone := servers.OpenClone(true)
+	if actual, expected := MustReturn(clone.Merge(ctx, revisions, options)).Commit, MustReturn(author.Merge(ctx, []string{"lab/4"}, bkv.MergeOptions{})).Commit; actual != expected {
+		t.Errorf("the merge is %s, expected %s", actual, expected)
+	} else if hasOldHistory(t, clone, author) {
+		t.Error("the exclusion has downloaded the history")
+	}
+	MustReturn(author.Merge(ctx, []string{"lab/2"}, bkv.MergeOptions{}))
+	merged := CommitKey(t, author, "main/note", "1")
+	CommitKey(t, author, "main/note", "2")
+	MustSucceed(SwitchTo(ctx, author, "lab/4"))
+	MustReturn(author.Merge(ctx, []string{merged.String()}, bkv.MergeOptions{}))
+	CommitKey(t, author, "lab/4/note", "1")
+	MustReturn(author.Push(ctx, bkv.PushOptions{Branches: []string{"main", "lab/4"}}))
+	clones := []*bkv.Repository{servers.OpenClone(false), servers.OpenClone(true)}
+	MustSucceed(SwitchTo(ctx, author, "lab/2"))
+	SaveNewCommit(t, author, "lab/2/unfetched")
+	for index, clone := range clones {
+		if _, err := clone.Merge(ctx, revisions, options); !errors.Is(err, bkv.ErrInvalid) {
+			t.Errorf("the merge of clone %d after an unfetched push fails with %v, expected a refusal", index, err)
+		}
+	}
+}

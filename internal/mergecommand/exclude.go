@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/tracking"
@@ -41,7 +42,14 @@ func (m *Merger) Exclude(ctx context.Context, ours Hash, heads []repo.Ref, exclu
 			excluded = append(excluded, ref)
 		}
 	}
-	indirectMerges, err := m.newExclusionChecker(exclusion, ours).findIndirectMerges(ctx, kept, excluded)
+	checker := m.newExclusionChecker(exclusion, ours)
+	if err := checker.useRecentHistory(ctx, repo.CollectCommits(slices.Concat(kept, excluded))); err != nil {
+		return nil, err
+	}
+	indirectMerges, err := checker.findIndirectMerges(ctx, kept, excluded)
+	if err == nil && checker.hasRecentHistory && len(indirectMerges) > 0 && indirectMerges[0].unknownCause != "" {
+		indirectMerges, err = m.newExclusionChecker(exclusion, ours).findIndirectMerges(ctx, kept, excluded)
+	}
 	if err != nil || len(indirectMerges) == 0 {
 		return kept, err
 	}
@@ -145,8 +153,9 @@ type exclusionChecker struct {
 	acceptedHeads []Hash
 	// records caches the online results of Remotes.ReadRecords, by the remote's name.
 	records map[string]cachedRecords
-	// hasRecentHistory is set once useRecentHistory has replaced the graph.
+	// hasRecentHistory is set once useRecentHistory has replaced the graph. wholeGraph stays that of the repository.
 	hasRecentHistory bool
+	wholeGraph       *graph.Graph
 }
 
 // cachedRecords is a result of readRecords for commits.
@@ -158,7 +167,7 @@ type cachedRecords struct {
 
 // newExclusionChecker ignores the zero hashes in acceptedHeads.
 func (m *Merger) newExclusionChecker(exclusion Exclusion, acceptedHeads ...Hash) *exclusionChecker {
-	return &exclusionChecker{m, exclusion, slices.DeleteFunc(acceptedHeads, Hash.IsZero), map[string]cachedRecords{}, false}
+	return &exclusionChecker{m, exclusion, slices.DeleteFunc(acceptedHeads, Hash.IsZero), map[string]cachedRecords{}, false, m.Graph}
 }
 
 // readRecords returns at least the moves that contain one of commits, and those of each excluded branch from its fetched head on.

@@ -35,7 +35,7 @@ func (h recentHistory) setGeneration(hash Hash) int64 {
 }
 
 // useRecentHistory spares a lazy clone the download of its deferred history. c then uses a graph of the commits that heads add to the
-// accepted ones. That graph lacks the ancestry among accepted commits, so c can miss a refusal, and serves only for advice.
+// accepted ones. That graph lacks the ancestry among accepted commits, so c can take a fetched push for an unseen one.
 func (c *exclusionChecker) useRecentHistory(ctx context.Context, heads []Hash) error {
 	allHeads := slices.Concat(heads, c.acceptedHeads)
 	if !c.Objects.IsLazy() || c.Graph.Add(lazy.WithoutDownloads(ctx), allHeads...) == nil || !c.Graph.CanListNew(ctx, heads, c.acceptedHeads) {

@@ -180,7 +180,7 @@ func (c *exclusionChecker) mayContainPushes(ctx context.Context, head repo.Ref, 
 		}
 		mayContain, err := c.Graph.IsAncestor(ctx, commit, head.Commit)
 		if mayContain && !pushes.base.IsZero() {
-			mayContain, err = c.Graph.IsAncestor(ctx, pushes.base, commit)
+			mayContain, err = c.wholeGraph.IsAncestor(ctx, pushes.base, commit)
 		}
 		if mayContain || err != nil {
 			return mayContain, err
