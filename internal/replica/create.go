@@ -134,7 +134,7 @@ func (m *Member) createDirectory(ctx context.Context, mayHaveFormat bool) error 
 	if err := failure.Ignore(m.Client.Mkdir(ctx, "."), fs.ErrExist); err != nil {
 		return err
 	}
-	if err := m.Files.ProbeStorage(ctx); err != nil {
+	if err := m.Files.runProbe(ctx, true); err != nil {
 		return err
 	}
 	directories, hasFormat, err := m.Files.listRoot(ctx)

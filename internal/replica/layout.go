@@ -71,8 +71,8 @@ func (m *ServerFiles) GetWitnessPath() string {
 	return m.GetPath(fmt.Sprintf("%s/witness-%d", FeedDirectory, m.session.GetSnapshot().FeedGeneration))
 }
 
-// getDurableDirectory returns the transport.Request.DurableDirectory of a new file below the layout's directory name. RestoreLayout
-// precedes the snapshot that names a store directory. A backup may omit an empty directory, which another client may just be creating
+// getDurableDirectory returns the transport.Request.DurableDirectory of a new file below the layout's directory name. The author of
+// a snapshot has synced the entry of the store directory. A backup may omit an empty directory, which another client may just be creating
 // again, but the author of a branch's entry has made those of the branches and the packs durable.
 func (m *ServerFiles) getDurableDirectory(name string) string {
 	defer m.lock()()
@@ -196,7 +196,10 @@ func (m *ServerFiles) UseReserve(ctx context.Context, write func() error) error 
 
 // ProbeStorage checks that the server's storage is safe for appends, unless this clone has done so. It must precede the first
 // write. The methods of this package call it themselves.
-func (m *ServerFiles) ProbeStorage(ctx context.Context) error {
+func (m *ServerFiles) ProbeStorage(ctx context.Context) error { return m.runProbe(ctx, false) }
+
+// runProbe is ProbeStorage. With isNewDisk, no earlier probe counts, since that may have tested another disk at the same URL.
+func (m *ServerFiles) runProbe(ctx context.Context, isNewDisk bool) error {
 	select {
 	case m.probeTurn <- struct{}{}:
 		defer func() { <-m.probeTurn }()
@@ -204,11 +207,11 @@ func (m *ServerFiles) ProbeStorage(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	getProbe := m.session.Config.Environment.GetProbe
-	if m.isProbed || getProbe == nil || getProbe(m.URL) == nil {
+	if (m.isProbed && !isNewDisk) || getProbe == nil || getProbe(m.URL) == nil {
 		return nil
 	}
 	unlock := m.lock()
-	if m.hasCountingSnapshot() { // The creation, upgrade or admission that has named the directory has probed it.
+	if m.hasCountingSnapshot() && !isNewDisk { // The creation, upgrade or admission that has named the directory has probed it.
 		ctx = transport.WithProbedStorage(ctx)
 	}
 	unlock()

@@ -63,11 +63,14 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 	}
 	next.Generation = generation + 1
 	for _, m := range admitted {
-		if m.Files.GetDirectory() == "" {
-			if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error { return m.createDirectory(ctx, true) }); err != nil {
-				m.SetError(err)
-				return nil, m.GetError()
+		if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error {
+			if m.Files.GetDirectory() == "" {
+				return m.createDirectory(ctx, true)
 			}
+			return m.Files.UseReserve(ctx, func() error { return m.Files.runProbe(ctx, true) })
+		}); err != nil {
+			m.SetError(err)
+			return nil, m.GetError()
 		}
 	}
 	if len(s.Members) == 2 && s.Members[0].Files.GetDirectory() == s.Members[1].Files.GetDirectory() {
