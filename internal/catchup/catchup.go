@@ -37,6 +37,7 @@ var (
 const (
 	defaultWindowSize   = 1 << 15
 	defaultMaxLeaseWait = time.Minute
+	maxScannedMoveCount = 256
 	// maxEntryMovesSize bounds the encoded moves of one entry. Escaping can double them.
 	maxEntryMovesSize = commitlog.MaxFrameSize/2 - 128
 )
@@ -275,6 +276,16 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
 
 // containsMove reports whether last, the last move of ref on m, descends from other, that of the other server.
 func (c *Copier) containsMove(ctx context.Context, m *replica.Member, ref commitlog.RefID, last, other commitlog.Move) (isDescendant, isInRecord bool, _ error) {
+	// The moves of a short outage are in one read, while a search takes several.
+	if count := last.Sequence - other.Sequence; count > 0 && count <= maxScannedMoveCount {
+		for move, err := range m.IterateExpectedMoves(ctx, ref, last.Sequence, count+2) {
+			if err != nil || move.Sequence < other.Sequence {
+				break
+			} else if move.Sequence == other.Sequence && move.Head == other.Head {
+				return true, true, nil
+			}
+		}
+	}
 	common, err := m.FindMove(ctx, ref, other.Sequence)
 	if err != nil || (common.Head == other.Head && other.Sequence < last.Sequence) {
 		return err == nil, true, err
@@ -327,7 +338,7 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 	for ; count > 0 && b.readSequence < b.last.Sequence; count *= 2 { // sequences can have gaps
 		end := b.readSequence + min(count, b.last.Sequence-b.readSequence)
 		var read []commitlog.Move
-		for move, err := range c.source.IterateMoves(ctx, b.ref, end) {
+		for move, err := range c.source.IterateExpectedMoves(ctx, b.ref, end, end-b.readSequence+1) {
 			if err != nil {
 				return err
 			} else if move.Sequence <= b.readSequence {

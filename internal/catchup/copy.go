@@ -216,6 +216,11 @@ func VerifySlice(address slice.Address, data []byte) (*slice.Header, error) {
 
 // copyRun copies those of the consecutive addresses that no side file or range file has yet, and sets their headers.
 func (c *Copier) copyRun(ctx context.Context, addresses []slice.Address, headers []*slice.Header) error {
+	if c.MaxLeaseWait > 0 && c.plannedBytes <= c.MaxBytesWithoutLease { // A push waits longer for the search than for a small copy.
+		written, err := c.RewriteRun(ctx, addresses)
+		copy(headers, written)
+		return err
+	}
 	found, err := c.target.Files.GetPacks().FindCopies(ctx, addresses)
 	if err == nil {
 		err = c.hashFound(ctx, addresses, found)

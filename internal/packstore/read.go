@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -66,9 +67,7 @@ func (s Store) HasTrailer(ctx context.Context, address slice.Address) (bool, err
 func (s Store) ReadRangeWithOptions(
 	ctx context.Context, address slice.Address, offset, length int64, options ReadOptions, verify func(data []byte) error,
 ) ([]byte, error) {
-	if options.Cache == nil {
-		options.Cache = &RangeCache{}
-	}
+	options.Cache = cmp.Or(options.Cache, s.Ranges, &RangeCache{})
 	read := rangeRead{Store: s, start: address.Offset + offset, length: length, verify: verify, onRead: options.OnRead, err: ErrAbsent}
 	cached, _ := options.Cache.filesByPack.Load(address.Pack)
 	files, _ := cached.([]RangeFile)

@@ -71,6 +71,11 @@ func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address
 
 // appendRangeNames adds files to the list of their pack. If that fails, a reader lists the directory.
 func (s Store) appendRangeNames(ctx context.Context, files ...RangeFile) {
+	if s.Ranges != nil {
+		cached, _ := s.Ranges.filesByPack.Load(files[0].Pack)
+		known, _ := cached.([]RangeFile)
+		s.Ranges.filesByPack.Store(files[0].Pack, slices.Concat(files, known))
+	}
 	var names []byte
 	for _, file := range files {
 		names = append(append(names, '\n'), file.GetName()...)

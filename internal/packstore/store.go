@@ -37,6 +37,8 @@ type Store struct {
 	Directory string
 	// DurableDirectory is the transport.Request.DurableDirectory of a new pack.
 	DurableDirectory string
+	// Ranges, if not nil, is the default of ReadOptions.Cache, and also gets the range files that are written.
+	Ranges *RangeCache
 }
 
 // GetPackPath returns the path of the pack's file with suffix.

@@ -82,6 +82,7 @@ type endpoint struct {
 	Random *Random
 
 	session *Session
+	ranges  packstore.RangeCache
 	// probeTurn is held during the probe. Unlike a mutex, it lets a cancelled step stop waiting.
 	probeTurn chan struct{}
 	// hasOnlyFormat is set if the last search for the store directory has found the format file of a remote, and no snapshot.
@@ -233,7 +234,7 @@ func (m *ServerFiles) GetPath(name string) string { return path.Join(m.GetDirect
 
 // GetPacks returns the packs in the store directory.
 func (m *ServerFiles) GetPacks() packstore.Store {
-	return packstore.Store{Client: m.Client, Directory: m.GetDirectory(), DurableDirectory: m.getDurableDirectory(packstore.PackDirectory)}
+	return packstore.Store{Client: m.Client, Directory: m.GetDirectory(), DurableDirectory: m.getDurableDirectory(packstore.PackDirectory), Ranges: &m.ranges}
 }
 
 // Warnf reports a problem of m that does not make the operation fail.
