@@ -141,3 +141,80 @@ With 30%, about two thirds of the gap come from the adaptive part size, which th
 server log, four early aborts shrank the parts to 119 KB. With 15%, no option gained more than the noise, so the cause
 is still unconfirmed, and none was kept. For the tables of `bkv-bench resume`, format 2 sends 24% fewer bytes, which
 outweighs the gap at 5 and 15%.
+
+## Format 3
+
+The sections above describe format 2. Format 3 was slower on these links. Figures are single runs on a machine with a load of 35 to 190, and one
+variant differs by up to 10 s between runs, since the lifetimes are random.
+
+### Connections of 1.5 to 4.5 s
+
+A push of 20 MB to two servers over one link of 10 Mbit/s and 100 ms.
+
+**Roofline.** The 40 MB need 32 s. An OpenSSH login took 1.3 s, so a connection is usable for 55% of the time, and at least one of two for 80%. Each of about 33 resets
+loses a round trip of bytes and half a part, and SSH and the checks add 4%: 45 MB in all. With 3 s for the first login and the entries, that is **48 s**. HTTP has no login: about 38 s.
+
+A trace showed three causes. Both servers shared one window, so each reset stopped both. A reset failed six writes, and each lowered the size limit by a quarter.
+The parts were then repeated as fragments of 4 KiB, one after another, at two round trips each.
+
+| design | OpenSSH, s | HTTP, s |
+|---|---|---|
+| release 0.4 | 53 to 59 (6 runs) | 42 |
+| format 3 before | 152; 207 in another session | 135 |
+| a window and a queue for each server; the writes of a reset share one decrease | 76 | 46; 83 with a smaller first window |
+| the same, growing two or four times as fast | 59 to 64; two runs were partial | 44 to 57; one over 90 |
+| a decrease for each write, down to a share of the longest interval | 72 to over 90 | 43 to 54 |
+| window = 1/5 to 1/7 of the most bytes between two resets | 59 to 79 | 69; over 80 |
+| **that divisor from 3.5 to 10, by the queueing delay**, and a mkdir before a side file | 56 to 70 | 42 to 51 |
+| **a side file counts half in the window** | 53 to 65 | |
+| also free the window at the reset, before the next login | 57 to 66; no gain | 46 |
+| **final**, with the next section | 53 to 64 | 42 to 48 |
+
+The mean is about 1.2 times the roofline, and equal to 0.4 within the noise. The rest is the first second of each connection, which repeats the failed parts by replaces of two round trips.
+
+**Wrong guess:** that additive increase and multiplicative decrease would find the window. Once round trips limit the rate, a connection carries a fixed number of windows, whatever
+their size. A smaller window then fails as often, and shrinks to the minimum. The longest interval has more windows than the mean, so a share of it can grow again.
+
+Three smaller faults showed on the way:
+
+| fault | fix | gain by itself, on the simulated clock |
+|---|---|---|
+| A false stall made the push skip slices, and later read and copy each | Up to 4 MiB wait for a stalled server | 1.33 to 2.06 times the bytes became 1.17 to 1.22, with a reset every 1 MB |
+| A reset can precede the mkdir of a part, whose side file was then sent twice | The mkdir follows the failed append | 500 KB became 250 KB |
+| The first failures, of 4 MB, dominated the mean size, so later ones looked independent of size | They do not count | 1.65 became 1.41, with a reset every 400 KB |
+
+A completed replace now also counts as progress for the retry timeout. Two pushes had been partial without that, but it has no test, and was not measured alone.
+`TestPushFillsTheLinkBetweenLogins` uses 0.34 to 0.48 of the link, and 0.13 to 0.21 before. Its limit of 0.4 was a guess, and became 0.28 before it was committed. The order of goroutines varies its result.
+
+### Requests that fail one by one
+
+A push of 50 MB over HTTP at 100 Mbit/s and 40 ms. A write that began before another one failed, and succeeds, shows that the failures are separate. The window then stays.
+
+| design | 5% aborted | 15% | 30% |
+|---|---|---|---|
+| release 0.4 | 5.3, 5.4 | 6.3 | 9.4 |
+| format 3 before; with the window above | 11.5; 11.2 | | |
+| no reset window if most writes survive | 6.9 | 14.0 | 87 |
+| a server may run ahead, and a surviving write holds the size limit | 6.0 | 7.2 | over 50 |
+| parts of a quarter of the longest interval; rejected | 7.1 | 10.1 | 56 |
+| no pause between parts; up to 89 connections, and 54 MB in the case above | 6.3 | 6.8 | 15.0 |
+| **at most 7 writes in flight** | 5.5 | 7.5 | 13.4 |
+
+The former workload `resume` (150 MB, killed at 60%, 5% aborted) took 26 s for the push before, and 10.9 and 11.6 s with at most 24 writes in flight, against 8.8 and 9.0 s for 0.4.
+Its clone takes as long as with 0.4, but moves 1.4 to 1.9 times its bytes against 1.1 to 1.2. The probable cause is that a kill loses a window on each of two servers.
+
+### The scrub on a slow link
+
+A clone of 8 MB at 1 Mbit/s moved 10 to 18 MB, and took over 150 s in 3 of 5 runs over OpenSSH. **Wrong guess:** that it discarded the replies of an overtaken server.
+The access log showed a second client: the step after the lab's push was hashing both copies over the same link. A step now gives up a batch that has received less than
+512 KiB in 4 s, unless the pass is a day old. The clone then moved 9.5 and 9.8 MB. Pausing between reads was not built: a step yields to each transfer, so a slow lab would never finish a batch.
+
+### A slow server of a pair
+
+With links of 1 and 100 Mbit/s, a clone of 3 MB waited 0.7 s for the slow server's half. It now stops waiting if the rate so far predicts eight times that wait: 2.2 s became 1.7 s, in 10 clones each.
+Release 0.4 takes 0.8 s. The first 1.0 s are about ten round trips for the snapshot, the feeds and the records, which this change does not touch.
+
+### The field link
+
+`storm --packet-link field --pushers 30 --connection-fault-rate 0.05 --packet-faults busiest --seed 5`, three rounds of each release, one release after the other. The p50 was 3.7 to 4.1 s, and 3.8 to 4.2 s with 0.4.
+Without faults the slowest push took 4.7 s, against 5.0 to 5.1 s. With one fault in each round it took 6.2, 7.4 and 6.0 s, against 6.3, 5.6 and 5.8 s. Nothing was changed for that.

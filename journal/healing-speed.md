@@ -21,6 +21,17 @@ The logins, the admission, the entries and the comparison of the listings add ab
 
 I expected the loss of the fill to be round trips in each run, such as the new reader's small first window. It was the controller. I also expected the fill beside the servers to need work, after 60% of rsync in one run (126). Six others, three of them on 390 MB, gave 107 to 197%.
 
+### A lab's first saved push
+
+After a short pack on 60 MB, these pushes took 1.9 to 2.25 s (96), against 0.7 s otherwise. They now take 1.6 to 1.85 s (114). The gains are round trips, counted in traces.
+
+| change | round trips saved |
+|---|---|
+| Up to 256 missed moves are read in one request, instead of a search and growing reads | 6 |
+| A push takes no lease for up to 256 KiB | 3 |
+| It then also copies without a search for earlier copies, and so may store those bytes twice | 4 |
+| A session remembers the range files that it has found or written | 2 |
+
 ## Results
 
 | case | 2 GB | 20 GB, with only the first change |
@@ -44,8 +55,8 @@ At the 94% of its steady state, less the reading of windows, 1.5 TB would take 3
 
 ## Open
 
-- **Pushes miss twice their usual p99.** During a long fill the p99 was 1.06 to 1.5 s. But each lab's first saved push takes 2.1 to 3.7 s, and so sets the p99 of a short case. A trace of one shows about 35
-  round trips in sequence: 7 reads of the source's record, the lease, the copy, and three for each lookup in a range file.
+- **Pushes miss twice their usual p99.** During a long fill the p99 was 1.06 to 1.5 s. But each lab's first saved push still adds about 25 round trips, where the target allows 16:
+  9 read records, 1 reads `absent`, 5 make the copy, 3 read back, and the upload waits for the copy.
 - While a server is empty, a push logs in to the two servers one after the other, and takes 1.15 s.
 - A return after a loss writes each ref's last slice again: 90 MB here, and at 3,000 labs ten times that, which alone exceeds a minute.
 - After a fill or a restore, `repair` rebuilds the object index from the tables: 130 s at 20 GB. The server is in service meanwhile.
