@@ -159,7 +159,7 @@ The parts were then repeated as fragments of 4 KiB, one after another, at two ro
 
 | design | OpenSSH, s | HTTP, s |
 |---|---|---|
-| release 0.4 | 53 to 59 (6 runs) | 42 |
+| release 0.4 | 53 to 67 (9 runs) | 42 |
 | format 3 before | 152; 207 in another session | 135 |
 | a window and a queue for each server; the writes of a reset share one decrease | 76 | 46; 83 with a smaller first window |
 | the same, growing two or four times as fast | 59 to 64; two runs were partial | 44 to 57; one over 90 |
@@ -168,9 +168,10 @@ The parts were then repeated as fragments of 4 KiB, one after another, at two ro
 | **that divisor from 3.5 to 10, by the queueing delay**, and a mkdir before a side file | 56 to 70 | 42 to 51 |
 | **a side file counts half in the window** | 53 to 65 | |
 | also free the window at the reset, before the next login | 57 to 66; no gain | 46 |
-| **final**, with the next section | 53 to 64 | 42 to 48 |
+| **final**, with the next section | 60 to 73 (7 runs) | 42 to 48 |
 
-The mean is about 1.2 times the roofline, and equal to 0.4 within the noise. The rest is the first second of each connection, which repeats the failed parts by replaces of two round trips.
+Three simultaneous runs of each took 60, 65 and 73 s, against 59, 63 and 67 s for 0.4: about 1.35 times the roofline. Four runs of nearly the final design at a lower load took 53 to 57 s.
+The rest is probably the first second of each connection, which repeats the failed parts by replaces of two round trips.
 
 **Wrong guess:** that additive increase and multiplicative decrease would find the window. Once round trips limit the rate, a connection carries a fixed number of windows, whatever
 their size. A smaller window then fails as often, and shrinks to the minimum. The longest interval has more windows than the mean, so a share of it can grow again.
