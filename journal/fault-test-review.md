@@ -640,3 +640,34 @@ and its closure is hashed first. Its author has been told at most that the push 
 ### Not examined
 
 The changes of `merge`, `ancestry` and the dates; the reads of one slice from both servers; a return of a store above 128 MiB on real servers; the collection on a disk that is really full.
+
+## Fewer SFTP requests, windows for each server, and the deletions up to 7bad97b
+
+A model that wrote none of these changes read them against section 1 of the design and the specification. The verdicts are model-labelled.
+**No loss and no wrong answer was found.** One promise of the manual was false, and is fixed.
+
+### Changed and deleted tests
+
+| test | verdict |
+|---|---|
+| `AdviceExcludesTheLabThatHasALostPush` | The test was wrong, and is as strict. Its earlier text equals that of 0.4, and failed 8 of 30 runs, each time because the second clone's push was refused. A clone that sees different heads on the servers requests a step, which had copied the partial push, so that refusal was right. The same push still fails the test unless the loss has happened. 30 of 30 runs pass |
+| `ShiftOfEqualRowsNeverMovesAnEdit`, `RowInsertedAmongEqualRowsKeepsTheirEdits` | The limit is real. Both histories have the same three tables and need different results, so only a conflict could serve both, and that would refuse each appended default row. The programs of 0.4 and 7bad97b give the same table. The exemption covers only a side that begins with the whole base |
+| `SegmentsVisitTheObjectsOfTheWholeWalk` | It tested only the deleted segments. The remaining tests cover 96% of `walkAdded` |
+| `Transfer`, `BytesWorkloadMeasuresEachCase`, the run of `lazy` | They ran only deleted workloads. Their use of the product was incidental; its coverage was not compared |
+| `PipelineContinuesAfterAnAbsentOptionalPathAndAppendsAgain`, `PipelineRepliesEndAtTheFirstFailure` | Each drops the size before an append, which the reply no longer has. The bytes or the size afterwards are still asserted |
+| `PushTakesThreeFsyncsAndFewRequestsOfEachOpenSSHServer`, the simulation's `syncEntries` | Stricter. The simulated disk now syncs only the directories that a request names |
+| `SizeIndependentFailureSuspendsTheInterruptionLimit` | Only new arguments |
+
+`TestNoTypeHasOver100MethodsWithItsEmbeddedOnes` is new. With a limit of 85 it names 14 types; the largest have 99 methods.
+
+### The product
+
+| question | answer |
+|---|---|
+| Does a pipelined check count after a failed reply? | No. The replies are decoded in the order of the requests, and end at the first failure. Reads are regrouped only between two writes, and each checks its file's open. The repetition of a short read follows the whole batch |
+| Is a new entry durable if the creator of its directory has died? | Yes. The syncs do not depend on the result of the mkdir: the file's directory and `heads/` or `packs/` are always synced, unless this connection has done so. The store directory is omitted only after an entry of a branch, whose author had an acknowledged append before it |
+| Is the clone's latest entry still checked before it is replaced? | Yes, in the batch of the new entry. Without such a batch, `CheckLosses` starts the check |
+| Can a queued write of one server count early? | No. Only a successful append or side file sets `Acknowledged`. An overtaken download stays unread, and is read from the other server |
+| A hard quota | The refusal of ProFTPD precedes each write, and needs no probe |
+| A replaced or restored disk | **It could go unprobed.** A clone remembers its probe by URL, so `repair --admit` from an older clone skipped it, and new clones no longer probe OpenSSH. Every admission now probes, before it publishes a snapshot. `TestAdmissionProbesANewDiskAtAProbedURL` failed before |
+| A directory that is moved behind OpenSSH without an admission | No client probes it; in 0.4, only new clones did, while the others kept writing. A failed directory sync fails the push. An append that overwrites is not detected. The probe could not detect that of NFS either, since both its handles are on one host. This was reasoned, not run |
