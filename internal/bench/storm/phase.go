@@ -58,7 +58,11 @@ func (s *storm) waitForOtherMachines(ctx context.Context) error {
 
 // timePhase releases the commands of p, waits for all of them, and reports their samples.
 func (s *storm) timePhase(ctx context.Context, p phase) ([]Sample, error) {
-	if err := errors.Join(s.environment.WaitForMaintenance(ctx), p.faults.prepareServers(ctx)); err != nil {
+	var err error
+	if s.StartTime == 0 { // A schedule cannot wait, so there the maintenance is part of the load.
+		err = s.environment.WaitForMaintenance(ctx)
+	}
+	if err = errors.Join(err, p.faults.prepareServers(ctx)); err != nil {
 		return nil, err
 	}
 	commands := make([]*exec.Cmd, s.PusherCount)
