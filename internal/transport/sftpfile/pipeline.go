@@ -97,12 +97,14 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 	}
 	isCached, _ := t.entries.getEntry(write.Path)
 	hasDurableEntry := isCached || write.HasDurableEntry
-	var initial transport.FileInfo
 	sendSegment := func(next segment) (err error) {
 		var requests batch
 		write.CreatesParent = write.CreatesParent && next.offset == 0
 		openIndex := requests.addAppendOpen(t.getServerPath(write.Path), write)
-		statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
+		mayRecreate := hasDurableEntry && !write.MustExist
+		if mayRecreate {
+			requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
+		}
 		if write.IsBulk {
 			requests.addPieces(next, s.packetDataSize)
 		} else {
@@ -125,18 +127,16 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 			t.addEntrySyncs(&requests, write.Path)
 		}
 		decodeReplies := func(replies []reply) (transport.Reply, error) {
-			info, err := replies[statIndex].decodeAttributes()
-			if next.offset == 0 {
-				initial = info
+			if hasDurableEntry = hasDurableEntry || syncsEntry; mayRecreate {
+				// An empty file may have been deleted, and created again by this append. getAppendError checks the reply.
+				info, _ := replies[openIndex+1].decodeAttributes()
+				hasDurableEntry = info.Size > 0
 			}
-			// An empty file may have been deleted, and created again by this append.
-			hasDurableEntry = syncsEntry || (hasDurableEntry && info.Size > 0)
 			appendErr := getAppendError(requests, replies[:entrySyncIndex], openIndex)
-			if err == nil && errors.Is(appendErr, fs.ErrNotExist) {
+			if replies[openIndex].packetType == typeHandle && errors.Is(appendErr, fs.ErrNotExist) {
 				appendErr = errDeletedDuringAppend
 			}
-			return transport.Reply{Info: initial}, cmp.Or(appendErr, err,
-				getDirectorySyncError(requests[entrySyncIndex:], replies[entrySyncIndex:]))
+			return transport.Reply{}, cmp.Or(appendErr, getDirectorySyncError(requests[entrySyncIndex:], replies[entrySyncIndex:]))
 		}
 		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{0, len(requests), decodeReplies}}, write.WindowSize}, pipelined)
 		return err

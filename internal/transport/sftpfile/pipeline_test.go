@@ -33,8 +33,8 @@ func TestPipelineRepliesEndAtTheFirstFailure(t *testing.T) {
 	if len(replies) != 7 {
 		t.Fatalf("RunPipeline returned %d replies, expected 7", len(replies))
 	}
-	if before, after := replies[0].Info.Size, replies[1].Info.Size; before != 3 || after != before+int64(len(data)) {
-		t.Errorf("the sizes around an append of %d bytes are %d and %d, expected a start at 3", len(data), before, after)
+	if size := replies[1].Info.Size; size != 3+int64(len(data)) {
+		t.Errorf("the size after an append of %d bytes is %d, expected 3 more", len(data), size)
 	}
 	if !bytes.Equal(replies[2].Data, data) || len(replies[4].Entries) != 2 {
 		t.Errorf("the read has %d bytes and the listing is %v, expected the data and two entries", len(replies[2].Data), replies[4].Entries)
