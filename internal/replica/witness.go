@@ -201,7 +201,7 @@ func (m *Member) listPositionsToCheck(includesLatest bool) (positions []knownPos
 	for index := range positions {
 		positions[index].path = m.Files.GetRecordPath(positions[index].ref)
 	}
-	return slices.Compact(positions)
+	return positions
 }
 
 func listPositionReads(positions []knownPosition) (requests []transport.Request) {
