@@ -83,3 +83,12 @@ its link. That timeout now grows with the other server's waits.
 
 **Maintenance.** Every sixteenth saved push starts a step, but simultaneous pushes read the same count. In one storm of sixteen, all of them would have started one, each with two logins (95 of 95 in the new test).
 Past 1,024 unindexed pushes a step also ran inside the push. A push whose turn it is now asks how many pushes have overlapped it, and starts a step with a probability of 4 divided by that.
+
+## Watchers, and the servers' scheduling
+
+On the same machines, with those changes and [fewer requests](push-cost.md), 3,000 watchers made 937 commits a second for 45 s, in 27,700 syncs of which 5% lost a connection. The p50 was 0.31 s and the p99 1.46 s;
+no sync failed, and every value was on each server. The first server was 34% idle. A run at 100 commits a second was void, as eight machines missed its start: 3,000 watchers need over two minutes to log in.
+
+The next run alternated sshd's scheduling policy, with 2,800 labs, since one machine had stopped at a long scrub. With `SCHED_BATCH` and faults the p99 was 2.78 and 3.13 s, at 34 and 42 core-seconds; by default and without faults
+it was 2.88 s at 44. The other phases are void: the second server's host took 25 to 85% of its CPU time, and once froze it for 7 s. In those two phases 388 and 26 pushes exited 5, most after 0.8 to 1.9 s without an acknowledgement.
+That is the documented timeout of a silent host, and the benchmark counts it as a false `partial`. So the figures need one more run on other machines, which is the last question for a cluster: F1 beside its floor, and F4 at 100 a second.
