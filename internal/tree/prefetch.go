@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 // maxPrefetchSpanCount bounds the memory of PrefetchMerges. Past it, each merge batches its own reads.
@@ -99,16 +100,25 @@ func (p *mergePrefetcher) descendLevel(ctx context.Context) error {
 		return err
 	}
 	p.next = nil
-	for _, current := range level {
-		if !current.isFinal && len(p.next) < maxPrefetchSpanCount {
-			children, err := p.getExpander(current).expandSpan(ctx, current.span)
-			if err != nil {
-				return err
-			}
-			p.addSpans(current, children)
+	level = slices.DeleteFunc(level, func(current prefetchSpan) bool { return current.isFinal })
+	groups := pipeline.Group(pipeline.IterateSlice(level), maxGroupSize, pipeline.CountOne)
+	for children, err := range pipeline.Flatten(pipeline.Map(ctx, groups, p.expandGroup)) {
+		if err != nil || len(p.next) >= maxPrefetchSpanCount {
+			return err
 		}
+		p.addSpans(level[0], children)
+		level = level[1:]
 	}
 	return nil
+}
+
+// expandGroup returns the children of each of group.
+func (p *mergePrefetcher) expandGroup(ctx context.Context, group []prefetchSpan) (children [][]*span, err error) {
+	children = make([][]*span, len(group))
+	for index := 0; index < len(group) && err == nil; index++ {
+		children[index], err = p.getExpander(group[index]).expandSpan(ctx, group[index].span)
+	}
+	return children, err
 }
 
 // addSpans queues the children of parent, and records the endpoints of a comparison.
