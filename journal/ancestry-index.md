@@ -98,7 +98,5 @@ What is given up: a forged index on one server can change a lazy merge while the
 
 ## Open
 
-- **G2 is missed.** Ancestry is under a tenth of a merge's bytes. Most are tree nodes and their lookups by hash: seven levels of four or five round trips. Locations beside the nodes would remove the lookups.
-- A pull with several bases reads the tree nodes of the lab's own new commits. The 1,438 KB are probably those of a new clone that lacked them, and I did not examine the 425 KB.
+- **G2 is missed.** [lazy-merge-reads.md](lazy-merge-reads.md) continues with that.
 - A single server has no index, and a pair stops using it after the accepted loss of a commit.
-- A lazy merge of three or more heads that conflicts downloads the whole history, to advise which branches to exclude (`findIndirectMerges`).

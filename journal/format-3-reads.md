@@ -108,6 +108,5 @@ Most of [these tests](ported-tests/reads-and-syncs.md) were expected to need onl
 - An idle poll of one branch reads 1.7 KB, which is 72 MB a month at one a minute, before SFTP's overhead. The target is 50. Half is the two `state` entries, and the rest the two last entries.
 - A fetch that finds a slice absent on one server, and reads it from the other, reports nothing, since that server may only be behind. The scrub finds a real loss.
 - A whole history costs one request and about 750 bytes for each push, or more where small neighbours are coalesced. Format 2 embedded the commits of 64 pushes in a header. Only an ancestry index avoids that.
-- The export from one large push misses its target of 4 MB, because a part's table has 3 MB. Reading the records beside the first hit would avoid it.
 - One extent of up to 4 MiB stays on a slow server if the other has served nothing yet, since only a completed request shows a rate.
 - A full clone downloads a value whose loss was accepted, and which a repair has restored since, only when a command reads it. Format 2 fetched those once in each epoch.

@@ -86,4 +86,4 @@ since the common commits were counted for each reference, and 1,700 were compare
 commits of the previous day, which a real lab has made itself; with those, the two pulls took 370 and 258 KB in a variant that also prefetched the runs. That prefetch gained nothing, and is not kept.
 
 Only the fourth option would be free, at the price of a known wrong result (`TestValueThatOnlyTheInsideOfRunsHasConflicts`). The likely remedy is a list of forks in the ancestry index,
-which would replace both the comparisons of single commits and the listing. It is not built.
+which would replace both the comparisons of single commits and the listing. [It has since done so.](lazy-merge-reads.md)
