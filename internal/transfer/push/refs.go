@@ -61,12 +61,22 @@ func (a *attempt) initializeRefs(ctx context.Context) error {
 	return nil
 }
 
+// listOpenRefs omits the saved tags, of which a push can have thousands.
+func (a *attempt) listOpenRefs() []*ref {
+	return slices.DeleteFunc(slices.Clone(a.refs), func(r *ref) bool { return r.isFinal })
+}
+
 // beginOn is round trip 1 on s.
 func (a *attempt) beginOn(ctx context.Context, s *server) error {
 	group, groupContext := errgroup.WithContext(ctx)
+	for _, r := range a.refs {
+		if r.isFinal {
+			s.refs[r.index] = serverRef{relation: containsHead, isDone: true}
+		}
+	}
 	if !a.IsUploadOnly {
 		group.Go(func() error {
-			return replica.RunParallel(groupContext, a.refs, func(ctx context.Context, r *ref) error { return a.readRef(ctx, s, r) })
+			return replica.RunParallel(groupContext, a.listOpenRefs(), func(ctx context.Context, r *ref) error { return a.readRef(ctx, s, r) })
 		})
 	}
 	group.Go(func() error { return a.findTracked(groupContext, s) })
@@ -85,10 +95,6 @@ func (a *attempt) beginOn(ctx context.Context, s *server) error {
 // readRef reads the record of r on s. It takes a base, unless the ref probably needs no entry.
 func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
 	current := &s.refs[r.index]
-	if r.isFinal {
-		*current = serverRef{relation: containsHead, isDone: true}
-		return nil
-	}
 	// A head in a record may be provisional, and may lack its note. Only a stored result, or the confirmation of a saved push,
 	// replaces an own entry.
 	savedHead := a.session.State.SavedHeads[r.Name]
@@ -131,8 +137,8 @@ func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commi
 // compareTags follows round trip 1, and sets ref.mayCreate. A second server that cannot write must still show that it has no other value.
 func (a *attempt) compareTags(ctx context.Context) {
 	isCompared := a.session.IsEveryServerCompared()
-	_ = replica.RunParallel(ctx, a.refs, func(ctx context.Context, r *ref) error {
-		if r.mayCreate = isCompared; isCompared || len(a.servers) < 2 || r.isFinal || !backend.IsTag(r.Name) {
+	_ = replica.RunParallel(ctx, a.listOpenRefs(), func(ctx context.Context, r *ref) error {
+		if r.mayCreate = isCompared; isCompared || len(a.servers) < 2 || !backend.IsTag(r.Name) {
 			return nil
 		}
 		index := slices.IndexFunc(a.servers, func(s *server) bool { return s.index == 1 })
