@@ -97,6 +97,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [resolutions.md](resolutions.md): Conflicts among many heads
 - [globs-and-reset.md](globs-and-reset.md): One glob grammar, `reset REV`, and a lab's pull of `main`
 - [commit-ownership.md](commit-ownership.md): Whose commit is it? `--exclude` and `revert A..B`
+- [key-history.md](key-history.md): The history of a key without the history of the fleet
 - [cell-history.md](cell-history.md): Which commit changed a cell? `blame`, the log of a cell, and merge summaries
 - [declared-rules.md](declared-rules.md): Text merges are declared
 - [merge-rules.md](merge-rules.md): Merging inside values without inventing, losing or misplacing data

@@ -37,7 +37,7 @@ A new lazy clone, one `bkv-fileserver` with 40 ms, a table of 500 rows, 4 cores 
 
 **The target of 3 s is missed for 15,000 commits.** The server's log shows why: each commit's root node is one request, and about 5,800 complete in a second, which fits 256 in flight. Those take 2.7 s, and the
 history and the index about 2 s before them. Reading the ranges between the nodes would cost 100 MB instead of 27. Skipping the branches of a merge whose value equals its main parent's would be fast, and would omit changes
-that were undone or overruled. Not built. An exact shortcut needs a stored filter of the keys that each commit changes.
+that were undone or overruled. Not built. An exact shortcut needs a stored list of the keys that each commit changes, which [key-history.md](key-history.md) adds.
 
 In a full clone, `blame` of a table of 100,000 cells with 200 versions took 4.4 s, and the log of one cell 0.6 s. An append-only file of 36,500 lines with 365 versions took 8.8 s, and 3.3 s after keeping the last version
 in memory and skipping the diff for an append. It still reads every version whole. `du` reads every key, since nodes store no totals and their hashes must stay.
