@@ -130,9 +130,6 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 		}
 		return t.requireStoredTags(listing, options)
 	})
-	if len(result.Updated) > 0 {
-		r.objects.RenewSessions()
-	}
 	result.Add(listingCounters)
 	return result, err
 }
@@ -239,7 +236,9 @@ func (t *transfer) fetch(ctx context.Context, patterns backend.Patterns) (listin
 	}
 	refs, fetchErr := t.tracker.Fetch(ctx, patterns)
 	listing = newRemoteListing(refs)
-	updated, err = t.selectUpdated(listing.Branches, before)
+	if updated, err = t.selectUpdated(listing.Branches, before); len(updated) > 0 {
+		t.repository.objects.RenewSessions() // A killed push has no note, so only its seen head leads to its objects.
+	}
 	return listing, updated, errors.Join(fetchErr, err)
 }
 

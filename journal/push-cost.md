@@ -90,3 +90,4 @@ Page faults are a quarter of all that. Alone on a link of 40 ms, a standard push
 - The agent's cost seemed to be one wake-up for each reply. Half the segments saved it only 8%; the idle timer was in the measure.
 - The push was not the largest load. With 20 to 40 labs, the agents' maintenance steps added 8 KB in and 30 to 45 KB out for each push in most rounds.
 - Fewer requests change every schedule of the simulation. Five seeds of CI then failed outside the push: in `gc`, a salvage, an admission and a lazy lookup.
+  The last was a pull that did not renew the sessions of a lazy clone's lookups, as a fetch does. They then found a killed push, which has no note, by neither a head nor a feed.
