@@ -281,7 +281,13 @@ func (s *Session) evaluate() error {
 			}
 		}
 	}
-	if len(newest.Members) == 1 && first != last {
+	if single := slices.IndexFunc(s.Members, func(m *Member) bool { return len(m.snapshot.Members) == 1 }); len(newest.Members) == 1 &&
+		len(first.snapshot.Members)+len(last.snapshot.Members) == 3 {
+		m := s.Members[single]
+		m.needsDiscovery, m.snapshot, m.state = true, commitlog.Snapshot{}, tail{}
+		return failure.Errorf(failure.ErrInvalid, "%s has been admitted without the other server of its pair; move its store directory elsewhere, "+
+			"and run `bkv repair --admit` with both URLs", m.URL)
+	} else if len(newest.Members) == 1 && first != last {
 		return failure.Errorf(failure.ErrInvalid, "%s is a remote of one server, and takes no second URL; for two copies, create a pair with "+
 			"`bkv remote init URL URL`, add it as another remote, and push to it", s.Members[max(0, slices.IndexFunc(s.Members, (*Member).hasCountingSnapshot))].URL)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -37,6 +38,38 @@ func TestAdmissionNeedsNoSnapshot(t *testing.T) {
 				if lostPattern != "store-*" {
 					ExpectRevision(t, servers.CloneFrom(), "main", head)
 				}
+				SaveNewCommit(t, lab, "third")
+				servers.ExpectIntact(lab)
+			})
+		}
+	}
+}
+
+// The admission cannot know that the remote is a pair. The labs must then save no push on one server, and must learn the remedy.
+func TestAdmissionOfOneURLWithoutASnapshotCanBeUndone(t *testing.T) {
+	for _, lostPattern := range []string{"store-*/state", "store-*"} {
+		for lostIndex := range 2 {
+			t.Run(fmt.Sprint(lostPattern, " of server ", lostIndex), func(t *testing.T) {
+				servers := startRemote(t, 2)
+				lab := servers.CloneFrom()
+				SaveNewCommit(t, lab, "first")
+				deleteFiles := func(pattern string) {
+					for _, path := range MustReturn(filepath.Glob(filepath.Join(servers.Roots[lostIndex], pattern))) {
+						MustSucceed(os.RemoveAll(path))
+					}
+				}
+				deleteFiles(lostPattern)
+				operator := MustReturn(bkv.Init(t.TempDir(), servers.Options))
+				defer operator.Close()
+				MustSucceed(operator.AddRemote(t.Context(), "origin", servers.URLs[lostIndex]))
+				expectRepair(t, operator, bkv.RepairOptions{Admit: true}, nil)
+
+				CommitKey(t, lab, "second", "1")
+				if _, err := lab.Push(t.Context(), bkv.PushOptions{}); !strings.Contains(fmt.Sprint(err), servers.URLs[lostIndex]+" has been admitted without") {
+					t.Fatalf("Push = %v, expected the remedy", err)
+				}
+				deleteFiles("store-*")
+				expectRepair(t, lab, bkv.RepairOptions{Admit: true}, nil)
 				SaveNewCommit(t, lab, "third")
 				servers.ExpectIntact(lab)
 			})
