@@ -94,6 +94,9 @@ type BranchSync interface {
 	// IsOnlyWriter reports, without a request, whether commit is new and no other client seems to write the branch. The sync then
 	// pushes before its first Fetch.
 	IsOnlyWriter(commit object.Hash) bool
+	// PrepareOffer precedes the first Fetch, and reports whether the sync should offer commit at once and pull the leader's merge.
+	// It sends a request only if the clone's last sync has met a crowd.
+	PrepareOffer(ctx context.Context, commit object.Hash) (bool, error)
 	// HasMovedTo follows Push, and reports whether that has moved the branch to commit on each usable server. A fetch would
 	// then change nothing.
 	HasMovedTo(commit object.Hash) bool

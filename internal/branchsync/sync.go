@@ -32,6 +32,8 @@ type Request struct {
 	Rules rules.Set
 	// RequiresPull makes Run call Fetch and Merge even if a push shows that there is nothing to merge.
 	RequiresPull bool
+	// MayRefusePull is set if Merge can fail without a conflict, so that no other client may merge the commit before it.
+	MayRefusePull bool
 	// Fetch fetches the remote branch.
 	Fetch func(ctx context.Context) error
 	// Merge merges the last fetched head into the local branch. It reports whether another client may merge the result.
@@ -53,6 +55,8 @@ type syncRun struct {
 	result     Result
 	remote     backend.BranchSync
 	hasOffered bool
+	// isSavedBeforePull is set if offerBeforePull has saved the commit.
+	isSavedBeforePull bool
 	// uncertainErr is the error of a refused push whose entry another client may have seen accepted.
 	uncertainErr error
 	// partialErr is the error of the last push that has saved its commit on one server.
@@ -63,6 +67,9 @@ type syncRun struct {
 func Run(ctx context.Context, tracker *tracking.Session, request Request) (Result, error) {
 	s := &syncRun{Request: request, tracker: tracker, remote: tracker.Remote.BeginSync(request.Name, request.Rules)}
 	isDone, err := s.pushBeforePull(ctx)
+	if !isDone && err == nil {
+		err = s.offerBeforePull(ctx)
+	}
 	if !isDone && err == nil {
 		err = s.runRounds(ctx)
 	}
@@ -75,6 +82,8 @@ func Run(ctx context.Context, tracker *tracking.Session, request Request) (Resul
 func (s *syncRun) reportEarlierPushes(err error) error {
 	isInvalid, isConflict := errors.Is(err, failure.ErrInvalid), errors.Is(err, failure.ErrConflict)
 	switch {
+	case s.isSavedBeforePull && (isInvalid || isConflict):
+		return fmt.Errorf("the commits are saved, but the pull that followed has failed, so sync again: %s", err.Error())
 	case s.partialErr != nil && (isInvalid || isConflict) && !errors.Is(err, failure.ErrPartial):
 		s.result.Status = backend.Partial
 		if isConflict { // the caller can resolve it
@@ -97,7 +106,7 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 		if err == nil {
 			mayOffer, err = s.Merge(ctx)
 		}
-		if errors.Is(err, failure.ErrConflict) || (s.hasOffered && errors.Is(err, failure.ErrInvalid)) {
+		if !s.isSavedBeforePull && (errors.Is(err, failure.ErrConflict) || (s.hasOffered && errors.Is(err, failure.ErrInvalid))) {
 			cancellation := s.remote.CancelOffers(ctx)
 			if cancelCount++; cancellation == backend.CancellationOvertaken && cancelCount < maxCancelCount {
 				continue
@@ -119,17 +128,7 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 			s.result.Status = backend.UpToDate
 			return readErr
 		}
-		wasRefused, err := s.pushCommit(ctx, commit, mayOffer)
-		if wasRefused && mayOffer {
-			s.hasOffered = true
-			if isMerged, mergeErr := s.remote.WaitForMerge(ctx, commit); mergeErr != nil {
-				s.result.Status = backend.Unknown // the offer may still be merged
-				return mergeErr
-			} else if isMerged {
-				// This push moves no ref, and proves that the merge is durable on each server.
-				wasRefused, err = s.pushCommit(ctx, commit, false)
-			}
-		}
+		wasRefused, err := s.publishCommit(ctx, commit, mayOffer)
 		if err == nil && s.result.Status == backend.UpToDate {
 			return readErr // a server that the pull did not read may be ahead
 		}
@@ -161,6 +160,40 @@ func (s *syncRun) pushBeforePull(ctx context.Context) (isDone bool, err error) {
 		return false, context.Cause(ctx)
 	}
 	s.result.PushedWithoutPull = commit
+	return true, err
+}
+
+// offerBeforePull lets a leader merge a new commit if a crowd is likely. The pull that follows is then a fast-forward, which reads no
+// tree and adds no merge commit. If the leader finds a conflict, that pull reports it.
+func (s *syncRun) offerBeforePull(ctx context.Context) error {
+	commit, found, err := s.tracker.Store.Local.GetRef(s.Name)
+	if err != nil || !found || s.RequiresPull || s.MayRefusePull {
+		return err
+	}
+	ctx = s.tracker.Store.WithSession(ctx, s.tracker.Remote)
+	if isCrowded, err := s.remote.PrepareOffer(ctx, commit); !isCrowded {
+		return err
+	}
+	if wasRefused, err := s.publishCommit(ctx, commit, true); !wasRefused && !s.result.Status.IsAccepted() {
+		return err
+	}
+	s.isSavedBeforePull = s.result.Status == backend.Saved
+	return nil
+}
+
+// publishCommit is pushCommit, followed by the wait for a leader if that has made an offer.
+func (s *syncRun) publishCommit(ctx context.Context, commit object.Hash, mayOffer bool) (wasRefused bool, err error) {
+	if wasRefused, err = s.pushCommit(ctx, commit, mayOffer); !wasRefused || !mayOffer {
+		return wasRefused, err
+	}
+	s.hasOffered = true
+	if isMerged, mergeErr := s.remote.WaitForMerge(ctx, commit); mergeErr != nil {
+		s.result.Status = backend.Unknown // the offer may still be merged
+		return false, mergeErr
+	} else if isMerged {
+		// This push moves no ref, and proves that the merge is durable on each server.
+		return s.pushCommit(ctx, commit, false)
+	}
 	return true, err
 }
 

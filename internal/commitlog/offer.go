@@ -36,8 +36,10 @@ type Item struct {
 	// Scope is a digest of the epochs and the collection count under which Servers counts.
 	Scope codec.ID
 
+	// Head is the commit of an offer, or the merge of a receipt with Offers.
+	Head object.Hash
+
 	// These fields belong to an offer. Rules is the digest of its explicit merge rules, or zero for the stored ones.
-	Head    object.Hash
 	Address slice.Address
 	Rules   codec.ID
 	// RoundTripMilliseconds is that of its author, who may become the leader.
@@ -52,9 +54,10 @@ func (i Item) Encode() []byte {
 	body := append([]byte{byte(i.Kind)}, i.ID[:]...)
 	if i.Kind == ItemOffer || i.Kind == ItemReceipt {
 		body = append(codec.AppendBool(codec.AppendBool(body, i.Servers[0]), i.Servers[1]), i.Scope[:]...)
+		body = append(body, i.Head[:]...)
 	}
 	if i.Kind == ItemOffer {
-		body = append(slice.AppendAddress(append(body, i.Head[:]...), i.Address), i.Rules[:]...)
+		body = append(slice.AppendAddress(body, i.Address), i.Rules[:]...)
 		return encodeFrame(codec.AppendInt(codec.AppendInt(body, i.UnixTime), i.RoundTripMilliseconds), 0)
 	}
 	for _, ids := range [][]codec.ID{i.Offers, i.Rejected} {
@@ -74,9 +77,9 @@ func IterateItems(data []byte) iter.Seq2[int, Item] {
 			item := Item{Kind: ItemKind(next.kind), ID: fields.ReadID()}
 			if item.Kind == ItemOffer || item.Kind == ItemReceipt {
 				item.Servers, item.Scope = [2]bool{fields.ReadBool(), fields.ReadBool()}, fields.ReadID()
+				fields.ReadInto(item.Head[:])
 			}
 			if item.Kind == ItemOffer {
-				fields.ReadInto(item.Head[:])
 				item.Address, item.Rules = slice.ReadAddress(fields), fields.ReadID()
 				item.UnixTime, item.RoundTripMilliseconds = fields.ReadInt(), fields.ReadInt()
 			} else {

@@ -28,6 +28,9 @@ type Step func(ctx context.Context, m *Member) error
 // failed is not tried after such a restart. It sends no request first unless a server is unknown or no member, so the
 // operation must begin with Refresh or ReadRefs. Afterwards it flags the losses that were found, and stores the state.
 func (s *Session) RunOperation(ctx context.Context, operation func(context.Context) error) error {
+	if ctx.Value(continuationKey{}) == s {
+		return s.ContinueOperation(ctx, operation)
+	}
 	for _, m := range s.Members {
 		unlock := m.Files.lock()
 		if m.failure, m.isRefreshed = nil, false; m.finding != nil {
@@ -37,6 +40,13 @@ func (s *Session) RunOperation(ctx context.Context, operation func(context.Conte
 		unlock()
 	}
 	return s.ContinueOperation(ctx, operation)
+}
+
+type continuationKey struct{}
+
+// WithContinuation returns a context in which RunOperation of s is ContinueOperation.
+func WithContinuation(ctx context.Context, s *Session) context.Context {
+	return context.WithValue(ctx, continuationKey{}, s)
 }
 
 // ContinueOperation is RunOperation without the servers that have failed in the previous operation.

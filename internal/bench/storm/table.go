@@ -20,7 +20,7 @@ const (
 const (
 	// tableKey has a row for each lab, with the number of that lab's earlier commits.
 	tableKey   = "labs.csv"
-	tableRules = `rule = [{pattern = "*.csv", merge = "csv", key = "lab"}]`
+	tableRules = `rule = [{pattern = "*.csv", merge = "csv", key = "lab", stable_rows = true}]`
 )
 
 func (b *build) getRulesPath() string { return b.environment.GetPath("rules.toml") }

@@ -30,6 +30,8 @@ import (
 const (
 	// maxBatchSize bounds the offers in one merge commit.
 	maxBatchSize = 512
+	// maxMoveCount bounds the moves since the clone's last fetch whose slices a leader reads whole.
+	maxMoveCount = 16
 	// A leader fails once it has lost minFatalLossCount races, and has run for maxLeadDuration.
 	minFatalLossCount = 16
 	maxLeadDuration   = 5 * time.Minute
@@ -72,7 +74,7 @@ func (s *Sync) lead(ctx context.Context, q *queue, own *offer) (isDone bool, _ e
 		}
 	}()
 	for lossCount, startTime := 0, time.Now(); ; lossCount++ {
-		receipt, err := l.runAttempt(ctx, lossCount > 0 || q.receiptCount > 0)
+		receipt, err := l.runAttempt(ctx, lossCount > 0 || q.receiptCount > 0 || s.lacksHead)
 		switch {
 		case ctx.Err() != nil:
 			return true, context.Cause(ctx)
@@ -129,7 +131,7 @@ func (l *leader) runAttempt(ctx context.Context, mayHaveMoved bool) (*commitlog.
 	rivalReceipt := stopWatch()
 	receipt := commitlog.Item{Kind: commitlog.ItemReceipt, ID: l.id, Scope: getScope(l.fork.GetSnapshot()), Rejected: l.rejected}
 	if result.Status.IsAccepted() && !result.WasRefused {
-		receipt.Offers = getIDs(l.batch)
+		receipt.Head, receipt.Offers = merged, getIDs(l.batch)
 		l.session.MergedOfferCount.Add(int64(len(l.batch)))
 		partial, _ := errors.AsType[*failure.PartialError](err)
 		for _, m := range l.fork.ListUsable() {
@@ -245,7 +247,6 @@ func (l *leader) mergeBatch(ctx context.Context) (merged object.Hash, err error)
 
 // listNewMoves returns the last few moves of record whose heads the clone lacks. After a failure, lookups find their objects.
 func (l *leader) listNewMoves(ctx context.Context, m *replica.Member, record replica.Record) (targets []download.Target) {
-	const maxMoveCount = 16
 	_ = m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error {
 		history := l.session.Config.Local.Graph
 		for move, err := range m.IterateMoves(ctx, record.Ref, record.GetMove().Sequence) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -42,6 +43,8 @@ type queue struct {
 	// leaders is true for the attempts without a receipt, and claims for those that may have moved the branch, or still may.
 	leaders map[codec.ID]bool
 	claims  map[codec.ID]bool
+	// receiptsByHead has the last receipt of each merge.
+	receiptsByHead map[object.Hash]*commitlog.Item
 	// activityCount counts the items of leaders, and receiptCount their receipts.
 	activityCount, receiptCount int
 	// hasLostRace is set if the last receipt has neither merged nor rejected an offer.
@@ -76,6 +79,7 @@ func openQueue(ctx context.Context, m *replica.Member, name string) (*queue, err
 func (q *queue) reset(offset int64) {
 	q.extent, q.parsedLength, q.offers, q.newOfferCount = commitlog.Extent{Offset: offset}, 0, nil, 0
 	q.byID, q.leaders, q.claims = map[codec.ID]*offer{}, map[codec.ID]bool{}, map[codec.ID]bool{}
+	q.receiptsByHead = map[object.Hash]*commitlog.Item{}
 }
 
 // update makes one attempt to append item, unless that is nil, and reads the new items in the same round trip. A claim or a
@@ -153,7 +157,9 @@ func (q *queue) addItem(item commitlog.Item, isOld bool) {
 	case commitlog.ItemReceipt:
 		q.activityCount, q.receiptCount, q.leaders[item.ID] = q.activityCount+1, q.receiptCount+1, false
 		q.claims[item.ID] = q.claims[item.ID] && item.Servers != [2]bool{}
-		q.hasLostRace = len(item.Offers)+len(item.Rejected) == 0
+		if q.hasLostRace = len(item.Offers)+len(item.Rejected) == 0; len(item.Offers) > 0 {
+			q.receiptsByHead[item.Head] = &item
+		}
 	}
 	for _, id := range item.Offers {
 		switch o := q.byID[id]; {

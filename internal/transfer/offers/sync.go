@@ -69,6 +69,8 @@ type Sync struct {
 	isSaved bool
 	// hasFetched is set by Fetch. isShared is set once the branch has shown another writer, and isCrowded once a race is likely.
 	hasFetched, isShared, isCrowded bool
+	// isPullDeferred is set from PrepareOffer until the next Fetch, and lacksHead if the clone has not fetched a server's head meanwhile.
+	isPullDeferred, lacksHead bool
 
 	// upload is that of the offered commit, under scope. sent are all offers of this sync, of which the last is current.
 	upload push.Uploaded
@@ -151,6 +153,10 @@ func (s *Sync) HasMovedTo(commit object.Hash) bool {
 
 // Fetch implements backend.BranchSync. It reads the end of each offers file beside the fetch, if the clone knows where that is.
 func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) error {
+	if s.isPullDeferred && s.merged != nil {
+		ctx = replica.WithContinuation(ctx, s.session) // a silent server has had its timeout
+	}
+	s.isPullDeferred, s.lacksHead = false, false
 	readContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var reads sync.WaitGroup
@@ -207,7 +213,7 @@ func (s *Sync) ConfirmSaved(_ context.Context, commit object.Hash) bool {
 func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (pushed backend.PushResult, _ error) {
 	defer func() { s.isSaved = s.isSaved || pushed.Status.IsAccepted() }()
 	head, mayOffer := request.Heads[0], request.MayOffer
-	if receipt := s.merged; receipt != nil && !mayOffer && head.Commit == s.upload.Head && len(replica.ListCorruptions(s.session.Config)) == 0 {
+	if receipt := s.findReceipt(ctx, head.Commit, mayOffer); receipt != nil && len(replica.ListCorruptions(s.session.Config)) == 0 {
 		if result, err := s.acceptReceipt(ctx, head, receipt); result.Status != "" {
 			return result, err
 		}
