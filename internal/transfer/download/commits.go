@@ -106,6 +106,9 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 	}
 	var mutex sync.Mutex
 	var buffered []slice.Record
+	// postponed are the links to the commits in pendingCopies, whose parents the other links may still supply.
+	var postponed []Target
+	var pendingCopies [][]byte
 	for isFirst := true; !walk.IsDone(); isFirst = false {
 		round, err := walk.takeWithEarlierMoves(ctx, r, int(min(remaining/TypicalPushSize, maxMoveCount)))
 		if err != nil {
@@ -130,32 +133,41 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 			return false, err
 		}
 		if f.addCommitLinks(links); limits.Size == 0 && !limits.PassesCached {
-			if err := d.storeLinkedCommits(copies, links); err != nil {
+			links = append(links, postponed...)
+			var isPending map[object.Hash]bool
+			if pendingCopies, isPending, err = d.storeLinkedCommits(append(pendingCopies, copies...), links); err != nil {
 				return false, err
 			}
+			postponed = slices.DeleteFunc(slices.Clone(links), func(t Target) bool { return !isPending[t.Head] })
+			links = slices.DeleteFunc(links, func(t Target) bool { return isPending[t.Head] })
 		}
-		walk.Add(links...)
+		if walk.Add(links...); walk.IsDone() {
+			walk.Add(postponed...)
+			postponed, pendingCopies = nil, nil
+		}
 	}
 	return true, storeRecords(buffered, d.Cache.WriteRecord)
 }
 
 // storeLinkedCommits stores those of bodies, which are copies from headers, whose parents are cached or are the heads of links. The walk
-// then skips their slices. Any other copy would hide the link to its ancestors.
-func (d *Downloader) storeLinkedCommits(bodies [][]byte, links []Target) error {
-	isLinked := map[object.Hash]bool{}
+// then skips their slices. Any other copy would hide the link to its ancestors, so it is returned as pending.
+func (d *Downloader) storeLinkedCommits(bodies [][]byte, links []Target) (pending [][]byte, isPending map[object.Hash]bool, _ error) {
+	isLinked, isPending := map[object.Hash]bool{}, map[object.Hash]bool{}
 	for _, link := range links {
 		isLinked[link.Head] = true
 	}
 	for _, body := range slices.Backward(bodies) { // a parent follows its child
 		commit, err := object.DecodeCommit(body)
-		if err != nil || slices.ContainsFunc(commit.Parents, func(parent object.Hash) bool { return !isLinked[parent] && d.NeedsDownload(parent) }) {
+		if hash := object.ComputeHash(object.KindCommit, body); err != nil {
 			continue
-		}
-		if err := d.Cache.WriteRecord(object.ComputeHash(object.KindCommit, body), pack.AppendRecord(nil, object.KindCommit, body)); err != nil {
-			return err
+		} else if slices.ContainsFunc(commit.Parents, func(parent object.Hash) bool { return !isLinked[parent] && d.NeedsDownload(parent) }) {
+			pending, isPending[hash] = append(pending, body), true
+		} else if err := d.Cache.WriteRecord(hash, pack.AppendRecord(nil, object.KindCommit, body)); err != nil {
+			return nil, nil, err
 		}
 	}
-	return nil
+	slices.Reverse(pending)
+	return pending, isPending, nil
 }
 
 func sumLengths(records []slice.Record) (byteCount int64) {

@@ -17,9 +17,7 @@ import (
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectcache"
-	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/replica"
-	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
 	"github.com/cuvela/bkv/internal/transfer/push"
@@ -56,6 +54,8 @@ type leader struct {
 	id       codec.ID
 	batch    []*offer
 	rejected []codec.ID
+	// isDownloaded has the addresses of the slices that downloadSmallSlices has requested.
+	isDownloaded sync.Map
 	// heads are those of the servers that the attempt has merged.
 	heads []upload.Source
 }
@@ -203,17 +203,8 @@ func (l *leader) startWatch(ctx context.Context) (_ context.Context, stop func()
 func (l *leader) mergeBatch(ctx context.Context) (merged object.Hash, err error) {
 	clone := l.session.Config.Local
 	err = l.fork.ContinueOperation(ctx, func(ctx context.Context) error {
-		// The head may have nodes of any offer that another leader has merged since the clone's fetch.
-		var targets []download.Target
-		for _, o := range l.queue.offers {
-			if isStored, _ := clone.Store.Has(o.Head); !isStored && (o.receipt != nil || slices.Contains(l.batch, o)) {
-				targets = append(targets, download.Target{Link: slice.Link{Address: o.Address, Commit: slice.Abbreviate(o.Head)}, Head: o.Head})
-			}
-		}
-		var downloads sync.WaitGroup
-		downloads.Go(func() { l.downloadSmallSlices(ctx, targets) })
-		refs, err := l.fork.ReadRefs(ctx, backend.Patterns{l.name})
-		if downloads.Wait(); err != nil {
+		targets, refs, err := l.gatherOffers(ctx)
+		if err != nil {
 			return err
 		} else if getScope(l.fork.GetSnapshot()) != l.scope {
 			return errNotMerged
@@ -259,27 +250,6 @@ func (l *leader) listNewMoves(ctx context.Context, m *replica.Member, record rep
 		return nil
 	})
 	return targets
-}
-
-// downloadSmallSlices stores all objects of the small ones of targets with one read of each, which saves their lookups.
-func (l *leader) downloadSmallSlices(ctx context.Context, targets []download.Target) {
-	const maxSliceSize, maxTotalSize = 256 << 10, 8 << 20
-	var extents []*download.Extent
-	for _, target := range targets {
-		if isStored, _ := l.overlay.Has(target.Head); isStored || target.Address.Length > min(maxSliceSize, maxTotalSize/int64(len(targets))) {
-			continue
-		}
-		extents = append(extents, &download.Extent{Address: target.Address, Length: target.Address.Length, Consume: func(data []byte) error {
-			_, _, records, err := slice.Decode(target.Address, data)
-			for entry := range pack.ScanRecords(records) {
-				if !entry.Hash.IsZero() && err == nil {
-					err = l.overlay.WriteRecord(entry.Hash, records[entry.Offset:][:entry.Length])
-				}
-			}
-			return err
-		}})
-	}
-	_ = download.NewReader(l.fork, l.fork.ListUsable()...).Read(ctx, extents)
 }
 
 func (l *leader) rejectOffers(isRejected func(*offer) bool) {

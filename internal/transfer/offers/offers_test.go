@@ -62,7 +62,9 @@ func (f *fixture) newLab(key, value string) *bkv.Repository {
 	f.t.Cleanup(func() { MustSucceed(lab.Close()) })
 	MustSucceed(lab.AddRemote(f.t.Context(), bkv.DefaultRemote, f.URLs...))
 	MustReturn(lab.Sync(f.t.Context(), bkv.SyncOptions{}))
-	CommitKey(f.t, lab, key, value)
+	if key != "" {
+		CommitKey(f.t, lab, key, value)
+	}
 	return lab
 }
 

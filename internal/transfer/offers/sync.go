@@ -45,6 +45,8 @@ const (
 	crowdedGrowth = 1 << 10
 	// probePath is a derived file, which each measurement of the server's clock empties.
 	probePath = replica.BucketDirectory + "/clock"
+	// minCrowdCount simultaneous offers make a crowd.
+	minCrowdCount = 3
 	// maxGatherCount bounds the polls for which a leader waits for further offers.
 	maxGatherCount = 3
 	// maxOfferCount bounds the offers that one wait sends, if they keep vanishing.
@@ -458,7 +460,6 @@ func (s *Sync) Close() {
 		}
 	}
 	if len(s.sent) > 0 {
-		const minCrowdCount = 3
 		s.stored.WasCrowded = s.sent[len(s.sent)-1].queue.newOfferCount >= minCrowdCount
 	}
 	s.forgetOffers(func(stored storedOffer) bool {
