@@ -95,7 +95,7 @@ type BranchSync interface {
 	// pushes before its first Fetch.
 	IsOnlyWriter(commit object.Hash) bool
 	// PrepareOffer precedes the first Fetch, and reports whether the sync should offer commit at once and pull the leader's merge.
-	// It sends a request only if the clone's last sync has met a crowd.
+	// It sends a request only if a crowd is likely.
 	PrepareOffer(ctx context.Context, commit object.Hash) (bool, error)
 	// HasMovedTo follows Push, and reports whether that has moved the branch to commit on each usable server. A fetch would
 	// then change nothing.

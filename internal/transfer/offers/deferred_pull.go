@@ -19,8 +19,8 @@ import (
 // PrepareOffer implements backend.BranchSync. Each server must continue a head that commit descends from, so the histories are related,
 // and a leader reads only a few moves.
 func (s *Sync) PrepareOffer(ctx context.Context, commit object.Hash) (bool, error) {
-	if !s.previous.WasCrowded || s.session.State.SavedHeads[s.name] == commit || len(replica.ListCorruptions(s.session.Config)) > 0 ||
-		s.hasCachedRecord(s.session.Members, func(record replica.Record) bool { return record.GetMove().Head == commit }) {
+	if (!s.previous.WasCrowded && !s.hasMissedCrowd.Load()) || s.session.State.SavedHeads[s.name] == commit ||
+		len(replica.ListCorruptions(s.session.Config)) > 0 || s.hasCachedRecord(s.session.Members, func(record replica.Record) bool { return record.GetMove().Head == commit }) {
 		return false, nil
 	}
 	var refs replica.Refs

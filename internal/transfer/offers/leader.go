@@ -277,6 +277,8 @@ func (l *leader) mergeWithoutConflicts(ctx context.Context, required []object.Ha
 		if len(others) == 0 {
 			return required[0], nil
 		}
+		// The bases of indexed heads take one pass, and those of others a search for each. The merge reports an unreadable head.
+		_ = local.Graph.Add(ctx, slices.Concat(required, optional)...)
 		// Only an author who permits unrelated histories can offer an unrelated commit.
 		result, err := merge.Merge(ctx, objects, local.Graph, required[0], others, merge.Options{Rules: l.rules, AllowUnrelated: true, IsLazy: true})
 		if err == nil && result.Status != merge.StatusConflict {

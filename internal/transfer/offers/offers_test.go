@@ -51,8 +51,8 @@ func runOnPair(t *testing.T, test func(*testing.T, *fixture)) {
 	})
 }
 
-// newLab returns a clone that has committed a value on top of main.
-func (f *fixture) newLab(key, value string) *bkv.Repository {
+// newEmptyLab returns a repository with the remote, and without a commit.
+func (f *fixture) newEmptyLab() *bkv.Repository {
 	options := WithFileSystem(bkv.Options{Author: "lab@machine"}, vfs.NewMemory())
 	options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 	AdjustEnvironment(&options.Remote, func(environment *backend.Environment) {
@@ -61,10 +61,14 @@ func (f *fixture) newLab(key, value string) *bkv.Repository {
 	lab := MustReturn(bkv.Init("/lab", options))
 	f.t.Cleanup(func() { MustSucceed(lab.Close()) })
 	MustSucceed(lab.AddRemote(f.t.Context(), bkv.DefaultRemote, f.URLs...))
+	return lab
+}
+
+// newLab returns a clone that has committed a value on top of main.
+func (f *fixture) newLab(key, value string) *bkv.Repository {
+	lab := f.newEmptyLab()
 	MustReturn(lab.Sync(f.t.Context(), bkv.SyncOptions{}))
-	if key != "" {
-		CommitKey(f.t, lab, key, value)
-	}
+	CommitKey(f.t, lab, key, value)
 	return lab
 }
 

@@ -184,6 +184,16 @@ func (q *queue) listPending(scope codec.ID) []*offer {
 	return slices.DeleteFunc(slices.Clone(q.offers), func(o *offer) bool { return !o.isPending() || o.Scope != scope })
 }
 
+// hasPushingLeader reports whether a leader has sent a claim, and no receipt.
+func (q *queue) hasPushingLeader() bool {
+	for id, isActive := range q.leaders {
+		if isActive && q.claims[id] {
+			return true
+		}
+	}
+	return false
+}
+
 // hasLeader reports whether a leader has claimed or announced a merge, and has sent no receipt.
 func (q *queue) hasLeader() bool {
 	for _, isActive := range q.leaders {

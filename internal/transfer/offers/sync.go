@@ -35,6 +35,8 @@ const (
 	// Each rank adds pollIntervalPerRank, so that a server's load grows only with the logarithm of the queue's length.
 	minPollInterval     = 10 * time.Millisecond
 	pollIntervalPerRank = 100 * time.Microsecond
+	// A receipt follows its claim by at least minPushRequestCount round trips, so the polls before a claim can be that far apart.
+	minPushRequestCount = 3
 	// A leader may be silent for minTakeoverDelay and takeoverRequestCount round trips.
 	minTakeoverDelay     = 500 * time.Millisecond
 	takeoverRequestCount = 6
@@ -73,6 +75,8 @@ type Sync struct {
 	hasFetched, isShared, isCrowded bool
 	// isPullDeferred is set from PrepareOffer until the next Fetch, and lacksHead if the clone has not fetched a server's head meanwhile.
 	isPullDeferred, lacksHead bool
+	// hasMissedCrowd is set if a push before the first fetch has found crowdedGrowth. The winner of a burst has met no offer.
+	hasMissedCrowd atomic.Bool
 
 	// upload is that of the offered commit, under scope. sent are all offers of this sync, of which the last is current.
 	upload push.Uploaded
@@ -281,6 +285,7 @@ func (s *Sync) newOfferCheck() (replica.Step, func() bool) {
 		q, err := openQueue(ctx, m, s.fileName)
 		if index := m.GetIndex(); index >= 0 && err == nil && q.initialSize != s.previous.Sizes[index] {
 			hasNewItems.Store(true)
+			s.hasMissedCrowd.CompareAndSwap(false, q.initialSize > s.previous.Sizes[index]+crowdedGrowth)
 		}
 		return err
 	}, func() bool { return !hasNewItems.Load() }
@@ -417,7 +422,11 @@ func (s *Sync) WaitForMerge(ctx context.Context, commit object.Hash) (isMerged b
 			}
 			continue
 		}
-		if err := reliable.Sleep(ctx, minPollInterval+time.Duration(max(rank, 0))*pollIntervalPerRank); err != nil {
+		interval := minPollInterval + time.Duration(max(rank, 0))*pollIntervalPerRank
+		if rank >= minBulkCount && !q.hasPushingLeader() {
+			interval += min(minPushRequestCount*q.member.Client.GetTiming().GetRoundTripTime(), minTakeoverDelay)
+		}
+		if err := reliable.Sleep(ctx, interval); err != nil {
 			return false, err
 		}
 		if err := s.sendItem(ctx, q, nil); err != nil && q.member.GetError() == nil {
@@ -460,7 +469,7 @@ func (s *Sync) Close() {
 		}
 	}
 	if len(s.sent) > 0 {
-		s.stored.WasCrowded = s.sent[len(s.sent)-1].queue.newOfferCount >= minCrowdCount
+		s.stored.WasCrowded = s.sent[len(s.sent)-1].queue.newOfferCount >= minCrowdCount || (s.merged != nil && len(s.merged.Offers) >= minCrowdCount)
 	}
 	s.forgetOffers(func(stored storedOffer) bool {
 		return s.isSaved || slices.ContainsFunc(s.sent, func(sent sentOffer) bool {

@@ -1,0 +1,162 @@
+package offers_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/commitlog"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// newCrowd returns clones whose last sync has met the others.
+func (f *fixture) newCrowd(labCount int, isLazy bool) (labs []*bkv.Repository) {
+	for range labCount {
+		lab := f.newEmptyLab()
+		MustReturn(lab.Fetch(f.t.Context(), bkv.FetchOptions{Lazy: isLazy}))
+		MustReturn(lab.Sync(f.t.Context(), bkv.SyncOptions{}))
+		labs = append(labs, lab)
+	}
+	f.commitInEach(labs, "first")
+	f.syncAll(labs, bkv.PushSaved)
+	return labs
+}
+
+// newLabOfACrowd returns a clone whose next sync begins with an offer.
+func (f *fixture) newLabOfACrowd(isLazy bool) *bkv.Repository {
+	labs := f.newCrowd(16, isLazy)
+	f.commitInEach(labs, "second")
+	f.syncAll(labs, bkv.PushSaved)
+	return labs[3]
+}
+
+func (f *fixture) commitInEach(labs []*bkv.Repository, name string) {
+	for index, lab := range labs {
+		CommitRandomValues(f.t, lab, fmt.Sprint(index, "/", name), 8, 200)
+	}
+}
+
+// countRequests counts, on both servers, the requests with operation whose path contains directory.
+func (f *fixture) countRequests(operation transport.Operation, directories ...string) []atomic.Int64 {
+	counts := make([]atomic.Int64, len(directories))
+	for _, server := range f.Servers {
+		server.SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			for index, directory := range directories {
+				if request.Operation == operation && strings.Contains(request.Path, directory) {
+					counts[index].Add(1)
+				}
+			}
+			return apply(request)
+		})
+	}
+	return counts
+}
+
+func TestCrowdFastForwardsToOneMerge(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		const labCount = 48
+		labs := f.newCrowd(labCount, true)
+		for burst := range 2 {
+			f.commitInEach(labs, fmt.Sprint(burst))
+			readCounts := f.countRequests(transport.OperationRead, "/packs/", "/offers/")
+			roundTripCount := f.syncAll(labs, bkv.PushSaved) / roundTripTime
+			packReadCount := readCounts[0].Load() / labCount
+			t.Logf("burst %d: %d round trips; each sync has %d reads of packs and %d of offers", burst, roundTripCount, packReadCount, readCounts[1].Load()/labCount)
+			if roundTripCount > []time.Duration{40, 24}[burst] || packReadCount > 24 {
+				t.Errorf("burst %d has taken %d round trips, and %d reads of packs for each sync", burst, roundTripCount, packReadCount)
+			}
+		}
+		for _, lab := range labs {
+			ExpectRevision(t, lab, "main", MustReturn(labs[0].Resolve(t.Context(), "origin/main")))
+		}
+		if count := len(CollectItems(labs[0].Log(t.Context(), "main"))); count > 3*labCount+12 {
+			t.Errorf("main has %d commits, expected few merges beside the %d of the labs", count, 3*labCount)
+		}
+		if count := len(f.readValues()); count != 2+3*8*labCount {
+			t.Errorf("main has %d keys", count)
+		}
+	})
+}
+
+func TestFollowersPollRarelyBeforeTheClaim(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		const labCount = 48
+		labs := f.newCrowd(labCount, true)
+		f.commitInEach(labs, "second")
+		f.syncAll(labs, bkv.PushSaved)
+		f.commitInEach(labs, "third")
+		var pollCount atomic.Int64
+		var isDelayed atomic.Bool
+		for _, server := range f.Servers {
+			server.SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+				if request.Operation == transport.OperationRead && strings.Contains(request.Path, "/offers/") {
+					pollCount.Add(1)
+				} else if request.Operation == transport.OperationRead && request.Length > 1<<10 && strings.Contains(request.Path, "/packs/") && !isDelayed.Swap(true) {
+					time.Sleep(40 * roundTripTime)
+				}
+				return apply(request)
+			})
+		}
+		f.syncAll(labs, bkv.PushSaved)
+		if count := pollCount.Load() / labCount; count > 30 || !isDelayed.Load() {
+			t.Errorf("each sync has read the offers %d times", count)
+		}
+		t.Log(pollCount.Load() / labCount)
+	})
+}
+
+// The offer precedes the pull that finds the refusal, and must not publish the commit.
+func TestRefusedSyncAfterACrowdChangesNothing(t *testing.T) {
+	for _, cause := range []string{"conflict", "staged change", "fast-forward only"} {
+		for _, isLazy := range []bool{false, true} {
+			t.Run(fmt.Sprint(cause, ", lazy ", isLazy), func(t *testing.T) {
+				runOnPair(t, func(t *testing.T, f *fixture) {
+					lab, expected := f.newLabOfACrowd(isLazy), bkv.ErrInvalid
+					f.sync(f.newLab("gain", "2"), bkv.PushSaved)
+					head := CommitKey(t, lab, "refused", "1")
+					if cause == "conflict" {
+						head, expected = CommitKey(t, lab, "gain", "3"), bkv.ErrConflict
+					} else if cause == "staged change" {
+						MustSucceed(lab.PutBytes(t.Context(), "gain", []byte("3")))
+					}
+					offerCounts := f.countRequests(transport.OperationAppend, "/offers/")
+					result, err := lab.Sync(t.Context(), bkv.SyncOptions{Merge: bkv.MergeOptions{FastForwardOnly: cause == "fast-forward only"}})
+					if !errors.Is(err, expected) || result.Status == bkv.PushUnknown || (offerCounts[0].Load() > 0) != (cause == "conflict") {
+						t.Errorf("Sync = %q, %v after %d items; expected %v", result.Status, err, offerCounts[0].Load(), expected)
+					}
+					f.sync(f.newLab("later", "1"), bkv.PushSaved)
+					if ExpectRevision(t, lab, "main", head); f.readValues()["refused"] != "" {
+						t.Error("the refused sync has published its commit")
+					}
+				})
+			})
+		}
+	}
+}
+
+// The pull finds a head that no receipt names. The sync must not report that head as saved before both servers have it.
+func TestSyncSavesAPartialHeadThatFollowsItsReceipt(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		lab, other := f.newLabOfACrowd(false), f.newLab("reader", "")
+		CommitKey(t, lab, "offered", "1")
+		f.interceptItem(commitlog.ItemReceipt, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			MustReturn(other.Pull(t.Context(), bkv.PullOptions{}))
+			f.Servers[1].IsDown.Store(true)
+			CommitKey(t, other, "partial", "1")
+			ExpectPush(t, other, bkv.PushPartial, bkv.ErrPartial)
+			f.Servers[1].IsDown.Store(false)
+			return apply(request)
+		})
+		f.sync(lab, bkv.PushSaved)
+		ExpectValue(t, lab, "main", "partial", "1")
+		f.Servers[0].IsDown.Store(true)
+		reader := f.newEmptyLab()
+		_, _ = reader.Fetch(t.Context(), bkv.FetchOptions{}) // It reports the first server.
+		ExpectValue(t, reader, "origin/main", "partial", "1")
+	})
+}
