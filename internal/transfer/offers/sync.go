@@ -469,7 +469,8 @@ func (s *Sync) Close() {
 		}
 	}
 	if len(s.sent) > 0 {
-		s.stored.WasCrowded = s.sent[len(s.sent)-1].queue.newOfferCount >= minCrowdCount || (s.merged != nil && len(s.merged.Offers) >= minCrowdCount)
+		s.stored.WasCrowded = s.sent[len(s.sent)-1].queue.newOfferCount >= minCrowdCount || s.hasMissedCrowd.Load() ||
+			(s.merged != nil && len(s.merged.Offers) >= minCrowdCount)
 	}
 	s.forgetOffers(func(stored storedOffer) bool {
 		return s.isSaved || slices.ContainsFunc(s.sent, func(sent sentOffer) bool {
