@@ -671,3 +671,18 @@ A model that wrote none of these changes read them against section 1 of the desi
 | A hard quota | The refusal of ProFTPD precedes each write, and needs no probe |
 | A replaced or restored disk | **It could go unprobed.** A clone remembers its probe by URL, so `repair --admit` from an older clone skipped it, and new clones no longer probe OpenSSH. Every admission now probes, before it publishes a snapshot. `TestAdmissionProbesANewDiskAtAProbedURL` failed before |
 | A directory that is moved behind OpenSSH without an admission | No client probes it; in 0.4, only new clones did, while the others kept writing. A failed directory sync fails the push. An append that overwrites is not detected. The probe could not detect that of NFS either, since both its handles are on one host. This was reasoned, not run |
+
+## The fixes of that review, up to 7d0c5357
+
+A reviewer who wrote none of them read the diffs, and ran the two cases below. All verdicts are model-labelled.
+
+| change | verdict |
+|---|---|
+| A side file after 45 s without progress (KB15) | Accepted. A pause after the last reply is harmless, as the slice is then complete. The progress is that of the whole client, so an append that stalls alone while other requests proceed is not covered; that case was not run |
+| KB15's expected failure, renamed, with a writer whose other requests wait | Accepted. It still requires the failure and the repair. The waiting models a stopped process, and the new positive test shares it |
+| `remote gc` retains packs after a lost record; `--include-retained` | Accepted. Only packs that no move reaches are deleted whole, so no later slice of a reached pack needs the retention |
+| The simulation's `collectGarbage` with `IncludeRetained`; `checkCollection` | Accepted. Under faults it deletes what it deleted before, and the default runs in addition. No schedule runs the default during faults |
+| Dates after an admission in place | Accepted. The change only refuses more dates |
+| `--delete-old-files` | Accepted. The marker's name is that of release 0.4 |
+| `--admit` without any snapshot | **One fault.** With one URL of a pair whose other server had its snapshot, it made a remote of one server. Every lab then failed with the advice to create a new pair, and kept that snapshot after the directory was removed. No data was lost. The admission cannot know of the other server, so the labs now name the cause and the remedy, which `TestAdmissionOfOneURLWithoutASnapshotCanBeUndone` follows |
+| A merge above 64 MiB | Accepted, and now tested by `TestMemberReturnsIfTheMergeOfItsHeadExceedsASlice`, which fails without the fix. A few large values do not reach the limit, since their merges share chunks with the heads |

@@ -119,9 +119,10 @@ func TestRefusedSyncAfterACrowdChangesNothing(t *testing.T) {
 					lab, expected := f.newLabOfACrowd(isLazy), bkv.ErrInvalid
 					f.sync(f.newLab("gain", "2"), bkv.PushSaved)
 					head := CommitKey(t, lab, "refused", "1")
-					if cause == "conflict" {
+					switch cause {
+					case "conflict":
 						head, expected = CommitKey(t, lab, "gain", "3"), bkv.ErrConflict
-					} else if cause == "staged change" {
+					case "staged change":
 						MustSucceed(lab.PutBytes(t.Context(), "gain", []byte("3")))
 					}
 					offerCounts := f.countRequests(transport.OperationAppend, "/offers/")
