@@ -34,20 +34,20 @@ func (s *Sync) PrepareOffer(ctx context.Context, commit object.Hash) (bool, erro
 	} else if err != nil {
 		return false, context.Cause(ctx) // the fetch reports the error
 	}
+	// During an outage the merge is not saved, so each lazy clone that pulls it would download all its objects.
+	if s.continuesFetch = !s.session.IsEveryServerUsable(); s.continuesFetch {
+		return false, nil
+	}
 	for _, m := range s.session.Members {
-		if errors.Is(m.GetError(), failure.ErrUnreachable) {
-			continue
-		}
 		seen, move := m.ListSeenMoves()[s.name], refs[m][s.name].GetMove()
 		isContinued := (move.Sequence > seen.Sequence && move.Sequence <= seen.Sequence+maxMoveCount) || move.Head == seen.Head
-		if m.GetError() != nil || !m.IsEvidence(seen) || !isContinued || move.Kind == commitlog.MoveRemoval || seen.Head == commit {
+		if !m.IsEvidence(seen) || !isContinued || move.Kind == commitlog.MoveRemoval || seen.Head == commit {
 			return false, nil
 		} else if isRelated, _ := s.session.Config.Local.Graph.IsAncestor(ctx, seen.Head, commit); !isRelated {
 			return false, nil
 		}
 		s.lacksHead = s.lacksHead || move.Head != seen.Head
 	}
-	s.isPullDeferred = true
 	return true, nil
 }
 

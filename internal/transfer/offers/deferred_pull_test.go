@@ -83,6 +83,21 @@ func TestCrowdFastForwardsToOneMerge(t *testing.T) {
 	})
 }
 
+func TestCrowdDownloadsNoUnsavedMergeDuringAnOutage(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		const labCount = 48
+		labs := f.newCrowd(labCount, true)
+		f.commitInEach(labs, "second")
+		f.syncAll(labs, bkv.PushSaved)
+		f.commitInEach(labs, "third")
+		f.Servers[0].IsDown.Store(true)
+		readCounts := f.countRequests(transport.OperationRead, "/packs/")
+		if f.syncAll(labs, bkv.PushPartial); readCounts[0].Load() > 24*labCount {
+			t.Errorf("%d syncs have made %d reads of packs", labCount, readCounts[0].Load())
+		}
+	})
+}
+
 func TestFollowersPollRarelyBeforeTheClaim(t *testing.T) {
 	runOnPair(t, func(t *testing.T, f *fixture) {
 		const labCount = 48

@@ -73,8 +73,8 @@ type Sync struct {
 	isSaved bool
 	// hasFetched is set by Fetch. isShared is set once the branch has shown another writer, and isCrowded once a race is likely.
 	hasFetched, isShared, isCrowded bool
-	// isPullDeferred is set from PrepareOffer until the next Fetch, and lacksHead if the clone has not fetched a server's head meanwhile.
-	isPullDeferred, lacksHead bool
+	// From PrepareOffer until the next Fetch, continuesFetch is set if a server is unusable, and lacksHead if the clone has not fetched a head.
+	continuesFetch, lacksHead bool
 	// hasMissedCrowd is set if a push before the first fetch has found crowdedGrowth. The winner of a burst has met no offer.
 	hasMissedCrowd atomic.Bool
 
@@ -159,10 +159,10 @@ func (s *Sync) HasMovedTo(commit object.Hash) bool {
 
 // Fetch implements backend.BranchSync. It reads the end of each offers file beside the fetch, if the clone knows where that is.
 func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) error {
-	if s.isPullDeferred && s.merged != nil {
+	if s.continuesFetch {
 		ctx = replica.WithContinuation(ctx, s.session) // a silent server has had its timeout
 	}
-	s.isPullDeferred, s.lacksHead = false, false
+	s.continuesFetch, s.lacksHead = false, false
 	readContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var reads sync.WaitGroup
