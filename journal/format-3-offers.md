@@ -29,9 +29,42 @@ Real processes over OpenSSH (`bkv-bench storm --shared-branch main --small --war
 | 2 | 1.12 to 1.30 | 1.21 to 1.96 | 2,650 to 4,760 | 1.9 to 3.3 |
 | 3 | 0.82 to 1.03 | 0.89 to 1.46 | 1,250 to 1,810 | 0.5 to 0.9 |
 
-In the first round, format 3's longest sync was the slower one (1.31 and 1.46 s against 1.21 and 1.24 s). 300 real processes have not been measured.
+In the first round, format 3's longest sync was the slower one (1.31 and 1.46 s against 1.21 and 1.24 s).
 
 A lone sync of a shared branch pushes directly. An offer would cost it three more round trips.
+
+## A crowd offers before it pulls
+
+The target is 2 s for 300 real syncs. I traced every request on the simulated clock, and every phase of the real processes. The 240 KB of each sync were not the cause of the time.
+A sync fetched the last burst's 600 commits, merged, and made a 601st. The leader then merged 300 merges, and both looked up tree nodes in slices that no index covered: 34 of its 44 round trips.
+
+**Roofline.** Round trips: read the heads 1, upload 1, offer 1, the leader's download 1, its push 3, receipt and poll 2, pull 2. That is 11, or 0.44 s.
+Bytes: 55 KB of header for each sync, and 3 to 7 MB for the leader, which slow start turns into about 5 more round trips.
+CPU time: a process needs 10 ms before its sync starts and about 10 ms for a push, so 300 take 0.2 s of 32 idle cores. The leader's 0.2 s is serial. So about 1 s is the floor for real processes.
+
+Simulated clock, 300 lazy labs with 3 values of 2 KB each, no maintenance, single runs. Each row includes those above it.
+
+| change | second; third; fourth burst, s | requests and KB of a sync in the fourth |
+|---|---|---|
+| before | 1.76; 4.29; 3.07 | 346; 384 |
+| offer first, then fast-forward to the merge that the receipt names | 0.97; 1.49; 1.62 | 82; 137 |
+| the leader downloads while it gathers, and reads the recent slices whole; a fetch postpones the links of commits that it has copies of | 0.85; 0.77; 1.25 | 75; 151 |
+
+Each smaller change alone, by switching it off in the tests with 48 labs:
+
+| change | without | with |
+|---|---|---|
+| the recent slices | 27 to 33 round trips | 16 |
+| postponed links, in the second burst | 57 reads of packs for each sync | 12 |
+| polls three round trips apart until a claim, behind a leader that is delayed by 40 round trips | 37 to 42 polls | 21 |
+| the leader indexes the heads before it merges (real processes, 300 labs, one profile) | 290 to 430 ms of CPU time, most of it for merge bases | 53 ms |
+
+RESULTS
+
+- **I first deferred the pull during an outage too.** Each lazy clone then downloaded the whole unsaved merge, as it must before it builds on one: 9.6 s and 720,000 requests. Such a sync now pulls first.
+- **A receipt names its merge.** Otherwise each follower would append an entry to prove that the pulled head is saved.
+- **Only a clone that expects a crowd defers.** The leader of a lone offer would do the sync's own merge at a higher cost. The winner of a first burst has met no offer, so a grown file counts too.
+- The simulation's 2 to 4 clones rarely make a crowd. With the condition removed, 300 seeds passed, half of them with lost disks.
 
 ## Decisions
 
@@ -56,3 +89,6 @@ A lone sync of a shared branch pushes directly. An offer would cost it three mor
 ## Open
 
 - A push of several refs does not yield to a leader.
+- An offer that misses the claim needs a second leader, which takes 0.6 to 1.4 s more. The first one has everything in memory, and could go on.
+- From the second burst of one outage on, each lazy clone downloads the previous, unsaved merge.
+- Explicit rules keep the pull first, since only a merge validates them.

@@ -55,8 +55,8 @@ type syncRun struct {
 	result     Result
 	remote     backend.BranchSync
 	hasOffered bool
-	// isSavedBeforePull is set if offerBeforePull has saved the commit.
-	isSavedBeforePull bool
+	// hasSaved is set once a push has saved a commit, and isSavedBeforePull if that was the one of offerBeforePull.
+	hasSaved, isSavedBeforePull bool
 	// uncertainErr is the error of a refused push whose entry another client may have seen accepted.
 	uncertainErr error
 	// partialErr is the error of the last push that has saved its commit on one server.
@@ -73,7 +73,9 @@ func Run(ctx context.Context, tracker *tracking.Session, request Request) (Resul
 	if !isDone && err == nil {
 		err = s.runRounds(ctx)
 	}
-	s.remote.Close()
+	if s.remote.Close(); s.hasSaved && s.result.Status == backend.UpToDate {
+		s.result.Status = backend.Saved
+	}
 	err = s.reportEarlierPushes(err)
 	return s.result, err
 }
@@ -203,6 +205,7 @@ func (s *syncRun) pushCommit(ctx context.Context, commit object.Hash, mayOffer b
 	if s.result.Status = pushed.Status; pushed.Status == backend.UpToDate && s.hasOffered {
 		s.result.Status = backend.Saved
 	}
+	s.hasSaved = s.hasSaved || s.result.Status == backend.Saved
 	if pushed.WasRefused && pushed.Status == backend.Unknown {
 		s.uncertainErr = err
 	}

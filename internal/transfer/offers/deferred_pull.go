@@ -48,6 +48,7 @@ func (s *Sync) PrepareOffer(ctx context.Context, commit object.Hash) (bool, erro
 		}
 		s.lacksHead = s.lacksHead || move.Head != seen.Head
 	}
+	s.isCrowded = true
 	return true, nil
 }
 
