@@ -59,8 +59,6 @@ Each smaller change alone, by switching it off in the tests with 48 labs:
 | polls three round trips apart until a claim, behind a leader that is delayed by 40 round trips | 37 to 42 polls | 21 |
 | the leader indexes the heads before it merges (real processes, 300 labs, one profile) | 290 to 430 ms of CPU time, most of it for merge bases | 53 ms |
 
-RESULTS
-
 - **I first deferred the pull during an outage too.** Each lazy clone then downloaded the whole unsaved merge, as it must before it builds on one: 9.6 s and 720,000 requests. Such a sync now pulls first.
 - **A receipt names its merge.** Otherwise each follower would append an entry to prove that the pulled head is saved.
 - **Only a clone that expects a crowd defers.** The leader of a lone offer would do the sync's own merge at a higher cost. The winner of a first burst has met no offer, so a grown file counts too.
