@@ -3,6 +3,7 @@ package ancestry
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
@@ -12,6 +13,11 @@ import (
 
 // A fork is an edge from a commit that is no merge to a child that does not follow it on its chain. The forks show where a run of the index
 // has other children, so a merge finds its own runs, which are those of the graph, without the commits inside them.
+
+// maxForkCount bounds the forks that one query reads. Those of 600 labs reach it after about 5 years.
+const maxForkCount = 1 << 20
+
+var errTooManyForks = errors.New("a query of the ancestry index needs more than 1,048,576 forks")
 
 // Run is a merge commit, or a longest sequence of other commits in which each but the last has only the next as a child.
 type Run struct {
@@ -58,6 +64,9 @@ func (x *Index) addForks(n *node, parents []*node) {
 
 // readForks returns by chain the parent's position for each fork from number start to end whose child is in children.
 func (x *Index) readForks(ctx context.Context, start, end int64, children clock) (map[uint32][]uint32, error) {
+	if end-start > maxForkCount {
+		return nil, errTooManyForks
+	}
 	var extents []extent
 	for _, s := range x.segments {
 		if first, last := max(start-s.forkStart, 0), min(end-s.forkStart, s.forkCount); first < last {
