@@ -31,10 +31,12 @@ Each row adds one change to those above it. Times are single runs on a machine w
 | Buckets of 12 entries instead of 40, for an index that is 2% larger; three runs | 4.4 to 4.6 s, 2.9 MB | 6.0 to 6.9 s, 7.8 MB | 123 and 115 KB |
 
 At 990,200 pushes, `bkv-bench daily` went from 8.5 to 2.9 MB for the first merge, from 32.8 to 8.6 MB for the second, and from 1,143 and 468 to 264 and 104 KB for the second pulls.
+The two merges took 7.9 and 17.8 s before, and in two runs afterwards 4.8 to 5.6 s and 7.5 to 12.0 s.
 
 **The forks.** The runs of a merge change its hash, so the index must give exactly those of the graph. A run of the index can have other children inside, and a run of the graph can change its chain.
 An edge that leaves a chain shows both. It carries its child's chain, so a reader counts only the children that the heads contain, and the answer does not depend on other branches.
 Edges from merges are omitted, so a pull adds none, and a day of 600 labs has about 7 KB. The random histories of `TestAnswersEqualThoseOfAPlainWalk` compare the runs with a plain walk.
+The fuzzer found that a forged count of forks made a reader hang, so a query now reads at most a million.
 
 **The reference.** A lab's generation follows its rate of pushes, not its last pull, so the newest bases were a bad guess. The count of ancestors is a function of the graph, so full and lazy clones still agree.
 
@@ -75,3 +77,4 @@ A part with commits still costs requests, so the count still follows the number 
 - The clone and the daily fetch of 614 branches read 2.9 and 6.3 MB, mostly the ends of the records on both servers. That is half of G2's bytes.
 - The ancestry of 51 heads takes about 30 round trips, and the push after a merge 12 more for nodes that only its comparison with all parents reads.
 - A lazy fetch takes a request for each push that is too far from its neighbour. Only copies of commits in later headers, as in format 2, would avoid that.
+- On another pair of 976,000 pushes, a new clone's dry run with ten labs, of which one never pulls, read 16 MB in 278 MiB. On this one it reads 0.55 MB. The cause is not known.
