@@ -64,7 +64,7 @@ An export of 62,090 values from pushes of 35 gains nothing, and stays at about 1
 ## The advice after a conflict
 
 It checked for indirect merges in the commit graph, which a lazy clone first had to download. Asking the index instead would take a lookup for each move of each record. So the advice uses a graph in memory of the commits
-that the heads add. That can be a day of the fleet, but does not grow with the age. It lacks the ancestry among accepted commits, so `--exclude` itself, which must never miss a refusal, still downloads the history.
+that the heads add. That can be a day of the fleet, but does not grow with the age. It lacks the ancestry among accepted commits, so `--exclude`, which must never miss a refusal, asks the index for that.
 
 ## A count that varied with the load
 
