@@ -1,14 +1,18 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectwalk"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -106,7 +110,18 @@ func (w *world) checkFreedObjects(p *process, freed []object.Hash) {
 		}
 		stored := s.auditor.getDurable().getStoredObjects()
 		for _, hash := range freed {
-			w.require(stored.Bit(w.history.getIndex(hash)) == 1, "gc: %s has freed %.8s, which %s lacks", p.name, hash, s.url)
+			w.require(stored.Bit(w.history.getIndex(hash)) == 1 || s.hasHadBitRot && s.auditor.getDurable().hasRecord(hash), "gc: %s has freed %.8s, which %s lacks", p.name, hash, s.url)
 		}
 	}
+}
+
+// hasRecord reports whether a reached slice has an intact record of hash, whatever has happened to its other bytes.
+func (v storeView) hasRecord(hash object.Hash) bool {
+	return slices.ContainsFunc(v.listReachedSlices(), func(address slice.Address) bool {
+		sent := v.world.getSlice(address)
+		return slices.ContainsFunc(sent.entries, func(entry pack.Entry) bool {
+			record := sent.records[entry.Offset:][:entry.Length]
+			return entry.Hash == hash && (bytes.Contains(v.readFile(getDataFileName(address)), record) || bytes.Contains(v.readFile(getSideFileName(address)), record))
+		})
+	})
 }
