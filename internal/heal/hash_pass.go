@@ -206,6 +206,10 @@ func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, absent *cat
 			}
 			mutex.Unlock()
 		}
+		// The bytes after the last entry may be a zeroed one. A note makes the next step compare the ref with the other server's.
+		if record := m.GetCachedRecord(ref); sizes[ref]-record.End > 2*commitlog.WindowSize && getSource(m) != nil && !isStale(m) {
+			return m.AppendNote(ctx, ref.GetFeed(), commitlog.Note{Ref: ref, BaseOffset: record.GetEntryBase()})
+		}
 		return nil
 	})
 	slices.SortFunc(p.Pending, catchup.CompareLocations)

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+)
+
+// The record keeps its size and its confirmation, and the only witness of the ref is zeroed too.
+func TestScrubRestoresAZeroedLastEntry(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, author := w.servers[0], w.addClone(false)
+		w.runCommand(author, "commit, push", switchTo(author.branch), w.commitKeys(1), pushBranch)
+		saved := w.getLastCommit()
+		for range 3 {
+			w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+			w.runCommand(lab, "step", runUpkeepStep)
+		}
+		w.runUntilIdle()
+		s.replaceDisk(s.disk.omitFiles("feeds/witness"), 0)
+		clear(s.disk.getData(s.auditor.getHeadPath(saved.name))[100:380])
+		s.hasHadBitRot, w.servers[1].disk = true, w.servers[1].disk.omitFiles("feeds/witness")
+		healer := w.addClone(false)
+		for range 4 {
+			w.runFor(w.lockTimeout + time.Minute)
+			w.runCommand(healer, "step", runUpkeepStep)
+		}
+		w.require(s.holdsHead(saved), "server0 lacks the saved head")
+	})
+}
+
+// The clone cannot tell a snapshot that was never durable from one that a restore has removed.
+func TestKnownIssueVanishedAdmissionFlagsTheIntactServer(t *testing.T) {
+	violation := runWorld(t, 0, nil, func(w *world) {
+		w.createRemote(2)
+		w.killsBackgroundSteps = true
+		s, lab := w.servers[0], w.addClient()
+		w.runCommand(lab, "first push", w.commitKeys(2), pushBranch)
+		operator := w.addClone(false)
+		w.loseSlices(w.servers[1])
+		p := w.startCommand(operator, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+		admission := w.holdRequest(p, func(r *request) bool { return r.server == s && isServiceAppend(r) && len(r.data) > windowSize })
+		w.killProcess(p)
+		w.landUnsynced(admission)
+		w.waitForExit(w.startCommand(lab, "fetch", fetchEverything))
+		s.losePower(nil, 0)
+		w.waitForExit(w.startCommand(lab, "step", runUpkeepStep))
+	}).Violation
+	var failure error
+	if violation != "" {
+		failure = errors.New(violation)
+	}
+	knownissue.ExpectFailure(t, "of a vanished admission", "marks the intact server0 as stale", failure)
+}
