@@ -211,7 +211,9 @@ func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err e
 		}
 	}
 	if len(stale) > 0 && len(t.problems) == 0 {
-		err = t.session.FinishRepair(ctx, begun, stale...)
+		if err = t.runOn(ctx, slices.DeleteFunc(slices.Clone(stale), func(m *replica.Member) bool { return !returns[m].HadPacks }), syncRecentDirectories); err == nil {
+			err = t.session.FinishRepair(ctx, begun, stale...)
+		}
 	}
 	if err == nil && t.hasVoidedEvidence { // A new epoch has the same effect on a member that was stale.
 		err = raiseCollectionCount(ctx, t.session)
@@ -221,6 +223,17 @@ func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err e
 		}
 	}
 	return err
+}
+
+// syncRecentDirectories makes the side files durable that a listing or a hash has found on m. Their writer may have died between
+// its rename and the fsync of the directory, and the kernel may not have written that back yet.
+func syncRecentDirectories(ctx context.Context, m *replica.Member) error {
+	packs := m.Files.GetPacks()
+	names, err := packs.ListRecentDirectoryNames(ctx, replica.WritebackDelay)
+	if err != nil {
+		return err
+	}
+	return replica.RunParallel(ctx, names, packs.SyncDirectory)
 }
 
 // forgetLostSlices ends the report of the slices that have been replaced, or that only broken moves reach.

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
@@ -65,7 +66,7 @@ func (s Store) FindCopies(ctx context.Context, addresses []slice.Address) ([]*sl
 	}
 	// The writer may have died between its rename and the fsync of the directory. The reads follow the fsync, since a power
 	// loss before it can have undone the rename.
-	if err := s.Client.Replace(ctx, path.Join(path.Dir(s.GetSidePath(first)), syncFileName), nil); err != nil {
+	if err := s.SyncDirectory(ctx, path.Base(path.Dir(s.GetSidePath(first)))); err != nil {
 		return nil, err
 	}
 	if replies, err = s.Client.RunBatch(ctx, 0, requests...); err != nil {
@@ -81,4 +82,22 @@ func (s Store) FindCopies(ctx context.Context, addresses []slice.Address) ([]*sl
 
 func newOptionalRead(filePath string, offset, length int64) transport.Request {
 	return transport.Request{Operation: transport.OperationRead, Path: filePath, Offset: offset, Length: length, IsOptional: true, ZeroesBadSectors: true}
+}
+
+// SyncDirectory makes the entries of the pack directory name durable.
+func (s Store) SyncDirectory(ctx context.Context, name string) error {
+	return s.Client.Replace(ctx, path.Join(s.Directory, PackDirectory, name, syncFileName), nil)
+}
+
+// ListRecentDirectoryNames returns those of the pack directories that have changed at most age before the last such change.
+func (s Store) ListRecentDirectoryNames(ctx context.Context, age time.Duration) (names []string, _ error) {
+	entries, err := s.list(ctx, PackDirectory)
+	slices.SortFunc(entries, func(a, b transport.FileInfo) int { return b.ModTime.Compare(a.ModTime) })
+	for _, entry := range entries {
+		if entry.IsDir && entries[0].ModTime.Sub(entry.ModTime) <= age {
+			names = append(names, entry.Name)
+		}
+	}
+	slices.Sort(names)
+	return names, err
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// writebackDelay is the time after which a server's kernel has written an entry whose author has sent no fsync.
-const writebackDelay = 2 * time.Minute
+// WritebackDelay is the time after which a server's kernel has written an entry whose author has sent no fsync.
+const WritebackDelay = 2 * time.Minute
 
 // cachedRecord is what a clone knows of a ref's record. The cache is stored together with the feeds' cursors, so the two always agree.
 type cachedRecord struct {
@@ -139,7 +139,7 @@ func (m *Member) isSettled(record Record) bool {
 	if record.ArrivalTime != 0 { // No witness shows a restore that removes a partial push, whose note may follow the cursor.
 		return hasCopy || record.IsConfirmed || peer == nil || peer.GetError() != nil
 	}
-	return hasCopy && m.session.now().Sub(record.ModTime) > writebackDelay
+	return hasCopy && m.session.now().Sub(record.ModTime) > WritebackDelay
 }
 
 // listSelectedKinds returns the values of RefID.IsTag that globs may select.

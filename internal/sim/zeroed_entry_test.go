@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"path"
 	"testing"
 	"time"
 
@@ -55,4 +56,21 @@ func TestKnownIssueVanishedAdmissionFlagsTheIntactServer(t *testing.T) {
 		failure = errors.New(violation)
 	}
 	knownissue.ExpectFailure(t, "of a vanished admission", "marks the intact server0 as stale", failure)
+}
+
+// The first repair dies between the rename of a side file and the fsync of its directory. The auditor checks the return to service.
+func TestReturnToServiceSyncsTheSideFileOfAKilledRepair(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, stem := w.servers[1], getPackStem(w.servers[1].getHeadAddress(sharedRef).Pack)
+		w.requireStatus(w.startPush(w.addClone(false), 1), bkv.PushSaved)
+		w.loseSlices(s, stem)
+		p := w.startCommand(lab, "repair --quick", repairRemote(true))
+		held := w.holdRequest(p, func(r *request) bool {
+			return r.server == s && matchRequest(operationReplace, stem+".0-")(r) && s.disk[path.Dir(r.path)] != nil
+		})
+		w.killProcess(p)
+		w.deliverRequest(held, delivery{isUnsynced: true})
+		w.runCommand(lab, "repair", repairRemote(false))
+	})
 }
