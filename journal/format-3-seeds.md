@@ -102,16 +102,35 @@ New seeds of every kind ran on the newest commit, rebuilt about every 12 minutes
 | 7000000000225 | 6a1d1609 | An admission refused its directory | A zeroed reply for `format` | directed test |
 | 9700020003006, and three more | 13e83d30 | `gc` reported corruption | A power loss had removed a provisional head | directed test |
 | 9700000000065 | 6a1d1609 | The same | Only the second server had lost such an entry | replay. A directed test passed without the fix |
+| 7000020022049 | 1e345381 | No step restored a ref on one server | Zeros covered its entries, and left its size and confirmation | directed test, replay |
+| 9700000000023 | 7bad97bd | A member returned to service with an unsynced side file | A hash had found the file of a killed writer | directed test |
+| 8000020021071 | 1e345381 | An intact server was flagged | A clone had read an admission that a power loss removed. Open | expected failure |
+| 9700020020124 | 1e345381 | An entry reached a collected slice | A restore in place undid the fence of `remote gc`. Open | by reading the trace |
 | 8000020001051; 5000000803013 | 13e83d30; d406409b | A sync ended with "context canceled" | A cancelled step was recorded as a failure of a server | replay. A directed test of the second passed without the fix |
 
 For the first, the list cannot simply follow the moves: a catch-up needs it to copy the older moves that reach the replaced slice. Not copying it from a stale server would block an empty disk for good.
 So two stale members that list a replaced slice get a closure check, which a bounded step leaves to `repair`.
 
-Three checks were wrong. Their changes need an independent review.
+Five checks were wrong. Their changes need an independent review.
 
 | seed | check | change |
 |---|---|---|
 | 7000000500080 at 7e2e89d3 | I3 | Bit rot hit a side file, and the late append of that slice then landed without an fsync. Every read and scrub finds that copy, and a real kernel writes it back. It now counts after a minute |
 | 20017052 at 94a25a1b | reflog, date | They required an unsynced entry that a power loss had removed, since a descendant had saved its push. Such an entry is now exempt |
+| 9700020020011 at 1e345381 | gc | Bit rot had hit the marker of a slice, and the freed object's record was intact. Such a record now counts |
+| 8000000000059 | report | A killed repair had restored the head without an fsync, minutes before `verify`. It now counts after a minute |
 | 20017019 at 94a25a1b | date | Two clocks of the healer that dated a `recovered/` branch were wrong. The exemption had looked only at authors |
+
+Each cell has the seeds and the failures. A seed is its kind's first plus an offset in the given range, of which each thousand used the first 50 to 400.
+
+| commit | offsets | transient | failed fsyncs | losses | reports | restored | last copy | corrupt record | gc | clocks |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 13e83d30 | 20000000 to 20005399 | 1,800: 0 | 900: 0 | 2,400: 2 | 1,200: 1 | 300: 0 | 1,200: 0 | 600: 0 | 900: 1 |  |
+| f18f60ff | 20006000 to 20007399 | 600: 0 | 300: 0 | 800: 1 | 400: 0 | 100: 0 | 400: 0 | 200: 0 | 300: 0 |  |
+| 992dbda3 | 20008000 to 20012399 | 1,500: 0 | 750: 0 | 2,000: 2 | 1,000: 1 | 250: 0 | 1,000: 0 | 500: 0 | 750: 3 | 1,500: 0 |
+| c8f3573b | 20013000 to 20015399 | 900: 0 | 450: 0 | 1,200: 0 | 600: 0 | 150: 0 | 600: 1 | 300: 1 | 450: 0 | 900: 0 |
+| 94a25a1b | 20016000 to 20018399 | 900: 2 | 450: 0 | 1,200: 0 | 600: 0 | 150: 0 | 600: 0 | 300: 0 | 450: 0 | 900: 0 |
+| 1e345381 | 20019000 to 20024399 | 1,800: 0 | 900: 0 | 2,400: 1 | 1,200: 1 | 300: 0 | 1,200: 0 | 600: 0 | 900: 2 | 1,800: 0 |
+| aabe050e | 20025000 to 20026399 | 600: 0 | 300: 0 | 800: 0 | 400: 0 | 100: 0 | 400: 0 | 200: 0 | 300: 0 | 600: 0 |
+| CPU time of a schedule, at a load average of 50 to 200 | | 352 ms | 305 ms | 491 ms | 340 ms | 36 ms | 625 ms | 269 ms | 424 ms | 32 ms |
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
@@ -107,7 +108,12 @@ func (w *world) checkReports(c *client) (hasFoundProblem bool) {
 	if err == nil && name != "list" {
 		w.countEvent("report: remote without a problem")
 		for _, head := range seen {
-			hasHead := func(s *server) bool { return s.holdsHead(head) || s.hasRecovered(head) }
+			hasHead := func(s *server) bool {
+				// A killed repair can leave its entry unsynced, which a real kernel has written back after a minute.
+				record := s.disk[s.auditor.getHeadPath(head.name)]
+				isWrittenBack := record != nil && s.getTime().Sub(record.modTime) > time.Minute
+				return s.holdsHead(head) || s.hasRecovered(head) || isWrittenBack && w.history.includesHead(s.auditor.getVisible().getHead(head.name), head)
+			}
 			w.require(!slices.Contains(c.savedHeads, head) || slices.ContainsFunc(w.servers, hasHead),
 				"report: %s succeeds in %s, which has saved %s at %.8s, and no server has that", name, c.name, head.name, head.commit)
 		}
