@@ -59,6 +59,21 @@ Each smaller change alone, by switching it off in the tests with 48 labs:
 | polls three round trips apart until a claim, behind a leader that is delayed by 40 round trips | 37 to 42 polls | 21 |
 | the leader indexes the heads before it merges (real processes, 300 labs, one profile) | 290 to 430 ms of CPU time, most of it for merge bases | 53 ms |
 
+Real processes (`storm --packet-link standard --warm --connection-fault-rate 0.05 --packet-faults busiest --small --shared-branch main --lazy`), the slowest sync of each successive burst.
+Odd bursts have no faults. These are single runs at a load of 35 to 300 on 32 cores, and not alternating ones, so the counts say more than the times.
+
+| build | seconds | requests, index MB and client CPU seconds of the fourth burst |
+|---|---|---|
+| before | 2.91, 2.33, 3.72, 5.30, 3.51, 3.38, 5.76, 6.83 | 31,600; 54; 20 |
+| before, with timers | 2.09, 3.48, 2.95, 3.29 | 24,900; 75; 23 |
+| offer first | 2.19, 3.70, 2.55, 3.81 | 25,800; 34; 21 |
+| with the gathering and the rarer polls | 2.47, 2.93, 2.17, 2.31 | 14,200; 34; 14 |
+| with indexed heads; one server is silent in the even bursts | 2.48, 4.34, 1.98, 4.25 | 15,500; 27; 12 |
+
+**The target is still missed.** In a burst without a late offer, the offers are in after 0.4 s, the leader downloads for 0.4 s, merges in 0.06 s and pushes for 0.4 s, and the pull takes 0.25 s.
+A silent server adds its timeout of 1 s before the offers.
+
+- **The header copies up to four commits of an offer.** With two commits in each, as under `--table-rules`, each of 48 syncs read 57 ranges of packs, and now reads 11.
 - **I first deferred the pull during an outage too.** Each lazy clone then downloaded the whole unsaved merge, as it must before it builds on one: 9.6 s and 720,000 requests. Such a sync now pulls first.
 - **A receipt names its merge.** Otherwise each follower would append an entry to prove that the pulled head is saved.
 - **Only a clone that expects a crowd defers.** The leader of a lone offer would do the sync's own merge at a higher cost. The winner of a first burst has met no offer, so a grown file counts too.

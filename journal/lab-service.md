@@ -69,6 +69,19 @@ compares the sizes and times of `state` and of the ref's record, which decides o
 with a transfer every ten minutes, that is 8 MB for the syncs, and 20 MB with one export. SFTP's replies are about four times as long, which gives about 41 MB; neither figure includes
 the framing of SSH and TCP, keepalives or the scrub.
 
+**Measured, the 50 MB are missed.** Two idle watchers without an export ran for ten minutes over OpenSSH (`bkv-bench watchers --rate 0.0001`), and `ss` gave the TCP payload in both directions.
+
+| part | measured | computed for a month |
+|---|---|---|
+| a poll, every 30 s | 688 B | 59 MB |
+| keepalives, on four connections | 88 B each; 40 B/s with the polls | 45 MB |
+| a sync, every ten minutes | about 6 KB | 26 MB |
+| two logins, every 20 minutes | about 5 KB each | 21 MB |
+| a maintenance step, hourly | 120 and 280 KB for the first, on a nearly empty store | not measured; its scrub may read 256 MiB a day |
+
+That is 150 MB before maintenance and the headers of TCP. The scrub alone, of 1.5 TB on two servers each week by 3,000 labs, is 4 GB for each.
+So 50 MB needs `scrub-bytes-per-day` at 0, a longer `--interval`, and fewer keepalives and logins, each of which weakens a documented bound. Nothing was changed.
+
 ## The simulated month
 
 `bkv-bench month --labs 16 --day 6s`: two OpenSSH servers at 40 ms, a `max-size` of 2 MiB, and 21 MB for each lab. A lab takes about 25 processes, mostly of sshd. Runs 5 and 6 have the defaults: 40 labs, and days of 8 s.

@@ -62,7 +62,9 @@ func TestCrowdFastForwardsToOneMerge(t *testing.T) {
 		const labCount = 48
 		labs := f.newCrowd(labCount, true)
 		for burst := range 2 {
-			f.commitInEach(labs, fmt.Sprint(burst))
+			for index := range 1 + burst {
+				f.commitInEach(labs, fmt.Sprint(burst, "/", index))
+			}
 			readCounts := f.countRequests(transport.OperationRead, "/packs/", "/offers/")
 			roundTripCount := f.syncAll(labs, bkv.PushSaved) / roundTripTime
 			packReadCount := readCounts[0].Load() / labCount
@@ -74,10 +76,10 @@ func TestCrowdFastForwardsToOneMerge(t *testing.T) {
 		for _, lab := range labs {
 			ExpectRevision(t, lab, "main", MustReturn(labs[0].Resolve(t.Context(), "origin/main")))
 		}
-		if count := len(CollectItems(labs[0].Log(t.Context(), "main"))); count > 3*labCount+12 {
-			t.Errorf("main has %d commits, expected few merges beside the %d of the labs", count, 3*labCount)
+		if count := len(CollectItems(labs[0].Log(t.Context(), "main"))); count > 4*labCount+12 {
+			t.Errorf("main has %d commits, expected few merges beside the %d of the labs", count, 4*labCount)
 		}
-		if count := len(f.readValues()); count != 2+3*8*labCount {
+		if count := len(f.readValues()); count != 2+4*8*labCount {
 			t.Errorf("main has %d keys", count)
 		}
 	})

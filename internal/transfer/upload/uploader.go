@@ -257,10 +257,11 @@ func (u *Uploader) sendStep(ctx context.Context, next *step, isLast, usesReusePa
 }
 
 // listOfferedCommits returns slice.Header.LinkedCommits for a merge of several offers, each of which is in a pack of its own. An offer
-// is usually one commit, or its author's merge of one with the branch.
+// is usually a few commits, or its author's merge of one with the branch.
 func (u *Uploader) listOfferedCommits(ctx context.Context, next *step) (bodies [][]byte) {
-	const minCount, maxSize = 4, 1 << 10
+	const minCount, maxSize, maxChainLength = 4, 1 << 10, 4
 	isAdded := map[object.Hash]bool{}
+	var remainingLength int64 // of the commit records in the current offer's slice
 	addCommit := func(hash object.Hash) (parents []object.Hash) {
 		commit, err := object.ReadCommit(ctx, u.Local.Store, hash)
 		if err != nil || isAdded[hash] || len(commit.Encode()) > maxSize {
@@ -268,11 +269,17 @@ func (u *Uploader) listOfferedCommits(ctx context.Context, next *step) (bodies [
 		}
 		isAdded[hash] = true
 		bodies = append(bodies, commit.Encode())
+		remainingLength -= int64(len(pack.AppendRecord(nil, object.KindCommit, commit.Encode())))
 		return commit.Parents
 	}
 	for index, base := range next.bases {
 		if base.Link.Ref.IsZero() && len(next.bases) >= minCount {
-			if parents := addCommit(next.parents[index]); len(parents) == 2 { // Their order does not tell which is the author's.
+			remainingLength = base.Link.Address.CommitLength
+			parents := addCommit(next.parents[index])
+			for count := 1; len(parents) == 1 && remainingLength > 0 && count < maxChainLength; count++ {
+				parents = addCommit(parents[0])
+			}
+			if len(parents) == 2 { // Their order does not tell which is the author's.
 				addCommit(parents[0])
 				addCommit(parents[1])
 			}
