@@ -186,6 +186,7 @@ Three smaller faults showed on the way:
 
 A completed replace now also counts as progress for the retry timeout. Two pushes had been partial without that, but it has no test, and was not measured alone.
 `TestPushFillsTheLinkBetweenLogins` uses 0.34 to 0.48 of the link, and 0.13 to 0.21 before. Its limit of 0.4 was a guess, and became 0.28 before it was committed. The order of goroutines varies its result.
+A review measured 0.30 to 0.48 in 120 pushes, so the limit is now 0.31 for the mean of six seeds, which was 0.37 to 0.41 in 25 runs.
 
 ### Requests that fail one by one
 

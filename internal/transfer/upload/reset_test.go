@@ -57,8 +57,16 @@ func (c *resettingConnection) RunPipeline(ctx context.Context, requests []transp
 	return replies, err
 }
 
+// The order of goroutines and the backoff's jitter give one push a standard deviation of 0.04 of the link, so the limit is on the mean.
 func TestPushFillsTheLinkBetweenLogins(t *testing.T) {
-	for seed := range uint64(3) {
+	const seedCount, minMeanPercentage = 6, 31
+	var runCount, percentageSum atomic.Int64
+	t.Cleanup(func() {
+		if percentageSum.Load() < minMeanPercentage*runCount.Load() {
+			t.Errorf("the pushes used a mean of %d%% of the link, expected at least %d%%", percentageSum.Load()/runCount.Load(), minMeanPercentage)
+		}
+	})
+	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			RunOnLinks(t, func(t *testing.T, r *Remote) {
 				const size = 12_000_000
@@ -76,9 +84,9 @@ func TestPushFillsTheLinkBetweenLogins(t *testing.T) {
 				start := time.Now()
 				MustReturn(lab.Push(t.Context(), bkv.PushOptions{}))
 				fraction := 2 * size / time.Since(start).Seconds() / float64(link.BytesPerSecond)
-				if t.Logf("the push used %.2f of the link", fraction); fraction < 0.28 {
-					t.Error("expected at least 0.28")
-				}
+				t.Logf("the push used %.2f of the link", fraction)
+				runCount.Add(1)
+				percentageSum.Add(int64(100*fraction + 0.5))
 				ExpectBytes(t, link, 2*size, 1.4)
 				r.ExpectSaved(lab)
 			})
