@@ -220,3 +220,19 @@ Release 0.4 takes 0.8 s. The first 1.0 s are about ten round trips for the snaps
 
 `storm --packet-link field --pushers 30 --connection-fault-rate 0.05 --packet-faults busiest --seed 5`, three rounds of each release, one release after the other. The p50 was 3.7 to 4.1 s, and 3.8 to 4.2 s with 0.4.
 Without faults the slowest push took 4.7 s, against 5.0 to 5.1 s. With one fault in each round it took 6.2, 7.4 and 6.0 s, against 6.3, 5.6 and 5.8 s. Nothing was changed for that.
+
+### A slow link that both servers share
+
+With the separate windows, `TestResumedPushUsesADeltaOnlyWithItsBase` failed in a fifth of its runs. Its link carries 20 KB/s for both servers, without faults. Appends that waited behind each other were abandoned as stalled,
+and since others survived, the sizer took that for aborts that do not depend on size. The figures are the mean bytes on the servers after 3 MB on the link, and the failures in 48 runs.
+
+| variant | stored, MB | failures |
+|---|---|---|
+| before the separate windows | 2.31 | 0 |
+| with them | 1.50 | 9 |
+| a record that is large for a server goes alone again | 2.16 | 8 |
+| and a write that fails after 2 s counts as a shared failure | 2.23 | 8 |
+| and both servers advance in lock step | 2.52 | 2 |
+| **instead, the smaller limit of the two servers decides what goes alone** | 2.49 | 0, and then 1 of 360 |
+
+Reverting only the change for aborted requests did not help. The push with resets still takes 66 s, beside 64 s for release 0.4. The aborted requests were not measured again.

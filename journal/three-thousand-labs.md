@@ -92,3 +92,20 @@ no sync failed, and every value was on each server. The first server was 34% idl
 The next run alternated sshd's scheduling policy, with 2,800 labs, since one machine had stopped at a long scrub. With `SCHED_BATCH` and faults the p99 was 2.78 and 3.13 s, at 34 and 42 core-seconds; by default and without faults
 it was 2.88 s at 44. The other phases are void: the second server's host took 25 to 85% of its CPU time, and once froze it for 7 s. In those two phases 388 and 26 pushes exited 5, most after 0.8 to 1.9 s without an acknowledgement.
 That is the documented timeout of a silent host, and the benchmark counts it as a false `partial`. So the figures need one more run on other machines, which is the last question for a cluster: F1 beside its floor, and F4 at 100 a second.
+
+## A server that its host starves
+
+The last cluster ran 293a4f1e, and its second server's host took 15 to 55% of the CPU time throughout. The floor's processes could not log in within two minutes, and the watchers missed their start, so both questions stay open.
+
+| 3,000 warm small pushes | p99, s | exit 5 |
+|---|---|---|
+| each branch's first | 6.7 | 0 |
+| with faults | 18.6, 49.3 | 10, 825 |
+
+Later phases lost their common start. Fourteen machines found every value on each server; on one, a clone of the check exited 6.
+
+So **overload still feeds itself if one server freezes for about a second at a time.** Its connections are then replaced, and it got up to 3,000 logins in a phase, against about 150 on the other server. Both bad runs had their
+starved server in second position and the build with fewer requests. I did not rule out that the load itself causes the stolen time, through the page faults of each login. Not tried: a budget of logins for each agent, and letting a replaced connection drain instead of closing it.
+The local way to reproduce it would be to stop an sshd's process group for a second at a time, although its kernel then still acknowledges.
+
+The roofline of F1 is about 1.2 s: 3,000 times 6.1 KB take 0.7 s at 200 Mbit/s, and 3,000 times 1.7 ms take 0.65 s on 8 cores, besides three round trips, the start of the process, and a fault's 0.4 s. The servers used 5.5 to 7.5 ms for each push, with the tunnel.

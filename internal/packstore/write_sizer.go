@@ -9,7 +9,11 @@ import (
 	"github.com/cuvela/bkv/internal/slice"
 )
 
-const sharedDecay = 0.97
+const (
+	sharedDecay = 0.97
+	// A write that fails after minStallDuration raises WriteSizer.sharedScore to windowScore, which outlasts the other writes in flight.
+	minStallDuration, windowScore = 2 * time.Second, 16
+)
 
 // WriteSizer estimates what the link to one server carries between two interruptions. Its limit of one write falls by a quarter with each
 // interruption, and rises by 1/32 with each success. It thus settles where one write in ten fails, and grows without bound if failures
@@ -87,6 +91,9 @@ func (w *WriteSizer) RecordInterruption(size int, startTime time.Time) {
 		}
 		w.peakBytes = max(w.peakBytes-w.peakBytes/decayDivisor, min(w.intervalBytes, maxPeakWriteCount*size))
 		w.intervalBytes, w.lastReset = 0, time.Now()
+	}
+	if time.Since(startTime) >= minStallDuration { // The other writes may have taken its share of the link, so their survival proves nothing.
+		w.sharedScore = max(w.sharedScore, windowScore)
 	}
 	if w.sharedScore < 0 && w.runLength < maxAbortCount { // Other writes survive, so the size is not at fault.
 		limit = max(limit, min(w.limit, size))

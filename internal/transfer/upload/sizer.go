@@ -68,6 +68,11 @@ func (p *partSizer) getSmallestResetWindow() int {
 	return min(p.getResetWindow(0), p.getResetWindow(1))
 }
 
+// getSmallestLimit applies to both servers, since the writes to one can take a shared link from those to the other.
+func (p *partSizer) getSmallestLimit() int {
+	return min(p.servers[0].GetLimit(), p.servers[1].GetLimit())
+}
+
 func (p *partSizer) isInterrupted() bool {
 	return p.servers[0].IsInterrupted() || p.servers[1].IsInterrupted()
 }
@@ -75,7 +80,7 @@ func (p *partSizer) isInterrupted() bool {
 func (p *partSizer) getPartSize() int {
 	limit := p.getSmallestResetWindow() / resetWindowPartCount
 	if p.getSmallestResetWindow() == unlimitedSize {
-		limit = min(p.servers[0].GetLimit(), p.servers[1].GetLimit())
+		limit = p.getSmallestLimit()
 	}
 	return p.clampSize(min(p.timedSize.Load(), int64(limit)))
 }

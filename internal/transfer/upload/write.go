@@ -121,8 +121,8 @@ func (u *Uploader) acquireWindow(t *target, w *write, size int) {
 		for _, activeSize := range t.activeSizes {
 			activeBytes += activeSize
 		}
-		return activeBytes == 0 || len(t.activeSizes) < maxWriteCount && activeBytes+size/2 <= u.sizer.getResetWindow(t.index) &&
-			(w.pack != nil || activeBytes+size <= u.sizer.getWindowSize())
+		return activeBytes == 0 || len(t.activeSizes) < maxWriteCount && size <= u.sizer.getSmallestLimit()*3/2 &&
+			activeBytes+size/2 <= u.sizer.getResetWindow(t.index) && (w.pack != nil || activeBytes+size <= u.sizer.getWindowSize())
 	}
 	for t.queue[0] != w || !hasRoom() {
 		u.writeEnded.Wait()
