@@ -186,3 +186,24 @@ walks again through the cache, and within the same limit of bytes lets the searc
 
 **The six statements.** K6, Z3, Z7 and P5 (read in the code only) still hold, K2 has been fixed since, and all five are back in the manual. W1 is gone: the pause needed a sync that reads 64 KB of
 other labs' entries, which format 3 never does. The design does not list that as a change, but it promised no result.
+
+## The check after the cheaper push and the faster syncs
+
+A model that wrote none of the product repeated the check, with new seeds, on an overloaded machine. Every run is counted. **No history had a violation.**
+
+| commit | histories: profile and seed | operations | scripts |
+|---|---|---|---|
+| 7bad97bd | power 920811926, single 3830311329 | 4,990 | not run |
+| dc12bbdd | not run | | 205 of 209 pass |
+| 34bc678d | heal 526813056, restore 1578762001, upgrade 1815577607, power 44026555, process 129402108, single 2837196388, collect 3445521345 | 18,182 | only `up2.sh` |
+| 2be34ca2 | heal 2435538964, restore 4159898098, upgrade 1647726065, power 2845930475, process 2755131644, single 2055918627, collect 942837433 | 19,079 | 203 of 209 pass |
+
+`fetch_from_slow_server`, `transfer_with_resets` and `cost_grows_with_age` now pass. `reproduce.sh` (6 cases), `resend_stored_values` and `watcher-sigpipe` fail as above.
+
+| other failure | cause |
+|---|---|
+| `up2.sh`, in all 8 runs | **Open.** Both servers are restored from before the upgrade, and a clone of 0.4 has not pushed or fetched since. Its `gc --max-size` exits 3 instead of 8. It frees nothing and advises `sync`, which pushes the commit back. By the code, 221e2531 gives 8 only for a head that is known to have been durable, and the session of `gc` does not convert the clone's old state |
+| `repro_watcher_restore_in_place`, on 2be34ca2 | Its own `cp -a` failed before the check: the running clone's lock file `agent-0` vanished between its copy and its `chmod`. It passed on dc12bbdd, and was not repeated |
+| `t6.sh`, on 2be34ca2 | `remote copy` refused to go below `min-free-space` on the machine's shared disk, and the dates were then refused, not answered wrongly. It passed on dc12bbdd, and was not repeated |
+
+68d63ae4, which changes only the sizes and windows of an upload, followed these runs.
