@@ -124,7 +124,7 @@ when it had sent 13%, and 90 to 93% throughout its second half.
 
 ## The size of the source after format 3
 
-The aim was no more non-test Go lines than the 116,196 of release 0.4, and no type with over 100 methods, counting embedded ones. **The first was missed by about 7,500 lines.**
+The aim was no more non-test Go lines than the 116,196 of release 0.4, and no type with over 100 methods, counting embedded ones. **The first was missed by about 7,500 lines,** and by 9,500 once the key index and further fixes had followed.
 Format 3 replaced about 37,000 lines by 34,000, including 3,900 for the upgrade. The rest of the growth is features: the ancestry index, the lab service, and new commands.
 
 | search | result |
