@@ -686,3 +686,59 @@ A reviewer who wrote none of them read the diffs, and ran the two cases below. A
 | `--delete-old-files` | Accepted. The marker's name is that of release 0.4 |
 | `--admit` without any snapshot | **One fault.** With one URL of a pair whose other server had its snapshot, it made a remote of one server. Every lab then failed with the advice to create a new pair, and kept that snapshot after the directory was removed. No data was lost. The admission cannot know of the other server, so the labs now name the cause and the remedy, which `TestAdmissionOfOneURLWithoutASnapshotCanBeUndone` follows |
 | A merge above 64 MiB | Accepted, and now tested by `TestMemberReturnsIfTheMergeOfItsHeadExceedsASlice`, which fails without the fix. A few large values do not reach the limit, since their merges share chunks with the heads |
+
+## The checks of the continuous run
+
+A reviewer who wrote none of [these changes](format-3-seeds.md#continuous-run) read the diffs and the manual. All verdicts are model-labelled.
+
+**Every change of code or tests in this section is only on the branch `last-fixes`.** It was not merged, because both of its runs failed in [one test](#a-tag-beside-a-server-without-its-snapshot) that also fails without it.
+
+| change | does the manual allow it? | verdict |
+|---|---|---|
+| I9 runs two repairs after an interrupted one | No. Exit 0 means that no problem is left | **Restored**, and the repair is fixed |
+| I3 accepts a late copy after a minute | Not in words. The product assumes a writeback within `replica.WritebackDelay`, which is two minutes | **Narrowed** to that constant. It also needs bit rot, a durable side file, and a visible intact copy. It does not check that the bit rot hit this side file, but an intact side file passes without it |
+| The report check accepts an unsynced entry after a minute | Yes. `verify` exits 8 if no server has the head, and writes nothing, so it cannot sync the entry | **Narrowed** to the same constant. A model of writeback in the simulated disk would replace both exemptions |
+| The gc check accepts an intact record in a slice with bit rot | Yes. `gc` promises to read and hash each freed object, not the rest of its slice | Accepted. The bytes must be durable, and in a reached slice's files. It could be narrower: it accepts the record at any offset of those files |
+| The date and reflog checks exempt a vanished entry | Yes. The reflog lists the moves of a branch, and that move was never durable. The push was saved through a descendant | Accepted. It needs a later power loss, a server that has never lost data, and no entry with that head. It does not require the descendant, but the check of promise 1 does |
+| The date check exempts a healer with two wrong clocks | Yes. A wrong clock that no other contradicts is a stated limit | Accepted. Copies of a move stay checked. As for an author, it skips every date of that branch, and counts two wrong clocks even if they disagree, which is wider than the limit. The clock schedules have one wrong clock and no exemption |
+| `TestDateAfterAKilledPushIsAnswered` and `TestNextPushKeepsTheTimeOfAKilledPush` are replaced | Yes. The manual states the refusal, and lists it as weaker than release 0.4 | Accepted. They required an answer from a file time, which is wrong in the two histories of `TestFileTimeDoesNotDateAKilledPush`. The replacement requires the refusal and the answer after maintenance. Neither replacement requires the answer after the next push |
+
+### A continued repair
+
+A full repair continued the stored hash pass of an interrupted one, and so exited 0 beside bit rot in the part that had been hashed. The manual of release 0.4 promised
+that a full repair reads everything, and that a copy continues. It promised no continued hash.
+
+| option | result |
+|---|---|
+| Always begin a new pass | Right, but a repair that is always interrupted never reaches the last slices |
+| Finish the stored pass, and then hash only what it had skipped | One pass in all, but the cursor needs an end, and its pending links belong to both parts. Not built |
+| Finish the stored pass, and then run a whole one | **Chosen.** Under two passes after an interruption, and no cost otherwise |
+
+A reconnect or a restart within one command continues that command's own pass. The first draft kept that state in the task, which each restart replaces; it is in the `Healer`.
+A repair can now exit 0 only if one process lasts for a whole pass. `TestInterruptedHashContinuesWhereItStopped` had required the omission, as it limited the second repair to half of the store.
+That limit now applies to the bytes beyond one whole pass, which must be more than zero. This change of a test has had no independent review.
+
+### An entry without its slice
+
+In seed 9700020020124, `remote gc` is incidental. The restored disk has the entry's base and lacks its slice, and the auditor exempts that only if the replaced disk had the slice.
+With that one check disabled, the seed passes every other. Directed runs held the entry during such a restore:
+
+| | the push continues | the push is killed |
+|---|---|---|
+| pair | partial; a fetch and a clone succeed | a fetch and a clone succeed |
+| single server | unknown, and the server is out of service | `ls-remote` succeeds, and a clone fails with a missing object |
+
+No push was reported as saved, since it reads the slice's trailer after its entry. A `repair` in another clone healed the pair, and named the missing commit on a single server.
+A reader can see the incomplete head, so the row is under wrong results. An append cannot depend on another file, so a fix needs readers to check the slice of each unconfirmed head, or a barrier
+after the upload, which costs a round trip. The rename of the restore procedure prevents the case.
+
+### An offer after an outage
+
+The run of this review found three directed tests failing since 8fe194a3, among them `TestOneSyncCopiesTheCommitsOfAnOutage`: 16 syncs uploaded after an outage, against at most 2, and a large copy had no lease.
+Since that commit a sync pulls first during an outage, but the first sync after it offered before its pull, and so uploaded to the lagging server. A clone with an unsaved push now pulls first. The tests are unchanged. The crowd was not timed again.
+
+### A tag beside a server without its snapshot
+
+`TestRestoredServerAcceptsNoTagBesideAnUnreadableServer` failed once in that run, and in 3 of 60 runs both with and without the changes above. The test is right: the first server had the new value, and the second the saved one.
+The second server usually fails as a directory without a store. In 11 attempts of 80 runs it was instead stale, with an older `state`. `IsEveryServerCompared` counts a stale member as compared, so `compareTags` allowed
+the tag without reading that member's record. Why only 3 of those runs failed was not examined. The fault is open: a read of the stale record must not let an unsaved tag there block the name.

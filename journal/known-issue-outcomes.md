@@ -151,7 +151,7 @@ The tables above are from before the switch. These rows were still open then. Th
 |---|---|---|
 | A date gave a head before its push, after a loss | [fixed](format-3-dates.md#a-second-move-to-the-same-head) | `TestEarlierMoveToTheSameHeadRefutesNoClock`, `TestEarlierMoveToTheSameHeadInOneRecordRefutesNoClock` |
 | H1 | fixed on a pair, and for delays of up to 10 minutes; [the rest](bugs/bug-H1-delayed-push-dated-early.md) is a limit (checked) | `TestEntryWithoutAReceiptIsDatedByItsLatestArrival` |
-| Dates after a killed push or a fast clock were refused | [fixed](format-3-dates.md#killed-pushes-and-fast-clocks), except for two cases that stay listed | `TestDateAfterAKilledPushIsAnswered`, `TestNextPushKeepsTheTimeOfAKilledPush`, `TestStepRefutesAFastClockOfANotedRef` |
+| Dates after a killed push or a fast clock were refused | [fixed](format-3-dates.md#killed-pushes-and-fast-clocks), except for two cases that stay listed | `TestDateAfterAKilledPushIsAnsweredFromTheNextMaintenance`, `TestStepRefutesAFastClockOfANotedRef` |
 | A pattern fetch shows a killed push only after maintenance | unchanged, and [no promise of release 0.4](format-3-dates.md#killed-pushes-and-fast-clocks) | |
 | A copy answered a date at which its source was split | [fixed](remote-copy.md#a-split-source) | `TestCopyRefusesOnlyTheDatesAroundASplit`, `TestCopyGivesTheHeadOfTheSourceOrARefusal` |
 | The upgrade accepted a retired server | fixed | `TestUpgradeRefusesARetiredServerThatAnEarlierReleaseHasHealed` |
