@@ -42,6 +42,8 @@ type Healer struct {
 	needsNewEpochs bool
 	// cleanupTime is when a full disk last made heal remove temporary files.
 	cleanupTime time.Time
+	// passStarts maps a member to the HashStart, in Unix nanoseconds, of the last pass that any attempt of the current repair has begun.
+	passStarts sync.Map
 }
 
 // New returns a Healer. It performs no I/O.

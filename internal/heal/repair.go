@@ -25,6 +25,7 @@ import (
 // Repair implements backend.Repairer.
 func (h *Healer) Repair(ctx context.Context, request backend.RepairRequest) (result backend.RepairResult, err error) {
 	losses := map[*replica.Member]string{}
+	h.passStarts.Clear()
 	if h.copiers = nil; request.AcceptsLoss {
 		request.Mode = backend.RepairFull // No ref moves back before both servers have been hashed.
 	}
@@ -378,7 +379,8 @@ func rewriteLastUploads(ctx context.Context, m *replica.Member, c *catchup.Copie
 }
 
 // hashMember hashes every slice that a move on m reaches, writes the damaged ones again, and returns the refs that reach a lost one.
-// It continues the pass of an interrupted repair.
+// It continues the pass of an interrupted repair, so that repeated interruptions leave no slice out. Bit rot may since have hit what
+// that repair had hashed, so a full repair then runs a pass of its own.
 func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, error) {
 	c, err := t.getCopier(ctx, m)
 	if err != nil {
@@ -391,11 +393,16 @@ func (t *task) hashMember(ctx context.Context, m *replica.Member) ([]brokenRef, 
 	pass, err := readScrubProgress(ctx, m)
 	id, isExpired := t.session.GetSnapshot().ID, t.startTimer()
 	// A stale member gets no push, so its finished pass stays valid while steps copy to it.
-	if isCurrent := pass.IsHashing || (isStale(m) && t.request.Mode != backend.RepairFull); pass.RepairID != id || !isCurrent {
-		pass.hashPass = newHashPass(t.session.Config.Environment.Now())
-		pass.RepairID = id
-	}
-	if pass.retryLost(); err == nil {
+	isCurrent := pass.RepairID == id && (pass.IsHashing || (isStale(m) && t.request.Mode != backend.RepairFull))
+	for needsPass := true; needsPass && err == nil; isCurrent = false {
+		if !isCurrent {
+			pass.hashPass = newHashPass(t.session.Config.Environment.Now())
+			pass.RepairID = id
+			t.healer.passStarts.Store(m, pass.HashStart.UnixNano())
+		}
+		ownStart, _ := t.healer.passStarts.Load(m)
+		needsPass = t.isChecked != nil && t.request.Mode == backend.RepairFull && ownStart != pass.HashStart.UnixNano()
+		pass.retryLost()
 		err = t.hashMoves(ctx, m, &pass, func() int64 { return math.MaxInt64 }, func(int64) (bool, error) {
 			return !isExpired(), pass.write(ctx, m)
 		})

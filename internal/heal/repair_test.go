@@ -511,22 +511,44 @@ func TestAdmissionAfterARestoreInPlaceLetsClonesPushBack(t *testing.T) {
 	})
 }
 
+// interruptRepair runs a full repair, and cancels it at the write of the scrub's progress with the number writeNumber.
+func (f *fixture) interruptRepair(t *testing.T, writeNumber int64) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var batchCount atomic.Int64
+	_, err := newOperator(f.withWriteHook(func(_ int, path string, _ []byte) error {
+		if strings.HasSuffix(path, "/scrub") && batchCount.Add(1) == writeNumber {
+			cancel()
+		}
+		return ctx.Err()
+	})).Repair(ctx, bkv.RepairOptions{})
+	expectError(t, "Repair", err, context.Canceled)
+}
+
+func TestFullRepairFindsBitRotInWhatAnInterruptedOneHadHashed(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.commit(80, 100<<10)
+		main.push(nil)
+		value := main.getValue(main.save(1))
+		f.interruptRepair(t, 4)
+		f.corruptValue(0, value)
+		MustReturn(main.Repair(t.Context(), bkv.RepairOptions{}))
+		f.expectHealed()
+	})
+}
+
 func TestInterruptedHashContinuesWhereItStopped(t *testing.T) {
 	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
 		main := f.newLab("main")
 		main.commit(80, 100<<10)
 		main.push(nil)
-		ctx, cancel := context.WithCancel(t.Context())
-		var batchCount atomic.Int64
-		_, err := newOperator(f.withWriteHook(func(_ int, path string, _ []byte) error {
-			if strings.HasSuffix(path, "/scrub") && batchCount.Add(1) == 4 {
-				cancel()
-			}
-			return ctx.Err()
-		})).Repair(ctx, bkv.RepairOptions{})
-		expectError(t, "Repair", err, context.Canceled)
+		f.interruptRepair(t, 4)
 		size := f.sumSizes(0, ".data")
-		expectAtMost(t, "the bytes that the second repair has hashed", f.repair(bkv.RepairOptions{}, nil).Servers[0].CheckedBytes, size/2)
+		// The second repair hashes the rest of the interrupted pass, and then runs a pass of its own.
+		if restSize := f.repair(bkv.RepairOptions{}, nil).Servers[0].CheckedBytes - size; restSize <= 0 || restSize > size/2 {
+			t.Errorf("the second repair has hashed %d bytes besides its own pass, expected between 1 and %d", restSize, size/2)
+		}
 		if checked := f.repair(bkv.RepairOptions{}, nil).Servers[0].CheckedBytes; checked != size || f.readProgress(0).LastScrubTime.IsZero() {
 			t.Errorf("the third repair has hashed %d of %d bytes, or has not recorded its pass", checked, size)
 		}

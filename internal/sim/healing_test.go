@@ -80,12 +80,7 @@ func isLossUnnoticed(s *server) bool { return s.hasLostData && !s.auditor.wasFla
 // checkRepairResult runs a full repair in c. If that succeeds, so must verify.
 func (w *world) checkRepairResult(c *client) {
 	w.runUntilIdle() // a late request could cause another loss between the two commands
-	// A repair continues the hash pass of an interrupted one, and so misses later bit rot in the part that has been hashed.
-	continuesPass := slices.ContainsFunc(w.servers, func(s *server) bool {
-		return s.hasHadBitRot && s.auditor.getVisible().getSnapshot().RepairCount%2 == 1
-	})
-	if w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err != nil ||
-		continuesPass && w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err != nil {
+	if w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err != nil {
 		return
 	}
 	w.countEvent("recovery: repair verified")
