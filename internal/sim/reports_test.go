@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/replica"
 )
 
 // runReportSchedule is runSchedule with checks of status, verify and remote status against the servers' true bytes.
@@ -109,9 +109,9 @@ func (w *world) checkReports(c *client) (hasFoundProblem bool) {
 		w.countEvent("report: remote without a problem")
 		for _, head := range seen {
 			hasHead := func(s *server) bool {
-				// A killed repair can leave its entry unsynced, which a real kernel has written back after a minute.
+				// A killed repair can leave its entry unsynced, which a real kernel has written back after replica.WritebackDelay.
 				record := s.disk[s.auditor.getHeadPath(head.name)]
-				isWrittenBack := record != nil && s.getTime().Sub(record.modTime) > time.Minute
+				isWrittenBack := record != nil && s.getTime().Sub(record.modTime) > replica.WritebackDelay
 				return s.holdsHead(head) || s.hasRecovered(head) || isWrittenBack && w.history.includesHead(s.auditor.getVisible().getHead(head.name), head)
 			}
 			w.require(!slices.Contains(c.savedHeads, head) || slices.ContainsFunc(w.servers, hasHead),
