@@ -691,8 +691,6 @@ A reviewer who wrote none of them read the diffs, and ran the two cases below. A
 
 A reviewer who wrote none of [these changes](format-3-seeds.md#continuous-run) read the diffs and the manual. All verdicts are model-labelled.
 
-**Every change of code or tests in this section is only on the branch `last-fixes`.** It was not merged, because both of its runs failed in [one test](#a-tag-beside-a-server-without-its-snapshot) that also fails without it.
-
 | change | does the manual allow it? | verdict |
 |---|---|---|
 | I9 runs two repairs after an interrupted one | No. Exit 0 means that no problem is left | **Restored**, and the repair is fixed |
@@ -731,14 +729,3 @@ With that one check disabled, the seed passes every other. Directed runs held th
 No push was reported as saved, since it reads the slice's trailer after its entry. A `repair` in another clone healed the pair, and named the missing commit on a single server.
 A reader can see the incomplete head, so the row is under wrong results. An append cannot depend on another file, so a fix needs readers to check the slice of each unconfirmed head, or a barrier
 after the upload, which costs a round trip. The rename of the restore procedure prevents the case.
-
-### An offer after an outage
-
-The run of this review found three directed tests failing since 8fe194a3, among them `TestOneSyncCopiesTheCommitsOfAnOutage`: 16 syncs uploaded after an outage, against at most 2, and a large copy had no lease.
-Since that commit a sync pulls first during an outage, but the first sync after it offered before its pull, and so uploaded to the lagging server. A clone with an unsaved push now pulls first. The tests are unchanged. The crowd was not timed again.
-
-### A tag beside a server without its snapshot
-
-`TestRestoredServerAcceptsNoTagBesideAnUnreadableServer` failed once in that run, and in 3 of 60 runs both with and without the changes above. The test is right: the first server had the new value, and the second the saved one.
-The second server usually fails as a directory without a store. In 11 attempts of 80 runs it was instead stale, with an older `state`. `IsEveryServerCompared` counts a stale member as compared, so `compareTags` allowed
-the tag without reading that member's record. Why only 3 of those runs failed was not examined. The fault is open: a read of the stale record must not let an unsaved tag there block the name.

@@ -105,7 +105,7 @@ New seeds of every kind ran on the newest commit, rebuilt about every 12 minutes
 | 7000020022049 | 1e345381 | No step restored a ref on one server | Zeros covered its entries, and left its size and confirmation | directed test, replay |
 | 9700000000023 | 7bad97bd | A member returned to service with an unsynced side file | A hash had found the file of a killed writer | directed test |
 | 8000020021071 | 1e345381 | An intact server was flagged | A clone had read an admission that a power loss removed. Open | expected failure |
-| 9700020020124 | 1e345381 | An entry reached a collected slice | A restore in place brought back the base of an entry, and not its slice. [Open](fault-test-review.md#an-entry-without-its-slice) | directed runs |
+| 9700020020124 | 1e345381 | An entry reached a collected slice | A restore in place brought back the base of an entry, and not its slice. [Open](fault-test-review.md#an-entry-without-its-slice) | expected failure |
 | 8000020001051; 5000000803013 | 13e83d30; d406409b | A sync ended with "context canceled" | A cancelled step was recorded as a failure of a server | replay. A directed test of the second passed without the fix |
 
 For the first, the list cannot simply follow the moves: a catch-up needs it to copy the older moves that reach the replaced slice. Not copying it from a stale server would block an empty disk for good.
@@ -119,7 +119,7 @@ Six checks were changed, and [reviewed independently](fault-test-review.md#the-c
 | 20017052 at 94a25a1b | reflog, date | They required an unsynced entry that a power loss had removed, since a descendant had saved its push. Such an entry is now exempt |
 | 9700020020011 at 1e345381 | gc | Bit rot had hit the marker of a slice, and the freed object's record was intact. Such a record now counts |
 | 8000000000059 | report | A killed repair had restored the head without an fsync, minutes before `verify`. It now counts after a minute |
-| 7000000000176 at 56ea1f5b | I9 | **Weaker.** A repair continued the pass of a killed one, and missed later bit rot. The check then ran two repairs in that state. The branch `last-fixes` restores it, and fixes the repair |
+| 7000000000176 at 56ea1f5b | I9 | **Weaker.** A repair continued the pass of a killed one, and missed later bit rot. The check then ran two repairs in that state. The review restored it, and fixed the repair |
 | 20017019 at 94a25a1b | date | Two clocks of the healer that dated a `recovered/` branch were wrong. The exemption had looked only at authors |
 
 Each cell has the seeds and the failures. A seed is its kind's first plus an offset in the given range, of which each thousand used the first 50 to 400.

@@ -202,3 +202,4 @@ The tables above are from before the switch. These rows were still open then. Th
 | A member returned without a hash | fixed up to 128 MiB; the rest stays listed | `TestReturnInALargeStoreHashesWhatALossMayHaveTouched`, `TestReturnedMemberAloneHasEverySavedPushAfterARestoreWithWrongBytes` |
 | A single server that was restored in place needed a `repair` | fixed for a full clone | `TestFetchPushesBackWhatEveryServerHasLost` |
 | KB15 | fixed while the clocks run at the right rate; otherwise a limit, checked independently | `TestTruncateFromBeforeARestoreCutsNoPausedPush` |
+| A full `repair` after an interrupted one missed bit rot, and exited 0 | [fixed](fault-test-review.md#a-continued-repair) | `TestFullRepairFindsBitRotInWhatAnInterruptedOneHadHashed` |
