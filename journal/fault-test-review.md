@@ -729,3 +729,8 @@ With that one check disabled, the seed passes every other. Directed runs held th
 No push was reported as saved, since it reads the slice's trailer after its entry. A `repair` in another clone healed the pair, and named the missing commit on a single server.
 A reader can see the incomplete head, so the row is under wrong results. An append cannot depend on another file, so a fix needs readers to check the slice of each unconfirmed head, or a barrier
 after the upload, which costs a round trip. The rename of the restore procedure prevents the case.
+
+### An offer after an outage
+
+The run of this review found three directed tests failing since 8fe194a3, among them `TestOneSyncCopiesTheCommitsOfAnOutage`: 16 syncs uploaded after an outage, against at most 2, and a large copy had no lease.
+Since that commit a sync pulls first during an outage, but the first sync after it offered before its pull, and so uploaded to the lagging server. A clone with an unsaved push now pulls first. The tests are unchanged. The crowd was not timed again.

@@ -19,6 +19,10 @@ import (
 // PrepareOffer implements backend.BranchSync. Each server must continue a head that commit descends from, so the histories are related,
 // and a leader reads only a few moves.
 func (s *Sync) PrepareOffer(ctx context.Context, commit object.Hash) (bool, error) {
+	// After a partial sync, an offer would make each clone upload to the server that has missed it. A pull leaves that to one catch-up.
+	if len(s.session.State.SentCommits) > 0 {
+		return false, nil
+	}
 	if (!s.previous.WasCrowded && !s.hasMissedCrowd.Load()) || s.session.State.SavedHeads[s.name] == commit ||
 		len(replica.ListCorruptions(s.session.Config)) > 0 || s.hasCachedRecord(s.session.Members, func(record replica.Record) bool { return record.GetMove().Head == commit }) {
 		return false, nil
