@@ -734,3 +734,9 @@ after the upload, which costs a round trip. The rename of the restore procedure 
 
 The run of this review found three directed tests failing since 8fe194a3, among them `TestOneSyncCopiesTheCommitsOfAnOutage`: 16 syncs uploaded after an outage, against at most 2, and a large copy had no lease.
 Since that commit a sync pulls first during an outage, but the first sync after it offered before its pull, and so uploaded to the lagging server. A clone with an unsaved push now pulls first. The tests are unchanged. The crowd was not timed again.
+
+### A tag beside a server without its snapshot
+
+`TestRestoredServerAcceptsNoTagBesideAnUnreadableServer` failed once in that run, and in 3 of 60 runs both with and without the changes above. The test is right: the first server had the new value, and the second the saved one.
+The second server usually fails as a directory without a store. In 11 attempts of 80 runs it was instead stale, with an older `state`. `IsEveryServerCompared` counts a stale member as compared, so `compareTags` allowed
+the tag without reading that member's record. Why only 3 of those runs failed was not examined. The fault is open: a read of the stale record must not let an unsaved tag there block the name.
