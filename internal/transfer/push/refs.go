@@ -138,7 +138,12 @@ func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commi
 func (a *attempt) compareTags(ctx context.Context) {
 	isCompared := a.session.IsEveryServerCompared()
 	_ = replica.RunParallel(ctx, a.listOpenRefs(), func(ctx context.Context, r *ref) error {
-		if r.mayCreate = isCompared; isCompared || len(a.servers) < 2 || !backend.IsTag(r.Name) {
+		if r.mayCreate = isCompared; !backend.IsTag(r.Name) {
+			return nil
+		} else if isCompared {
+			r.mayCreate = !a.isTakenOnStaleServer(ctx, r)
+			return nil
+		} else if len(a.servers) < 2 {
 			return nil
 		}
 		index := slices.IndexFunc(a.servers, func(s *server) bool { return s.index == 1 })
@@ -151,6 +156,19 @@ func (a *attempt) compareTags(ctx context.Context) {
 			r.mayCreate = err == nil && relation != hasDiverged
 		}
 		return nil
+	})
+}
+
+// isTakenOnStaleServer reports whether the second member is out of service, and still has another value of the tag r. That value may
+// be saved, and lost by the first.
+func (a *attempt) isTakenOnStaleServer(ctx context.Context, r *ref) bool {
+	return slices.ContainsFunc(a.session.ListReachable(), func(m *replica.Member) bool {
+		if m.GetIndex() != 1 || m.GetError() == nil {
+			return false
+		}
+		record, _ := m.ReadRecord(ctx, commitlog.GetRefID(r.Name)) // a stale member may have lost the record
+		move := record.GetMove()
+		return !move.Head.IsZero() && move.Kind != commitlog.MoveRemoval && move.Head != r.Commit
 	})
 }
 
