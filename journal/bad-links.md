@@ -236,3 +236,8 @@ and since others survived, the sizer took that for aborts that do not depend on 
 | **instead, the smaller limit of the two servers decides what goes alone** | 2.49 | 0, and then 1 of 360 |
 
 Reverting only the change for aborted requests did not help. The push with resets still takes 66 s, beside 64 s for release 0.4. The aborted requests were not measured again.
+
+### Parts with commits
+
+`TestLongHistoryIsNotDownloadedOneCommitAtATime` twice counted 313 requests against its limit of 300, each time on a loaded machine. The push had timed its link as slow, and had split the commits into more parts, each of which
+costs every lazy reader. With parts of the minimum size it counted 1,030. A part with commits now has at least 256 KiB unless writes are interrupted, which gives 244 at any load. A kill on a slow link can lose that much more.

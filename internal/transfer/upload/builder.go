@@ -38,7 +38,7 @@ type sliceBuilder struct {
 }
 
 func (b *sliceBuilder) addRecord(ctx context.Context, record slice.Record) error {
-	sizeLimit := b.sizer.getPartSize()
+	sizeLimit := b.sizer.getPartSize(record.Kind == object.KindCommit)
 	if !b.isSplit {
 		sizeLimit = b.sizer.singleSize
 	}

@@ -77,12 +77,17 @@ func (p *partSizer) isInterrupted() bool {
 	return p.servers[0].IsInterrupted() || p.servers[1].IsInterrupted()
 }
 
-func (p *partSizer) getPartSize() int {
+// getPartSize keeps a part with commits large on a slow link, since each one costs every later reader of the history its requests.
+func (p *partSizer) getPartSize(hasCommits bool) int {
+	timedSize := p.timedSize.Load()
+	if hasCommits {
+		timedSize = max(timedSize, initialPartSize)
+	}
 	limit := p.getSmallestResetWindow() / resetWindowPartCount
 	if p.getSmallestResetWindow() == unlimitedSize {
 		limit = p.getSmallestLimit()
 	}
-	return p.clampSize(min(p.timedSize.Load(), int64(limit)))
+	return p.clampSize(min(timedSize, int64(limit)))
 }
 
 // getQueueSize returns the bytes that may be in flight or waiting.
