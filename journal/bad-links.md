@@ -241,3 +241,17 @@ Reverting only the change for aborted requests did not help. The push with reset
 
 `TestLongHistoryIsNotDownloadedOneCommitAtATime` twice counted 313 requests against its limit of 300, each time on a loaded machine. The push had timed its link as slow, and had split the commits into more parts, each of which
 costs every lazy reader. With parts of the minimum size it counted 1,030. A part with commits now has at least 256 KiB unless writes are interrupted, which gives 244 at any load. A kill on a slow link can lose that much more.
+
+### The window between resets
+
+Sending large records alone made `TestResetBetweenPipelinedAppendsKeepsPartsSmall` fail: it allows 1.4 times the bytes. Each row has 120 runs.
+
+| variant | mean | largest | over the limit |
+|---|---|---|---|
+| before that change | 1.25 | 1.43 | 2 |
+| with it, and a window of at most 1/3.5 of the bytes between two resets | 1.34 | 1.48 | 52 |
+| **1/4.2** | 1.20 | 1.21 | 0 |
+| 1/5 | 1.17 | 1.19 | 0 |
+| that window after any interruption, which fails the test of aborted requests | 1.12 | 1.15 | 0 |
+
+The push over OpenSSH with resets was not timed again.

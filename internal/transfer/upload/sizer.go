@@ -20,7 +20,7 @@ const (
 	// While an interruption fails all writes in flight, the window has resetWindowPartCount parts. A server may be queuedWindowCount
 	// such windows ahead, or maxTimedWindowCount ordinary ones, and so use the link while the other one logs in. See journal/bad-links.md.
 	resetWindowPartCount, queuedWindowCount, maxTimedWindowCount = 4, 16, 6
-	minResetDivisor, maxResetDivisor                             = 3.5, 10
+	minResetDivisor, maxResetDivisor                             = 4.2, 10
 	// maxWriteCount bounds the writes in flight to a server if older parts are small.
 	maxWriteCount = windowPartCount + 1
 	unlimitedSize = math.MaxInt32
