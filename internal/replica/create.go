@@ -8,9 +8,11 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 var errRemoteExists = failure.Errorf(failure.ErrExists, "a remote exists here already; clone it, or choose another directory")
@@ -149,7 +151,19 @@ func (m *Member) createDirectory(ctx context.Context, mayHaveFormat bool) error 
 	if err != nil || (hasFormat && len(directories) == 0 && !json.Valid(data)) {
 		return cmp.Or(err, failure.Errorf(failure.ErrInvalid, "the directory holds %q; choose an empty one", FormatPath))
 	}
-	if len(directories) == 0 {
+	// Clients that have raced each delete their directory, and try again after a random delay.
+	const maxAttemptCount, firstDelay = 6, 50 * time.Millisecond
+	for attemptCount := 0; len(directories) != 1 && attemptCount < maxAttemptCount; attemptCount++ {
+		if attemptCount > 0 {
+			if err := reliable.Sleep(ctx, m.Random.DrawDuration(firstDelay<<attemptCount)); err != nil {
+				return err
+			} else if directories, hasFormat, err = m.Files.listRoot(ctx); err != nil || (hasFormat && !mayHaveFormat) {
+				return cmp.Or(err, errRemoteExists)
+			}
+		}
+		if len(directories) > 0 {
+			continue
+		}
 		name := StorePrefix + m.Random.GenerateID().String()
 		if err := failure.Ignore(m.Client.Mkdir(ctx, name), fs.ErrExist); err != nil {
 			return err
