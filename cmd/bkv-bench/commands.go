@@ -46,6 +46,7 @@ func newSubcommands() []*cobra.Command {
 		newReportCommand("watchers", watchers.MergeResults),
 		newWorkloadCommand("history", "Record what clients send and receive under faults, and check the record",
 			recorder.Run, &recorder.Options{}, (*recorder.Options).AddFlags),
+		newMachineLogCommand(),
 		newCheckCommand(),
 		newWorkloadCommand("heal", "Damage one server while labs push, time its healing, and check every value",
 			healing.Run, &healing.Options{}, addHealFlags),
@@ -102,18 +103,32 @@ func newWorkloadCommand[Options any](
 }
 
 // newReportCommand returns the subcommand that combines the results files of workload.
-func newReportCommand(workload string, mergeResults func(output io.Writer, paths, cpuLogPaths []string) error) *cobra.Command {
-	var cpuLogPaths []string
+func newReportCommand(workload string, mergeResults func(output io.Writer, paths, serverLogPaths, clientLogPaths []string) error) *cobra.Command {
+	var serverLogPaths, clientLogPaths []string
 	command := &cobra.Command{
 		Use:   workload + "-report FILE...",
 		Short: "Merge the --results files of the machines that ran " + workload + " together",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return mergeResults(command.OutOrStdout(), paths, cpuLogPaths)
+			return mergeResults(command.OutOrStdout(), paths, serverLogPaths, clientLogPaths)
 		},
 	}
-	command.Flags().StringSliceVar(&cpuLogPaths, "cpu-logs", nil, "the --cpu-log file of each storm-server")
+	command.Flags().StringSliceVar(&serverLogPaths, "server-logs", nil, "the machine-log file of each server")
+	command.Flags().StringSliceVar(&clientLogPaths, "client-logs", nil, "the machine-log files of clients")
 	return command
+}
+
+func newMachineLogCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "machine-log FILE",
+		Short: "Record this machine's CPU, disk and network counters for a report, until a signal",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			ctx, cancel := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			defer cancel()
+			return bench.WriteMachineLog(ctx, args[0])
+		},
+	}
 }
 
 func newCheckCommand() *cobra.Command {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -169,7 +171,7 @@ func mustStartStormServer(t *testing.T, directory string) (gitURL, rootURL strin
 
 	command := exec.Command(filepath.Join(programDirectory, "bkv-bench"), "storm-server", "--root", "root",
 		"--listen", addresses[0], "--git-listen", addresses[1],
-		"--host-key", "host_key", "--authorized-keys", "authorized_keys", "--cpu-log", "cpu.jsonl")
+		"--host-key", "host_key", "--authorized-keys", "authorized_keys")
 	command.Dir = directory
 	command.Stderr = os.Stderr
 	output, err := command.StdoutPipe()
@@ -177,9 +179,18 @@ func mustStartStormServer(t *testing.T, directory string) (gitURL, rootURL strin
 		t.Fatal(err)
 	}
 	process := bench.StartProcess(command)
+	logContext, stopLog := context.WithCancel(t.Context())
+	var logger sync.WaitGroup
+	logger.Go(func() {
+		if err := bench.WriteMachineLog(logContext, directory+"/machine.jsonl"); err != nil {
+			t.Error(err)
+		}
+	})
 	stop = func() {
 		_ = command.Process.Signal(syscall.SIGTERM) // An error means that the server has exited.
 		process.Wait()
+		stopLog()
+		logger.Wait()
 	}
 	t.Cleanup(stop)
 	if _, err := fmt.Fscanf(output, "listening on %s\nlistening on %s\n", &gitURL, &rootURL); err != nil {
@@ -191,7 +202,7 @@ func mustStartStormServer(t *testing.T, directory string) (gitURL, rootURL strin
 func TestStormsOnSeveralMachinesShareAServer(t *testing.T) {
 	skipWithoutSSHD(t)
 	if runtime.GOOS != "linux" {
-		t.Skip("the CPU log requires Linux")
+		t.Skip("the machine log requires Linux")
 	}
 	directory := t.TempDir()
 	gitURL, rootURL, stopServer := mustStartStormServer(t, directory)
@@ -199,16 +210,30 @@ func TestStormsOnSeveralMachinesShareAServer(t *testing.T) {
 		t.Fatalf("remote init: %v: %s", err, output)
 	}
 	args := fmt.Sprintf("%s --urls %s/bkv --git --git-urls %s ", smallSSHStorm, rootURL, gitURL)
-	for _, machine := range []string{"a", "b"} {
-		mustRunBench(t, fmt.Sprintf("%s --prefix %s/ --results %s/%[2]s.jsonl", args, machine, directory))
-	}
-	output, err := runBench(t, args+"--prefix late/ --start-time 1")
-	if err == nil || !strings.Contains(output, "late; increase --start-time") {
-		t.Errorf("error = %v; expected the failure of a machine that is late", err)
-	}
+	t.Setenv("BKV_TRACE", "1")
+	runOnTwoMachines(t, args+"--seed 7", directory, "round 1 push     n=4")
 	stopServer()
-	mustRunBench(t, fmt.Sprintf("storm-report --cpu-logs %s/cpu.jsonl %[1]s/a.jsonl %[1]s/b.jsonl", directory),
-		"round 1 git      n=8", "round 1 push     n=8", "rounds=1 failures=0")
+	output, _ := runBench(t, fmt.Sprintf("storm-report --server-logs %s/machine.jsonl %[1]s/0.json %[1]s/1.json", directory))
+	for _, expected := range []string{"round 1 git      n=8", "round 1 push     n=8", "rounds=1 failures=0", "records read             n=8", "busy="} {
+		if !strings.Contains(output, expected) {
+			t.Errorf("the report lacks %q:\n%s", expected, output)
+		}
+	}
+}
+
+// runOnTwoMachines runs a workload twice concurrently, with the results in directory, and requires expected in each output.
+func runOnTwoMachines(t *testing.T, args, directory, expected string) {
+	t.Helper()
+	var machines sync.WaitGroup
+	for index := range 2 {
+		machines.Go(func() {
+			output, err := runBench(t, fmt.Sprintf("%s --machines 2 --machine-index %d --results %s/%[2]d.json", args, index, directory))
+			if err != nil || !strings.Contains(output, expected) {
+				t.Errorf("machine %d: error = %v; expected %q in:\n%s", index, err, expected, output)
+			}
+		})
+	}
+	machines.Wait()
 }
 
 func TestStormOnPacketLink(t *testing.T) {

@@ -35,18 +35,15 @@ func TestWatchersDetectACommitThatIsNotOnTheServers(t *testing.T) {
 func TestWatchersOnSeveralMachinesShareAServer(t *testing.T) {
 	skipWithoutSSHD(t)
 	if runtime.GOOS != "linux" {
-		t.Skip("the CPU log requires Linux")
+		t.Skip("the machine log requires Linux")
 	}
 	directory := t.TempDir()
 	_, rootURL, stopServer := mustStartStormServer(t, directory)
 	if output, err := exec.Command(getBKVPath(), "remote", "init", rootURL+"/bkv").CombinedOutput(); err != nil {
 		t.Fatalf("remote init: %v: %s", err, output)
 	}
-	for machineIndex := range 2 {
-		mustRunBench(t, fmt.Sprintf("%s --urls %s/bkv --machines 2 --machine-index %d --results %s/%[3]d.json",
-			shortWatchers, rootURL, machineIndex, directory), "summary watchers=2")
-	}
+	runOnTwoMachines(t, fmt.Sprintf("%s --urls %s/bkv --seed 7", shortWatchers, rootURL), directory, "summary watchers=2")
 	stopServer()
-	mustRunBench(t, fmt.Sprintf("watchers-report --cpu-logs %s/cpu.jsonl %[1]s/0.json %[1]s/1.json", directory),
+	mustRunBench(t, fmt.Sprintf("watchers-report --server-logs %s/machine.jsonl %[1]s/0.json %[1]s/1.json", directory),
 		"summary watchers=4", "failures=0")
 }

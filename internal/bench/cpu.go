@@ -38,20 +38,6 @@ func ReadProcessStatus(processID int) (ProcessStatus, error) {
 	return ProcessStatus{ID: processID, ParentID: parentID, Name: text[:nameEnd], CPUTime: cpuTime}, err
 }
 
-// ReadMachineCPUTime returns the busy time of all processors since the boot. It requires Linux.
-func ReadMachineCPUTime() (time.Duration, error) {
-	data, err := os.ReadFile("/proc/stat")
-	if err != nil {
-		return 0, err
-	}
-	line, _, _ := strings.Cut(string(data), "\n")
-	fields := strings.Fields(line) // cpu user nice system idle iowait irq softirq ...
-	if len(fields) < 8 {
-		return 0, fmt.Errorf("/proc/stat starts with the unexpected line %q", line)
-	}
-	return sumClockTicks(fields[1:4]) + sumClockTicks(fields[6:8]), nil
-}
-
 func sumClockTicks(fields []string) (total time.Duration) {
 	for _, field := range fields {
 		tickCount, _ := strconv.ParseInt(field, 10, 64) // The kernel writes only decimal numbers here.

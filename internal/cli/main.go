@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -69,6 +70,10 @@ func Main() int {
 	debug.SetTraceback("crash")  // Go's default exit code for a crash is exitInvalid; this raises SIGABRT instead.
 	cobra.MousetrapHelpText = "" // cobra would exit if Windows Explorer, as for a Startup shortcut, started the program
 	a := &app{stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr, stdoutIsTerminal: isTerminal(os.Stdout)}
+	if os.Getenv("BKV_TRACE") == "1" {
+		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})))
+		slog.Debug("started")
+	}
 	root := newRootCommand(a, os.Args[1:])
 	command, err := root.ExecuteContextC(context.Background())
 	if err == nil && !command.Runnable() && command.Flags().NArg() > 0 { // cobra has printed only the help text

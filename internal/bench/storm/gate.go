@@ -56,13 +56,21 @@ func startAtGate(commands []*exec.Cmd) (*gate, error) {
 	defer gateReader.Close()
 
 	g := &gate{writer: gateWriter}
+	pendingCount := 0
 	for _, command := range commands {
+		if pendingCount++; pendingCount > bench.GetConcurrency() { // A warm floor logs in before the gate.
+			_ = readyReader.SetReadDeadline(time.Now().Add(floorTimeout)) // A process that has failed is reported below.
+			readCount, _ := readyReader.Read(make([]byte, 1))
+			if pendingCount -= readCount; readCount == 0 {
+				break
+			}
+		}
 		command.Stdin = gateReader
 		command.ExtraFiles = []*os.File{readyWriter}
 		g.processes = append(g.processes, bench.StartProcess(bench.SetOwnSession(command)))
 	}
 	readyWriter.Close()
-	if _, err := io.ReadFull(readyReader, make([]byte, len(commands))); err != nil {
+	if _, err := io.ReadFull(readyReader, make([]byte, pendingCount)); err != nil {
 		err = errors.Join(err, bench.CheckRunning(g.processes...))
 		g.killProcesses()
 		return nil, fmt.Errorf("start %d processes: %w", len(commands), err)

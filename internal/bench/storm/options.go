@@ -57,9 +57,9 @@ type Options struct {
 
 	URLs, BaselineURLs, GitURLs []string
 	Prefix                      string
-	StartTime                   int64
-	PhaseInterval               time.Duration
+	IdleDuration                time.Duration
 	ResultsPath                 string
+	bench.Machines
 
 	flags *pflag.FlagSet
 }
@@ -86,6 +86,8 @@ func (o *Options) addWorkloadFlags(flags *pflag.FlagSet) {
 		"percentages of new, edited and appended values, such as 60,20,20 (default: all are new)")
 	flags.BoolVar(&o.Small, "small", false, "push 3 values of 2 KB")
 	flags.BoolVar(&o.Warm, "warm", false, `log in before the timed phases; a build needs "bkv agent" for that`)
+	// TCP restarts from its initial congestion window after that time, as it does between the pushes of a real lab.
+	flags.DurationVar(&o.IdleDuration, "idle", 5*time.Second, "with --warm, the least time for which the connections are idle before a phase")
 	flags.StringVar(&o.SharedBranch, "shared-branch", "",
 		`run "bkv sync" on this one branch, instead of a push to a branch for each pusher`)
 	flags.StringVar(&o.TableRules, "table-rules", "",
@@ -126,11 +128,8 @@ func (o *Options) addDistributionFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.URLs, "urls", nil, "push to the existing remote at these URLs, and start no server")
 	flags.StringSliceVar(&o.BaselineURLs, "baseline-urls", nil, "with --urls, the existing remote for --baseline")
 	flags.StringSliceVar(&o.GitURLs, "git-urls", nil, "with --urls, the existing repositories for --git")
-	flags.StringVar(&o.Prefix, "prefix", "", "prefix of the pushers' branches and keys (default: lab/SEED-)")
-	flags.Int64Var(&o.StartTime, "start-time", 0,
-		"Unix time of the first timed phase, to start together with other machines")
-	flags.DurationVar(&o.PhaseInterval, "phase-interval", 20*time.Second,
-		"with --start-time, time between the starts of timed phases")
+	flags.StringVar(&o.Prefix, "prefix", "", "prefix of the pushers' branches and keys (default: lab/SEED-MACHINE-)")
+	o.Machines.AddFlags(flags)
 	flags.StringVar(&o.ResultsPath, "results", "", "file that receives one JSON line for each timed process")
 }
 

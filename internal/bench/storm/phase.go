@@ -11,14 +11,6 @@ import (
 	"github.com/cuvela/bkv/internal/bench"
 )
 
-const (
-	// warmIdleDuration is the least time for which warm connections are idle before a release. TCP
-	// then restarts from its initial congestion window, as it does between the pushes of a real lab.
-	warmIdleDuration = 5 * time.Second
-	// maxReleaseDelay is how far a release may be behind the schedule that the machines share.
-	maxReleaseDelay = 100 * time.Millisecond
-)
-
 // phase is one simultaneous release of a command for each pusher.
 type phase struct {
 	round int
@@ -28,38 +20,21 @@ type phase struct {
 	faults     *faultInjector // nil in a phase without faults
 }
 
-// getNextStartTime returns the scheduled start of the next timed phase, or zero without a schedule.
-func (s *storm) getNextStartTime() time.Time {
-	if s.StartTime == 0 {
-		return time.Time{}
+// waitForRelease waits until the start time of a phase. A report shows the spread of the machines' releases.
+func (s *storm) waitForRelease(ctx context.Context) error {
+	start, err := s.WaitForMachines(ctx)
+	if err != nil {
+		return err
+	} else if s.Warm {
+		start = start.Add(s.IdleDuration)
 	}
-	return time.Unix(s.StartTime, 0).Add(time.Duration(s.phaseCount) * s.PhaseInterval)
-}
-
-// getReleaseDelay returns how long the processes that have reached the gate must wait there.
-func (s *storm) getReleaseDelay() time.Duration {
-	delay := time.Until(s.getNextStartTime())
-	if s.Warm {
-		return max(delay, warmIdleDuration)
-	}
-	return delay
-}
-
-// waitForOtherMachines delays untimed work, so that it does not compete with the timed processes of slower
-// machines. That work gets the last two fifths of the phase interval, not counting a warm run's idle time.
-func (s *storm) waitForOtherMachines(ctx context.Context) error {
-	interval := s.PhaseInterval
-	if s.Warm {
-		interval -= warmIdleDuration
-	}
-	lastStartTime := s.getNextStartTime().Add(-s.PhaseInterval)
-	return bench.Sleep(ctx, time.Until(lastStartTime.Add(interval*3/5)))
+	return bench.Sleep(ctx, time.Until(start))
 }
 
 // timePhase releases the commands of p, waits for all of them, and reports their samples.
 func (s *storm) timePhase(ctx context.Context, p phase) ([]Sample, error) {
 	var err error
-	if s.StartTime == 0 { // A schedule cannot wait, so there the maintenance is part of the load.
+	if s.MachineCount == 1 { // Across machines, the maintenance is part of the load.
 		err = s.environment.WaitForMaintenance(ctx)
 	}
 	if err = errors.Join(err, p.faults.prepareServers(ctx)); err != nil {
@@ -73,7 +48,7 @@ func (s *storm) timePhase(ctx context.Context, p phase) ([]Sample, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := bench.Sleep(ctx, s.getReleaseDelay()); err != nil {
+	if err := s.waitForRelease(ctx); err != nil {
 		gate.killProcesses()
 		return nil, err
 	}
@@ -95,7 +70,8 @@ func (s *storm) timePhase(ctx context.Context, p phase) ([]Sample, error) {
 	if err := s.reportPhase(samples, serverCPUTime); err != nil {
 		return nil, err
 	}
-	return samples, s.waitForOtherMachines(ctx)
+	_, err = s.WaitForMachines(ctx) // Untimed work must not compete with the timed processes of slower machines.
+	return samples, err
 }
 
 func (s *storm) reportPhase(samples []Sample, serverCPUTime time.Duration) error {
@@ -117,16 +93,12 @@ func (s *storm) newSample(p phase, result bench.Result, start time.Time, fault s
 		Round: p.round, Phase: p.name, Start: start, Seconds: result.End.Sub(start).Seconds(),
 		ExitCode: result.ExitCode, Fault: fault, CPUSeconds: result.CPUTime.Seconds(),
 		RequestCount: report.RequestCount, RetryCount: report.RetryCount,
-		DataBytes: report.DataBytes, IndexBytes: report.IndexBytes,
+		DataBytes: report.DataBytes, IndexBytes: report.IndexBytes, Events: parseEvents(result.Stderr, start),
 	}
-	delay := start.Sub(s.getNextStartTime()).Round(time.Millisecond)
-	switch {
-	case !s.isExpectedExitCode(result.ExitCode, fault, p.faults != nil && s.ServerFault != ""):
+	if !s.isExpectedExitCode(result.ExitCode, fault, p.faults != nil && s.ServerFault != "") {
 		sample.Error = fmt.Sprintf("unexpected exit code %d: %.500s %.500s",
 			result.ExitCode, result.Stderr, result.Stdout)
 		sample.IsFalsePartial = result.ExitCode == bench.ExitPartial
-	case s.StartTime != 0 && delay > maxReleaseDelay:
-		sample.Error = fmt.Sprintf("released %v late; increase --start-time or --phase-interval", delay)
 	}
 	return sample
 }

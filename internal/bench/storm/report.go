@@ -44,6 +44,8 @@ type Sample struct {
 	IndexBytes   int64   `json:"index_bytes"`
 	// ServerCPUSeconds is this process's equal share of the servers' CPU time, if that is known.
 	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
+	// Events has the seconds from Start to each event that the process has traced.
+	Events map[string]float64 `json:"events,omitempty"`
 }
 
 // addServerCPUTime divides seconds equally among the samples of one phase.
@@ -169,9 +171,9 @@ func getPhaseTimes(samples []Sample) (firstStart, lastStart, end time.Time) {
 	return slices.MinFunc(starts, compare), slices.MaxFunc(starts, compare), slices.MaxFunc(ends, compare)
 }
 
-// MergeResults prints one report for the results files of runs that started together. cpuLogPaths
-// names the CPU log of each server, and may be empty.
-func MergeResults(output io.Writer, paths, cpuLogPaths []string) error {
+// MergeResults prints one report for the results files of runs that started together. serverLogPaths
+// and clientLogPaths name machine logs, and may be empty.
+func MergeResults(output io.Writer, paths, serverLogPaths, clientLogPaths []string) error {
 	var samples []Sample
 	for _, path := range paths {
 		decoded, err := bench.ReadResults[Sample](path)
@@ -181,14 +183,21 @@ func MergeResults(output io.Writer, paths, cpuLogPaths []string) error {
 		samples = append(samples, decoded...)
 	}
 	phases := groupByPhase(samples)
-	for _, path := range cpuLogPaths {
-		if err := applyCPULog(path, phases); err != nil {
+	var machineLines [][]string
+	for index, path := range slices.Concat(serverLogPaths, clientLogPaths) {
+		lines, err := applyMachineLog(path, index < len(serverLogPaths), phases)
+		if err != nil {
 			return err
 		}
+		machineLines = append(machineLines, lines)
 	}
-	for _, group := range phases {
+	for index, group := range phases {
 		firstStart, lastStart, _ := getPhaseTimes(group)
 		fmt.Fprintf(output, "%s start_spread=%.3f\n", formatPhase(group), lastStart.Sub(firstStart).Seconds())
+		printEvents(output, group)
+		for _, lines := range machineLines {
+			fmt.Fprintln(output, lines[index])
+		}
 	}
 	line, err := formatSummary(samples)
 	fmt.Fprintln(output, line)

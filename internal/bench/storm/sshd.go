@@ -32,7 +32,6 @@ type ServerOptions struct {
 	Root                            string
 	ListenAddress, GitListenAddress string
 	HostKeyPath, AuthorizedKeysPath string
-	CPULogPath                      string
 }
 
 // AddFlags defines the command-line flags.
@@ -42,7 +41,6 @@ func (o *ServerOptions) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.GitListenAddress, "git-listen", "", "HOST:PORT of an optional sshd that receives git pushes")
 	flags.StringVar(&o.HostKeyPath, "host-key", "", "file with the private Ed25519 host key")
 	flags.StringVar(&o.AuthorizedKeysPath, "authorized-keys", "", "file with the clients' public keys")
-	flags.StringVar(&o.CPULogPath, "cpu-log", "", "file that receives this machine's CPU time, for storm-report")
 }
 
 // RunServer is one server of storms that run on other machines, until ctx is done. It configures sshd and
@@ -72,9 +70,6 @@ func RunServer(ctx context.Context, environment *bench.Environment, options Serv
 		return err
 	}
 	environment.Printf("listening on %s\n", endpoint.GetURL(root))
-	if options.CPULogPath != "" {
-		return bench.WriteCPULog(ctx, options.CPULogPath)
-	}
 	<-ctx.Done()
 	return nil
 }

@@ -46,11 +46,11 @@ type storm struct {
 // Run runs a storm. It returns an error if a push fails or if saved data is missing.
 func Run(ctx context.Context, environment *bench.Environment, options Options) error {
 	options.applyDefaults()
-	if err := cmp.Or(options.validateRanges(), options.Mix.Validate(), options.validateCombinations()); err != nil {
+	if err := cmp.Or(options.validateRanges(), options.Mix.Validate(), options.validateCombinations(), options.ValidateMachines(options.URLs, options.Seed)); err != nil {
 		return err
 	}
 	options.Seed = cmp.Or(options.Seed, uint64(rand.Uint32()))
-	options.Prefix = cmp.Or(options.Prefix, fmt.Sprintf("lab/%x-", options.Seed))
+	options.Prefix = cmp.Or(options.Prefix, fmt.Sprintf("lab/%x-%d-", options.Seed, options.MachineIndex))
 	s := &storm{Options: options, environment: environment, results: json.NewEncoder(io.Discard)}
 	if s.CorpusDirectory != "" {
 		corpus, err := bench.ReadCorpus(s.CorpusDirectory, s.SetPattern)
@@ -80,7 +80,8 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	if err := s.startServers(ctx); err != nil {
 		return err
 	}
-	if err := s.runPrograms(ctx); err != nil {
+	getHealthyURL := func() string { return s.URLs[(s.FaultyServer+1)%len(s.URLs)] }
+	if err := s.RunTogether(ctx, environment, getHealthyURL, s.Seed, func() error { return s.runPrograms(ctx) }); err != nil {
 		return err
 	}
 	line, err := formatSummary(s.samples)
@@ -124,10 +125,6 @@ func (s *storm) runPrograms(ctx context.Context) error {
 		}
 		// The order alternates, so that no program always runs first.
 		slices.Reverse(programs)
-	}
-	// The checks must not overlap the last phase of another machine.
-	if err := bench.Sleep(ctx, time.Until(s.getNextStartTime())); err != nil {
-		return err
 	}
 	for _, program := range programs {
 		if err := program.finishRun(ctx); err != nil {

@@ -31,10 +31,9 @@ type Options struct {
 	ConnectionFaultRate float64
 	PacketFaults        string
 
-	URLs                       []string
-	MachineIndex, MachineCount int
-	StartTime                  int64
-	ResultsPath                string
+	URLs        []string
+	ResultsPath string
+	bench.Machines
 
 	flags *pflag.FlagSet
 }
@@ -66,9 +65,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 		`apply each fault to the "busiest" or to "all" of a watcher's connections to one server`)
 
 	flags.StringSliceVar(&o.URLs, "urls", nil, "sync with the existing remote at these URLs, and start no server")
-	flags.IntVar(&o.MachineCount, "machines", 1, "with --urls, number of machines that share --watchers and --rate")
-	flags.IntVar(&o.MachineIndex, "machine-index", 0, "index of this machine, from 0")
-	flags.Int64Var(&o.StartTime, "start-time", 0, "Unix time of the first timed commit, to start together with other machines")
+	o.Machines.AddFlags(flags)
 	flags.StringVar(&o.ResultsPath, "results", "", "file that receives the results as JSON, for watchers-report")
 }
 
@@ -78,8 +75,6 @@ func (o *Options) validate() error {
 		return errors.New("--machines, --values and --value-size must be at least 1")
 	case o.WatcherCount < o.MachineCount:
 		return fmt.Errorf("--watchers is %d; expected at least %d, one for each machine", o.WatcherCount, o.MachineCount)
-	case o.MachineIndex < 0 || o.MachineIndex >= o.MachineCount:
-		return fmt.Errorf("--machine-index is %d; expected 0 to %d", o.MachineIndex, o.MachineCount-1)
 	case !(o.CommitRate > 0) || o.Duration <= 0 || o.SaveTimeout <= 0:
 		return errors.New("--rate, --duration and --save-timeout must be positive")
 	case !(o.ZipfExponent >= 0):
@@ -94,10 +89,8 @@ func (o *Options) validate() error {
 		return errors.New("--lazy requires --shared-branch")
 	case max(len(o.URLs), len(o.ServerRoots)) > 2:
 		return errors.New("--urls and --server-roots take one or two values")
-	case len(o.URLs) == 0 && o.MachineCount > 1:
-		return errors.New("--machines requires --urls")
 	case len(o.URLs) > 0 && slices.ContainsFunc([]string{"latency", "bandwidth", "server-roots"}, o.flags.Changed):
 		return errors.New("--urls excludes --latency, --bandwidth and --server-roots")
 	}
-	return nil
+	return o.ValidateMachines(o.URLs, o.Seed)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -100,9 +102,9 @@ func printReport(output io.Writer, results Results) error {
 	return nil
 }
 
-// MergeResults prints one report for the results files of machines that ran together. cpuLogPaths names the
-// CPU log of each server, and may be empty.
-func MergeResults(output io.Writer, paths, cpuLogPaths []string) error {
+// MergeResults prints one report for the results files of machines that ran together. serverLogPaths names the
+// machine log of each server, and may be empty.
+func MergeResults(output io.Writer, paths, serverLogPaths, clientLogPaths []string) error {
 	var total Results
 	for _, path := range paths {
 		decoded, err := bench.ReadResults[Results](path)
@@ -114,16 +116,18 @@ func MergeResults(output io.Writer, paths, cpuLogPaths []string) error {
 		}
 		total.add(decoded[0])
 	}
-	for _, path := range cpuLogPaths {
-		log, err := bench.ReadCPULog(path)
+	for index, path := range slices.Concat(serverLogPaths, clientLogPaths) {
+		log, err := bench.ReadMachineLog(path)
 		if err != nil {
 			return err
 		}
-		seconds, isCovered := log.GetCPUSeconds(total.Start, total.End)
+		usage, isCovered := log.GetUsage(total.Start, total.End)
 		if !isCovered {
 			return fmt.Errorf("%s does not cover the run from %v to %v", path, total.Start, total.End)
+		} else if index < len(serverLogPaths) {
+			total.Usage.ServerCPUSeconds += usage.GetCPUSeconds()
 		}
-		total.Usage.ServerCPUSeconds += seconds
+		fmt.Fprintln(output, filepath.Base(path), usage)
 	}
 	return printReport(output, total)
 }

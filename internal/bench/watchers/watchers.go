@@ -50,6 +50,10 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 			return err
 		}
 	}
+	return w.RunTogether(ctx, environment, func() string { return w.URLs[0] }, w.Seed, func() error { return w.runWatchers(ctx) })
+}
+
+func (w *workload) runWatchers(ctx context.Context) error {
 	if err := w.startWatchers(ctx); err != nil {
 		return err
 	}
@@ -60,7 +64,7 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	if err := w.checkServers(ctx); err != nil {
 		results.Errors = append([]string{err.Error()}, results.Errors...)
 	}
-	return errors.Join(results.writeFile(w.ResultsPath), printReport(environment.Output, results))
+	return errors.Join(results.writeFile(w.ResultsPath), printReport(w.environment.Output, results))
 }
 
 func (w *workload) startServers(ctx context.Context, packetLink *packetlink.Config) error {
@@ -113,14 +117,11 @@ func (w *workload) runForEachWatcher(ctx context.Context, concurrency int, run f
 	})
 }
 
-// waitForStart waits until w.StartTime, if that is set.
+// waitForStart waits until the start time that the machines share.
 func (w *workload) waitForStart(ctx context.Context) error {
-	if w.StartTime == 0 {
-		return nil
-	}
-	start := time.Unix(w.StartTime, 0)
-	if delay := time.Since(start); delay > 0 {
-		return fmt.Errorf("the watchers were ready %v late; increase --start-time", delay.Round(time.Millisecond))
+	start, err := w.WaitForMachines(ctx)
+	if err != nil {
+		return err
 	}
 	return bench.Sleep(ctx, time.Until(start))
 }
@@ -171,14 +172,9 @@ func repeatUntilDone(ctx context.Context, interval time.Duration, run func() err
 	return err
 }
 
-// otherMachinesDelay keeps one machine's checks from competing with the last syncs of the others.
-const otherMachinesDelay = 5 * time.Second
-
 func (w *workload) checkServers(ctx context.Context) error {
-	if w.StartTime != 0 {
-		if err := bench.Sleep(ctx, otherMachinesDelay); err != nil {
-			return err
-		}
+	if _, err := w.WaitForMachines(ctx); err != nil { // The check must not compete with the last syncs of other machines.
+		return err
 	}
 	var labs []*bench.Lab
 	for _, current := range w.watchers {

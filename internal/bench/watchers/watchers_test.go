@@ -6,12 +6,14 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cuvela/bkv/internal/bench"
 )
 
 func TestMachinesShareOneZipfDistribution(t *testing.T) {
 	// The weights 1, 1/2, 1/3 and 1/4 have the sum 25/12.
 	for machineIndex, expected := range [][]float64{{12, 4}, {6, 3}} {
-		options := Options{WatcherCount: 4, CommitRate: 25, ZipfExponent: 1, MachineCount: 2, MachineIndex: machineIndex}
+		options := Options{WatcherCount: 4, CommitRate: 25, ZipfExponent: 1, Machines: bench.Machines{MachineCount: 2, MachineIndex: machineIndex}}
 		isClose := func(left, right float64) bool { return math.Abs(left-right) < 1e-9 }
 		if rates := options.computeRates(); !slices.EqualFunc(rates, expected, isClose) {
 			t.Errorf("machine %d: rates = %v, expected %v", machineIndex, rates, expected)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,9 +71,11 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := a.startEarlyUpload(ctx); err != nil {
 		return err
 	}
+	slog.Debug("push planned")
 	if err := a.session.RefreshForPush(ctx, a.bypassStalls(a.servers, a.beginOn, bypassesStall), a.early != nil); err != nil {
 		return err
 	}
+	slog.Debug("records read")
 	a.compareTags(ctx)
 	a.recordUnpublished(ctx)
 	if err := a.assignFoundValues(ctx); err != nil {
@@ -129,6 +133,7 @@ func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
 	if len(servers) == len(a.servers) { // the read-back is complete, so a later command starts its own
 		a.uploader.UpdateState(func(state *upload.State) { state.ReadBack = nil })
 	}
+	slog.Debug("objects uploaded")
 	a.storeSentCommits(selectUsable(servers))
 	for _, next := range servers {
 		peerRefs := copyPeerRefs(next, servers)
@@ -141,6 +146,7 @@ func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
 		if err != nil {
 			return err
 		}
+		slog.Debug("entry appended on server " + strconv.Itoa(next.index))
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"time"
 
@@ -136,6 +137,9 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 	default:
 		source.silenceStart = time.Now()
 	}
+	if signal == transport.SignalDialing || signal == transport.SignalHostLost {
+		slog.Debug("login started")
+	}
 	if source.lastSignal = signal; signal <= transport.SignalReady {
 		source.loginStage, source.loginEnd = signal, time.Now()
 	}
@@ -201,6 +205,7 @@ func (c *Client) checkConnections() {
 func (c *Client) ensureCandidate() time.Duration {
 	isFirst := c.candidate == nil
 	if isFirst {
+		slog.Debug("connection suspect")
 		c.raceStart = time.Now()
 	} else if c.getTimeUntilSuspect(c.candidate) <= 0 {
 		c.recordLoss(c.candidate)
@@ -319,6 +324,7 @@ func (c *Client) finishRace(candidate *connection, isLastPing bool) bool {
 		if !c.countQuickRace(suspect) {
 			c.recordLoss(suspect)
 		}
+		slog.Debug("connection replaced")
 		c.current, c.candidate, candidate.lostWait = candidate, nil, c.health.lostWait
 		waitTime := time.Since(suspect.waitStart).Round(time.Millisecond)
 		_ = suspect.closeWithError(fmt.Errorf("no reply for %s, so %w", waitTime, errReplaced))
