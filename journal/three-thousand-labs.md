@@ -109,3 +109,8 @@ starved server in second position and the build with fewer requests. I did not r
 The local way to reproduce it would be to stop an sshd's process group for a second at a time, although its kernel then still acknowledges.
 
 The roofline of F1 is about 1.2 s: 3,000 times 6.1 KB take 0.7 s at 200 Mbit/s, and 3,000 times 1.7 ms take 0.65 s on 8 cores, besides three round trips, the start of the process, and a fault's 0.4 s. The servers used 5.5 to 7.5 ms for each push, with the tunnel.
+
+## The questions for the next cluster
+
+Where does the time of F1 go at full size, beside its floor? And does a lab that waits for its established connections, instead of logging in, end the overload under a server that freezes?
+Both need the queues of 3,000 connections, which one machine cannot hold.
