@@ -28,8 +28,8 @@ func TestCodecMeasuresCorpus(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	args := "codec --cpu-time 10ms --repeats 1 --corpus " + corpus
-	mustRunBench(t, args, "tables", " 2/2 ", "bkv/git", "pieces of 2000 bytes", "geometric mean")
+	args := "codec --cpu-time 10ms --corpus " + corpus
+	mustRunBench(t, args, "tables", " 2/2 ", "bkv/git", "geometric mean")
 	if output, err := runBench(t, args+" --sets absent"); err == nil || !strings.Contains(output, "absent") {
 		t.Errorf("a pattern that matches no set gave %v", err)
 	}

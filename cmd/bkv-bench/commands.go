@@ -60,7 +60,7 @@ func newSubcommands() []*cobra.Command {
 			local.Run, &local.Options{}, addLocalFlags),
 		newWorkloadCommand("merge", "Time merge-base and merge, beside git on the same history",
 			merging.Run, &merging.Options{}, addMergeFlags),
-		newWorkloadCommand("codec", "Measure the columnar codec on a corpus, beside zstd records and git's thin packs",
+		newWorkloadCommand("codec", "Measure the columnar codec on a corpus, beside git's thin packs",
 			compression.Run, &compression.Options{}, addCodecFlags),
 		newWorkloadCommand("month", "Run labs unattended with faults and small disks, and check every byte",
 			month.Run, &month.Options{LabCount: 40, DayCount: 30, DayDuration: 8 * time.Second, MaxSize: 2 << 20, Turnover: 10}, (*month.Options).AddFlags),

@@ -32,10 +32,7 @@ func addDailyFlags(options *aging.MeasureOptions, flags *pflag.FlagSet) {
 func addCodecFlags(options *compression.Options, flags *pflag.FlagSet) {
 	flags.StringVar(&options.CorpusDirectory, "corpus", "", "directory that holds files as SET/COMMIT/KEY")
 	flags.StringVar(&options.SetPattern, "sets", "*", "glob pattern of the sets to measure")
-	flags.IntSliceVar(&options.CutSizes, "cut-sizes", []int{2000, 37_000, 256 << 10},
-		"sizes of the pieces into which the largest file of each set is also cut")
-	flags.DurationVar(&options.CPUTime, "cpu-time", 300*time.Millisecond, "CPU time of each speed measurement")
-	flags.IntVar(&options.RepeatCount, "repeats", 3, "measurements of each speed, of which the median is reported")
+	flags.DurationVar(&options.CPUTime, "cpu-time", time.Second, "CPU time of each speed measurement")
 	_ = cobra.MarkFlagRequired(flags, "corpus") // This fails only for an undefined flag.
 }
 
@@ -65,13 +62,9 @@ func addLocalFlags(options *local.Options, flags *pflag.FlagSet) {
 }
 
 func addMergeFlags(options *merging.Options, flags *pflag.FlagSet) {
-	flags.StringSliceVar(&options.Shapes, "shapes", []string{"scattered", "prefixed", "criss-cross", "labs"}, "histories to run")
 	flags.IntVar(&options.KeyCount, "keys", 1_000_000, "number of base keys")
 	flags.IntVar(&options.ValueSize, "value-size", 100, "bytes in each value")
 	flags.IntVar(&options.CommitCount, "commits", 50_000, "one-key commits on each of two branches")
-	flags.IntVar(&options.RoundCount, "rounds", 200, "criss-cross: times that the branches merge each other")
-	flags.IntVar(&options.LabCount, "labs", 50, "labs: number of lab branches")
-	flags.IntVar(&options.DayCount, "days", 30, "labs: days of 24 commits in each lab, with a merge into main after each")
 	flags.IntVar(&options.RepeatCount, "repeats", 3, "timed runs; all but the last use a copy of the repository")
 	flags.StringVar(&options.GitPath, "git", "", "path of git 2.38 or later, to measure it too")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the keys (default: random)")

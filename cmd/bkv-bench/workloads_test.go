@@ -85,6 +85,18 @@ func TestHistoryWithDiskLossAndBitRot(t *testing.T) {
 	mustRunBench(t, shortHistory+"--duration 8s --disk-loss --bit-rot", "violations=0", "\nbit-rot ")
 }
 
+func TestMergeWorkloadChecksBothPrograms(t *testing.T) {
+	t.Parallel()
+	gitPath, err := exec.LookPath("git")
+	if err != nil {
+		t.Skip(err)
+	}
+	if usage, _ := exec.Command(gitPath, "merge-tree", "-h").CombinedOutput(); !strings.Contains(string(usage), "write-tree") {
+		t.Skip("git is older than 2.38")
+	}
+	mustRunBench(t, "merge --keys 30 --commits 20 --repeats 2 --git "+gitPath, "bkv  merge-base", "git  merge-base")
+}
+
 func TestDemo(t *testing.T) {
 	skipWithoutSSHD(t)
 	t.Parallel()

@@ -90,22 +90,6 @@ func (e *Environment) StartServer(name string, options ServerOptions) (*Server, 
 	return s, nil
 }
 
-// StartRemote starts serverCount servers named NAME-0, NAME-1, ... and creates an empty remote on
-// them: a single server, or a mirrored pair. options.Root must be empty.
-func (e *Environment) StartRemote(ctx context.Context, name string, serverCount int, options ServerOptions) ([]*Server, error) {
-	var servers []*Server
-	for index := range serverCount {
-		server, err := e.StartServer(fmt.Sprintf("%s-%d", name, index), options)
-		if err != nil {
-			return nil, err
-		}
-		servers = append(servers, server)
-		options.Seed += 1 << 32
-	}
-	_, err := e.RunBKV(ctx, append([]string{"remote", "init"}, GetURLs(servers)...)...)
-	return servers, err
-}
-
 // GetURLs returns the URL of each server.
 func GetURLs(servers []*Server) []string {
 	urls := make([]string, len(servers))

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/failure"
 )
 
 // interruptTimeout is how long a command may clean up after a signal. Exiting earlier is safe too.
@@ -142,12 +143,6 @@ func describeError(err error) string {
 	return err.Error()
 }
 
-// classifiedError is cause, which also matches class.
-type classifiedError struct{ class, cause error }
-
-func (e classifiedError) Error() string   { return e.cause.Error() }
-func (e classifiedError) Unwrap() []error { return []error{e.class, e.cause} }
-
 func newUsageError(format string, args ...any) error {
-	return classifiedError{bkv.ErrInvalid, fmt.Errorf(format, args...)}
+	return failure.Errorf(bkv.ErrInvalid, format, args...)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/transport/dial"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 const urlHelp = `A URL is http://HOST:PORT or https://HOST:PORT (bkv-fileserver), sftp://USER@HOST:PORT/PATH,
@@ -311,19 +312,10 @@ steps by themselves, so it is rarely needed.`,
 		return a.printResult(counters, err, func() { a.printSummary("Maintenance is complete") })
 	})
 	command.RunE = a.withSignals(func(command *cobra.Command, args []string) error {
-		if err := sleep(command.Context(), delay); err != nil {
+		if err := reliable.Sleep(command.Context(), delay); err != nil {
 			return err
 		}
 		return run(command, args)
 	})
 	return command
-}
-
-// sleep waits for duration, or returns the error of ctx once it is done.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/failure"
 )
 
 const maxProgressLogInterval = time.Minute
@@ -78,7 +79,7 @@ func describeRepair(server *bkv.ServerRepair, isOnlyStarted bool, serverCount in
 	}
 	var parts []string
 	if server.Loss != "" {
-		parts = append(parts, "restored ("+server.Loss+")")
+		parts = append(parts, "restored (before the repair: "+server.Loss+")")
 	}
 	if server.CheckedBytes > 0 {
 		parts = append(parts, "checked "+formatBytes(server.CheckedBytes))
@@ -143,7 +144,7 @@ func checkServerHealth(servers []bkv.ServerStatus) error {
 	var unreachableURLs []string
 	for _, server := range servers {
 		if server.Health == bkv.ServerLost || server.MissingCommitCount > 0 {
-			return classifiedError{bkv.ErrCorrupt, fmt.Errorf("%s has lost data", server.URL)}
+			return failure.Errorf(bkv.ErrCorrupt, "%s has lost data", server.URL)
 		}
 		if server.Health == bkv.ServerUnreachable {
 			unreachableURLs = append(unreachableURLs, server.URL)
@@ -156,7 +157,7 @@ func checkServerHealth(servers []bkv.ServerStatus) error {
 	if len(unreachableURLs) == len(servers) {
 		class = bkv.ErrUnreachable
 	}
-	return classifiedError{class, fmt.Errorf("cannot reach %s", strings.Join(unreachableURLs, " or "))}
+	return failure.Errorf(class, "cannot reach %s", strings.Join(unreachableURLs, " or "))
 }
 
 func (a *app) printServerStatus(server bkv.ServerStatus) {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport/dial"
 )
 
@@ -46,7 +47,7 @@ func splitRemoteArgument(repository *bkv.Repository, args []string) (remoteName 
 // classifyInterruption gives a push that a signal has ended the exit code of an unknown outcome.
 func classifyInterruption(status bkv.PushStatus, err error) error {
 	if status == bkv.PushUnknown && errors.Is(err, context.Canceled) {
-		return classifiedError{bkv.ErrUnreachable, errors.New("interrupted, so the push may or may not be saved; running the command again is safe")}
+		return failure.Errorf(bkv.ErrUnreachable, "interrupted, so the push may or may not be saved; running the command again is safe")
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // startBackgroundTasks runs the agent, the remote's maintenance and the jobs of watch.toml concurrently with the syncs, until
@@ -28,7 +29,7 @@ func (w *watcher) runAgent(ctx context.Context) {
 	if err := w.repository.RunAgent(ctx, options); err != nil {
 		w.logger.Info("agent not started", "error", err.Error())
 	}
-	for sleep(ctx, w.interval) == nil {
+	for reliable.Sleep(ctx, w.interval) == nil {
 		_ = w.repository.RunAgent(ctx, options) // The first error has been logged.
 	}
 }

@@ -1,17 +1,17 @@
-// Package compression is the codec workload: it measures the sizes and speeds of the columnar codec
+// Package compression is the codec workload: it measures the stored size and the speeds of the columnar codec
 // on a corpus of real files.
 package compression
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"text/tabwriter"
+	"os"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
 )
 
 // Options configure Run.
@@ -19,110 +19,89 @@ type Options struct {
 	// CorpusDirectory holds, as SET/COMMIT/KEY, the files that each commit of each set adds or changes.
 	CorpusDirectory string
 	SetPattern      string
-	CutSizes        []int
 	CPUTime         time.Duration
-	RepeatCount     int
 }
 
-// reportRow is one line of a table.
-type reportRow struct {
-	// label holds the cells, separated by tabs, that have no mean.
-	label string
-	// figures holds NaN where there was nothing to measure.
-	figures []float64
-}
-
-// Run prints one table for the replayed sets, and one for each of options.CutSizes.
+// Run prints a row for each set, and the geometric means of the rows.
 func Run(ctx context.Context, environment *bench.Environment, options Options) error {
-	if options.CPUTime <= 0 || slices.Min(append([]int{options.RepeatCount}, options.CutSizes...)) < 1 {
-		return errors.New("--cpu-time, --repeats and --cut-sizes must be positive")
+	if options.CPUTime <= 0 {
+		return fmt.Errorf("--cpu-time is %s; it must be positive", options.CPUTime)
 	}
-	sets, err := bench.ListCorpusDirectories(options.CorpusDirectory, options.SetPattern)
+	directories, err := bench.ListCorpusDirectories(options.CorpusDirectory, options.SetPattern)
 	if err != nil {
 		return err
 	}
-	var pushRows []reportRow
-	cutRows := map[int][]reportRow{}
-	for _, directory := range sets {
+	const rowFormat = "%-28s bkv/git %.3f  encode %4.0f  decode %4.0f MB per CPU second%s\n"
+	meanRatio, meanEncodeSpeed, meanDecodeSpeed, exponent := 1.0, 1.0, 1.0, 1/float64(len(directories))
+	for _, directory := range directories {
 		set, err := readDataSet(directory)
 		if err != nil {
 			return err
 		}
-		row, err := measurePushes(ctx, environment, set, options)
+		result, err := measureSet(ctx, environment, set, options.CPUTime)
 		if err != nil {
 			return fmt.Errorf("%s: %w", set.name, err)
 		}
-		pushRows = append(pushRows, row)
-		for _, size := range options.CutSizes {
-			pieces := slices.Collect(slices.Chunk(set.largestFile[:len(set.largestFile)/size*size], size))
-			if len(pieces) == 0 {
-				continue
-			}
-			result, err := measureCodec(ctx, pieces, options)
-			if err != nil {
-				return fmt.Errorf("%s in pieces of %d bytes: %w", set.name, size, err)
-			}
-			cutRows[size] = append(cutRows[size], result.formatRow(set.name))
-		}
+		environment.Printf(rowFormat, set.name, result.sizeRatio, result.encodeSpeed, result.decodeSpeed,
+			fmt.Sprintf("; %d/%d blobs are columnar", result.columnarCount, len(set.blobs)))
+		meanRatio *= math.Pow(result.sizeRatio, exponent)
+		meanEncodeSpeed *= math.Pow(result.encodeSpeed, exponent)
+		meanDecodeSpeed *= math.Pow(result.decodeSpeed, exponent)
 	}
-
-	printTable(environment, "pushes", codecHeader+"\tbkv/git", pushRows)
-	for _, size := range options.CutSizes {
-		printTable(environment, fmt.Sprintf("pieces of %d bytes", size), codecHeader, cutRows[size])
-	}
+	environment.Printf(rowFormat, "geometric mean", meanRatio, meanEncodeSpeed, meanDecodeSpeed, "")
 	return nil
 }
 
-// measurePushes measures the codec on set, and the growth of a server.
-func measurePushes(
-	ctx context.Context, environment *bench.Environment, set *dataSet, options Options,
-) (reportRow, error) {
-	result, err := measureCodec(ctx, set.blobs, options)
-	if err != nil {
-		return reportRow{}, err
+type setResult struct {
+	// sizeRatio is the growth of a server over the size of git's thin packs.
+	sizeRatio                float64
+	encodeSpeed, decodeSpeed float64
+	columnarCount            int
+}
+
+// measureSet checks that the record of each blob decodes to that blob, times both directions, and replays set in both programs.
+func measureSet(ctx context.Context, environment *bench.Environment, set *dataSet, cpuTime time.Duration) (result setResult, err error) {
+	records := make([][]byte, len(set.blobs))
+	for index, blob := range set.blobs {
+		records[index] = pack.AppendRecord(nil, object.KindBlob, blob)
+		if _, _, err := pack.VerifyRecord(records[index], object.ComputeHash(object.KindBlob, blob)); err != nil {
+			return result, err
+		}
+		if pack.IsColumnar(records[index]) {
+			result.columnarCount++
+		}
+	}
+	if result.encodeSpeed, err = measureSpeed(ctx, set, cpuTime, func(index int) { pack.AppendRecord(nil, object.KindBlob, set.blobs[index]) }); err != nil {
+		return result, err
+	}
+	if result.decodeSpeed, err = measureSpeed(ctx, set, cpuTime, func(index int) { _, _, _ = pack.DecodeRecord(records[index]) }); err != nil {
+		return result, err
 	}
 	gitSize, err := replayWithGit(ctx, environment, set)
 	if err != nil {
-		return reportRow{}, err
+		return result, err
 	}
-	row := result.formatRow(set.name)
 	serverGrowth, err := replayWithBKV(ctx, environment, set)
-	row.figures = append(row.figures, float64(serverGrowth)/float64(gitSize))
-	return row, err
+	result.sizeRatio = float64(serverGrowth) / float64(gitSize)
+	return result, err
 }
 
-func printTable(environment *bench.Environment, title, header string, rows []reportRow) {
-	if len(rows) == 0 {
-		return
+// measureSpeed calls processBlob for each blob of set until minCPUTime has passed. It returns MB of blobs per CPU second of the whole
+// process, so garbage collection is included.
+func measureSpeed(ctx context.Context, set *dataSet, minCPUTime time.Duration, processBlob func(index int)) (float64, error) {
+	start, err := bench.ReadProcessStatus(os.Getpid())
+	if err != nil {
+		return 0, err
 	}
-	writer := tabwriter.NewWriter(environment.Output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(writer, "%s\t%s\n", title, header)
-	for _, row := range append(rows, computeGeometricMeans(rows)) {
-		fmt.Fprint(writer, row.label)
-		for _, figure := range row.figures {
-			if figure < 10 {
-				fmt.Fprintf(writer, "\t%.3f", figure)
-			} else {
-				fmt.Fprintf(writer, "\t%.0f", figure)
-			}
+	for byteCount := 0; ctx.Err() == nil; {
+		for index, blob := range set.blobs {
+			processBlob(index)
+			byteCount += len(blob)
 		}
-		fmt.Fprintln(writer)
-	}
-	fmt.Fprintln(writer)
-	writer.Flush()
-}
-
-func computeGeometricMeans(rows []reportRow) reportRow {
-	means := reportRow{label: "geometric mean\t\t\t\t"}
-	for column := range rows[0].figures {
-		var logSum, count float64
-		for _, row := range rows {
-			if figure := row.figures[column]; !math.IsNaN(figure) {
-				logSum += math.Log(figure)
-				count++
-			}
+		current, err := bench.ReadProcessStatus(os.Getpid())
+		if elapsed := current.CPUTime - start.CPUTime; err != nil || elapsed >= minCPUTime {
+			return float64(byteCount) / 1e6 / elapsed.Seconds(), err
 		}
-		means.figures = append(means.figures, math.Exp(logSum/count))
 	}
-	return means
+	return 0, ctx.Err()
 }

@@ -18,7 +18,6 @@ import (
 type dataSet struct {
 	name              string
 	commitDirectories []string
-	largestFile       []byte
 
 	mutex   sync.Mutex
 	blobs   [][]byte
@@ -41,9 +40,6 @@ func readDataSet(directory string) (*dataSet, error) {
 }
 
 func (s *dataSet) addFile(data []byte) error {
-	if len(data) > len(s.largestFile) {
-		s.largestFile = data
-	}
 	_, err := value.WriteBytes(s, data)
 	return err
 }
@@ -61,33 +57,29 @@ func (s *dataSet) Write(kind object.Kind, body []byte) (object.Hash, error) {
 
 // replayWithBKV pushes each commit of set to a new server, and returns the growth of its directory.
 func replayWithBKV(ctx context.Context, environment *bench.Environment, set *dataSet) (int, error) {
-	name := set.name
-	servers, err := environment.StartRemote(ctx, "server-"+name, 1, bench.ServerOptions{})
+	root := environment.GetPath("server-" + set.name)
+	if _, err := environment.RunBKV(ctx, "remote", "init", root); err != nil {
+		return 0, err
+	}
+	emptySize, err := bench.MeasureDirectory(root)
 	if err != nil {
 		return 0, err
 	}
-	emptySize, err := bench.MeasureDirectory(servers[0].Root)
-	if err != nil {
+	client := environment.NewClient("client-" + set.name)
+	if _, err := client.Clone(ctx, []string{root}); err != nil {
 		return 0, err
 	}
-	client := environment.NewClient("client-" + name)
-	if err := client.Init(ctx); err != nil {
-		return 0, err
-	}
-	commands := [][]string{{"remote", "add", "origin", servers[0].URL}}
 	for _, directory := range set.commitDirectories {
-		message := filepath.Base(directory)
-		commands = append(commands, []string{"import", directory, "--force"}, []string{"commit", "-m", message}, []string{"push"})
-	}
-	for _, args := range commands {
-		if _, err := client.Run(ctx, args...); err != nil {
-			return 0, err
+		for _, args := range [][]string{{"import", directory, "--force"}, {"commit", "-m", filepath.Base(directory)}, {"push"}} {
+			if _, err := client.Run(ctx, args...); err != nil {
+				return 0, err
+			}
 		}
 	}
 	if err := environment.WaitForMaintenance(ctx); err != nil {
 		return 0, err
 	}
-	size, err := bench.MeasureDirectory(servers[0].Root)
+	size, err := bench.MeasureDirectory(root)
 	return int(size - emptySize), err
 }
 

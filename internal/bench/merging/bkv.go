@@ -6,67 +6,45 @@ import (
 	"fmt"
 	"iter"
 	"path/filepath"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/bench"
 )
 
 type bkvSystem struct {
 	environment *bench.Environment
-	*history
+	history
 }
 
 func (b bkvSystem) getClient(directory string) *bench.Client {
 	return b.environment.NewClient(filepath.Base(directory))
 }
 
-func (b bkvSystem) buildHistory(ctx context.Context, directory string) (commits []string, err error) {
+func (b bkvSystem) buildHistory(ctx context.Context, directory string) (string, error) {
 	client := b.getClient(directory)
 	if err := client.Init(ctx); err != nil {
-		return nil, err
+		return "", err
 	}
 	if _, err := client.Import(ctx, b.generateBase()); err != nil {
-		return nil, err
+		return "", err
 	}
 	base, err := runForCommit(ctx, client, "commit", "-m", "base")
-	for index := 1; err == nil && index < len(b.branches); index++ {
-		_, err = client.Run(ctx, "branch", b.branches[index])
+	if err != nil {
+		return "", err
 	}
-	commits = []string{base}
-	for index := 1; err == nil && index < len(b.operations); index++ {
-		var commit string
-		commit, err = b.replayOperation(ctx, client, index, commits)
-		commits = append(commits, commit)
-	}
-	if err == nil {
-		_, err = client.Run(ctx, "switch", b.branches[b.ours])
-	}
-	return commits, err
-}
-
-func (b bkvSystem) replayOperation(ctx context.Context, client *bench.Client, index int, commits []string) (string, error) {
-	current := b.operations[index]
-	if current.branch != b.operations[index-1].branch {
-		if _, err := client.Run(ctx, "switch", current.branch); err != nil {
+	for _, branch := range []string{theirBranch, ourBranch} {
+		if _, err := client.Run(ctx, "switch", "-c", branch, mainBranch); err != nil {
+			return "", err
+		}
+		if _, err := client.Import(ctx, commitEach(b.generateEdits(branch))); err != nil {
 			return "", err
 		}
 	}
-	if current.merged == nil {
-		if _, err := client.Import(ctx, commitEach(current.edits)); err != nil {
-			return "", err
-		}
-		return client.ResolveRevision(ctx, current.branch)
-	}
-	args := []string{"merge"}
-	for _, merged := range current.merged {
-		args = append(args, commits[merged])
-	}
-	return runForCommit(ctx, client, args...)
+	return base, nil
 }
 
-func commitEach(edits []bench.Record) iter.Seq[bench.Record] {
+func commitEach(edits iter.Seq[bench.Record]) iter.Seq[bench.Record] {
 	return func(yield func(bench.Record) bool) {
-		for _, edit := range edits {
+		for edit := range edits {
 			if !yield(edit) || !yield(bench.Record{Commit: edit.Key}) {
 				return
 			}
@@ -84,16 +62,16 @@ func runForCommit(ctx context.Context, client *bench.Client, args ...string) (st
 	return report.Commit, err
 }
 
-func (b bkvSystem) findMergeBases(ctx context.Context, directory, left, right string) (bench.Result, error) {
-	return b.getClient(directory).Run(ctx, "merge-base", left, right)
+func (b bkvSystem) findMergeBases(ctx context.Context, directory string) (bench.Result, error) {
+	return b.getClient(directory).Run(ctx, "merge-base", ourBranch, theirBranch)
 }
 
-func (b bkvSystem) mergeBranches(ctx context.Context, directory, _ string, theirs []string) (string, error) {
-	return runForCommit(ctx, b.getClient(directory), slices.Concat([]string{"merge"}, theirs)...)
+func (b bkvSystem) mergeBranches(ctx context.Context, directory string) (string, error) {
+	return runForCommit(ctx, b.getClient(directory), "merge", theirBranch)
 }
 
 func (b bkvSystem) checkContents(ctx context.Context, directory, commit string) error {
-	edits, keyCount, expectedCount := b.mapEdits(), 0, b.KeyCount+b.addedKeyCount
+	edits, keyCount, expectedCount := b.mapEdits(), 0, max(b.KeyCount, 2*b.CommitCount)
 	err := b.getClient(directory).Export(ctx, func(record bench.Record) error {
 		expected, isEdited := edits[record.Key]
 		if delete(edits, record.Key); !isEdited {

@@ -9,7 +9,6 @@ import (
 	"io"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -20,7 +19,7 @@ import (
 // detection. A key is stored under two levels of directories, so that no tree is large.
 type gitSystem struct {
 	environment *bench.Environment
-	*history
+	history
 }
 
 func (g gitSystem) runGit(ctx context.Context, directory string, input io.Reader, args ...string) (bench.Result, error) {
@@ -40,93 +39,61 @@ func (g gitSystem) readOutput(ctx context.Context, directory string, args ...str
 	return strings.TrimSpace(string(result.Stdout)), err
 }
 
-func getGitPath(key string) string {
-	start := strings.LastIndexByte(key, '/') + 1
-	return key[:start+2] + "/" + key[start+2:start+4] + "/" + key[start+4:]
-}
+func getGitPath(key string) string { return key[:2] + "/" + key[2:4] + "/" + key[4:] }
 
-func (g gitSystem) buildHistory(ctx context.Context, directory string) ([]string, error) {
+func (g gitSystem) buildHistory(ctx context.Context, directory string) (string, error) {
 	if _, err := g.readOutput(ctx, directory, "init", "--bare"); err != nil {
-		return nil, err
+		return "", err
 	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(g.writeImportStream(writer)) }()
-	marksPath := filepath.Join(directory, "marks")
-	if _, err := g.runGit(ctx, directory, reader, "fast-import", "--quiet", "--active-branches=100", "--export-marks="+marksPath); err != nil {
-		return nil, err
+	if _, err := g.runGit(ctx, directory, reader, "fast-import", "--quiet"); err != nil {
+		return "", err
 	}
 	if _, err := g.readOutput(ctx, directory, "commit-graph", "write", "--reachable"); err != nil {
-		return nil, err
+		return "", err
 	}
-	marks, err := os.ReadFile(marksPath)
-	commits := slices.Collect(strings.Lines(strings.TrimSpace(string(marks))))
-	for index, line := range commits {
-		commits[index] = strings.Fields(line)[1]
-	}
-	return commits, err
+	return g.readOutput(ctx, directory, "rev-parse", mainBranch)
 }
 
-// writeImportStream gives the last commit of operation N the mark N+1.
 func (g gitSystem) writeImportStream(output io.Writer) error {
 	buffer, time := bufio.NewWriter(output), 1_700_000_000
-	writeCommit := func(branch string, index int) {
+	writeCommit := func(branch string, edits ...bench.Record) {
 		time++
-		fmt.Fprintf(buffer, "commit refs/heads/%s\nmark :%d\ncommitter bench <bench@example.invalid> %d +0000\ndata 0\n", branch, index+1, time)
-	}
-	writeEdits := func(edits ...bench.Record) {
+		fmt.Fprintf(buffer, "commit refs/heads/%s\ncommitter bench <bench@example.invalid> %d +0000\ndata 0\n", branch, time)
 		for _, edit := range edits {
 			fmt.Fprintf(buffer, "M 644 inline %s\ndata %d\n%s\n", getGitPath(edit.Key), len(edit.Value), edit.Value)
 		}
 	}
-	writeCommit(mainBranch, 0)
-	writeEdits(slices.SortedFunc(g.generateBase(), func(a, b bench.Record) int { return strings.Compare(a.Key, b.Key) })...)
-	for _, branch := range g.branches[1:] {
-		fmt.Fprintf(buffer, "reset refs/heads/%s\nfrom :1\n", branch)
-	}
-	for index, current := range g.operations {
-		if current.merged == nil {
-			for _, edit := range current.edits {
-				writeCommit(current.branch, index)
-				writeEdits(edit)
-			}
-			continue
+	writeCommit(mainBranch, slices.SortedFunc(g.generateBase(), func(a, b bench.Record) int { return strings.Compare(a.Key, b.Key) })...)
+	for _, branch := range []string{ourBranch, theirBranch} {
+		fmt.Fprintf(buffer, "reset refs/heads/%s\nfrom refs/heads/%s\n", branch, mainBranch)
+		for edit := range g.generateEdits(branch) {
+			writeCommit(branch, edit)
 		}
-		writeCommit(current.branch, index)
-		for _, merged := range current.merged {
-			fmt.Fprintf(buffer, "merge :%d\n", merged+1)
-		}
-		writeEdits(current.edits...)
 	}
 	return buffer.Flush()
 }
 
-func (g gitSystem) findMergeBases(ctx context.Context, directory, left, right string) (bench.Result, error) {
-	return g.runGit(ctx, directory, nil, "merge-base", "--all", left, right)
+func (g gitSystem) findMergeBases(ctx context.Context, directory string) (bench.Result, error) {
+	return g.runGit(ctx, directory, nil, "merge-base", "--all", ourBranch, theirBranch)
 }
 
-// mergeBranches merges one head at a time, since git's octopus merge needs a working tree.
-func (g gitSystem) mergeBranches(ctx context.Context, directory, ours string, theirs []string) (string, error) {
-	commit := ours
-	for _, branch := range theirs {
-		root, err := g.readOutput(ctx, directory, "merge-tree", "--write-tree", commit, branch)
-		if err != nil {
-			return "", err
-		}
-		if commit, err = g.readOutput(ctx, directory, "commit-tree", root, "-p", commit, "-p", branch, "-m", "merge"); err != nil {
-			return "", err
-		}
+func (g gitSystem) mergeBranches(ctx context.Context, directory string) (string, error) {
+	root, err := g.readOutput(ctx, directory, "merge-tree", "--write-tree", ourBranch, theirBranch)
+	if err != nil {
+		return "", err
 	}
-	_, err := g.readOutput(ctx, directory, "update-ref", "refs/heads/"+ours, commit)
+	commit, err := g.readOutput(ctx, directory, "commit-tree", root, "-p", ourBranch, "-p", theirBranch, "-m", "merge")
+	if err == nil {
+		_, err = g.readOutput(ctx, directory, "update-ref", "refs/heads/"+ourBranch, commit)
+	}
 	return commit, err
 }
 
 func (g gitSystem) checkContents(ctx context.Context, directory, commit string) error {
-	base, err := g.readOutput(ctx, directory, "rev-list", "--max-parents=0", commit)
-	if err != nil {
-		return err
-	}
-	output, err := g.readOutput(ctx, directory, "diff-tree", "-r", base, commit)
+	output, err := g.readOutput(ctx, directory, "diff-tree", "-r", mainBranch, commit)
 	if err != nil {
 		return err
 	}
