@@ -269,6 +269,24 @@ func TestCancellationAndClaimAreDecidedByTheirOrder(t *testing.T) {
 	}
 }
 
+// The read of the offers file ends half a round trip after the fetch.
+func TestSyncMergesAnOfferThatItReadsAfterItsFetch(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		leader := f.newLab("leader", "1")
+		f.makeOffer(f.newLab("offered", "1"))
+		f.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			if request.Operation == transport.OperationStat && strings.Contains(request.Path, "/offers/") {
+				time.Sleep(roundTripTime / 2)
+			}
+			return apply(request)
+		})
+		f.sync(leader, bkv.PushSaved)
+		reader := f.newEmptyLab() // its sync would merge the offer
+		MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
+		ExpectValue(t, reader, "origin/main", "offered", "1")
+	})
+}
+
 func TestOfferThatMayStillArriveCannotBeCancelled(t *testing.T) {
 	runOnPair(t, func(t *testing.T, f *fixture) {
 		var deliver func()

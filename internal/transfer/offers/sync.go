@@ -163,11 +163,12 @@ func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) err
 		ctx = replica.WithContinuation(ctx, s.session) // a silent server has had its timeout
 	}
 	s.continuesFetch, s.lacksHead = false, false
-	readContext, cancel := context.WithCancel(ctx)
-	defer cancel()
 	var reads sync.WaitGroup
-	opened := make([]*queue, len(s.session.Members))
+	opened, cancels := make([]*queue, len(s.session.Members)), make([]context.CancelFunc, len(s.session.Members))
 	for position, m := range s.session.Members {
+		readContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		cancels[position] = cancel
 		if index := m.GetIndex(); index >= 0 && !s.hasFetched {
 			reads.Go(func() {
 				if q, err := openQueue(readContext, m, s.fileName); err == nil && (q.initialSize == s.previous.Sizes[index] || s.updateQueue(readContext, q, nil) == nil) {
@@ -177,8 +178,13 @@ func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) err
 		}
 	}
 	err := fetch(ctx)
-	// Those requests take fewer round trips than a fetch, so they are complete unless their server has stalled.
-	cancel()
+	// Those requests take up to two round trips, and a fetch may take one. A sync that misses a pending offer races its leader.
+	for position, m := range s.session.Members {
+		if err != nil || m.GetError() != nil {
+			cancels[position]()
+		}
+		defer time.AfterFunc(2*m.Client.GetTiming().GetRoundTripTime(), cancels[position]).Stop()
+	}
 	reads.Wait()
 	for _, q := range opened {
 		if q != nil && q.path == q.member.Files.GetPath(s.fileName) && q.member.GetIndex() >= 0 {
