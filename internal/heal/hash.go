@@ -17,13 +17,22 @@ import (
 // is called concurrently with each intact slice.
 func (t *task) hashSlices(ctx context.Context, m *replica.Member, addresses []slice.Address, consume func(slice.Address, []byte) error,
 ) ([]*slice.Header, error) {
-	headers, extents := make([]*slice.Header, len(addresses)), make([]*download.Extent, len(addresses))
+	headers, _, err := t.hashCopies(ctx, m, addresses, consume)
+	return headers, err
+}
+
+// hashCopies is hashSlices, and also returns the addresses whose intact copy has followed a corrupt one.
+func (t *task) hashCopies(ctx context.Context, m *replica.Member, addresses []slice.Address, consume func(slice.Address, []byte) error,
+) (_ []*slice.Header, healed []slice.Address, _ error) {
+	headers, extents, wasCorrupt := make([]*slice.Header, len(addresses)), make([]*download.Extent, len(addresses)), make([]bool, len(addresses))
 	var byteCount int64
 	for index, address := range addresses {
 		byteCount += address.Length
 		extents[index] = &download.Extent{Address: address, Length: address.Length, Consume: func(data []byte) (err error) {
 			t.session.RecordHashed(address.Length)
-			if headers[index], err = catchup.VerifySlice(address, data); err == nil && consume != nil {
+			if headers[index], err = catchup.VerifySlice(address, data); err != nil {
+				wasCorrupt[index] = true
+			} else if consume != nil {
 				err = consume(address, data)
 			}
 			return err
@@ -33,16 +42,24 @@ func (t *task) hashSlices(ctx context.Context, m *replica.Member, addresses []sl
 	if err == nil && slices.Contains(headers, nil) {
 		err = m.Files.CheckDirectory(ctx)
 	}
+	for index, address := range addresses {
+		if wasCorrupt[index] && headers[index] != nil {
+			healed = append(healed, address)
+		}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.totals[m].CheckedBytes += byteCount
-	return headers, err
+	return headers, healed, err
 }
 
 // newRewritingVisitor returns a visitor that hashes the slices on m, and writes each damaged one again.
 func (t *task) newRewritingVisitor(m *replica.Member, c *catchup.Copier) visitor {
 	return func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
-		headers, err := t.hashSlices(ctx, m, addresses, nil)
+		headers, healed, err := t.hashCopies(ctx, m, addresses, nil)
+		if err == nil { // The writer of such a copy may have died between its rename and the fsync of the directory.
+			err = m.Files.GetPacks().SyncCopies(ctx, healed...)
+		}
 		if err != nil {
 			return nil, err
 		}

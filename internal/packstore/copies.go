@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -66,7 +67,7 @@ func (s Store) FindCopies(ctx context.Context, addresses []slice.Address) ([]*sl
 	}
 	// The writer may have died between its rename and the fsync of the directory. The reads follow the fsync, since a power
 	// loss before it can have undone the rename.
-	if err := s.SyncDirectory(ctx, path.Base(path.Dir(s.GetSidePath(first)))); err != nil {
+	if err := s.SyncCopies(ctx, first); err != nil {
 		return nil, err
 	}
 	if replies, err = s.Client.RunBatch(ctx, 0, requests...); err != nil {
@@ -82,6 +83,17 @@ func (s Store) FindCopies(ctx context.Context, addresses []slice.Address) ([]*sl
 
 func newOptionalRead(filePath string, offset, length int64) transport.Request {
 	return transport.Request{Operation: transport.OperationRead, Path: filePath, Offset: offset, Length: length, IsOptional: true, ZeroesBadSectors: true}
+}
+
+// SyncCopies makes the side files and range files of addresses durable.
+func (s Store) SyncCopies(ctx context.Context, addresses ...slice.Address) error {
+	names := sliceutil.Map(addresses, func(address slice.Address) string { return path.Base(path.Dir(s.GetSidePath(address))) })
+	for _, name := range sliceutil.RemoveDuplicates(names) {
+		if err := s.SyncDirectory(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // SyncDirectory makes the entries of the pack directory name durable.

@@ -237,3 +237,20 @@ func TestHealingRestoresMissingDirectories(t *testing.T) {
 		t.Fatal(result.Violation)
 	}
 }
+
+// A step dies between the rename of an intact copy and the fsync of its directory. The server stays in service.
+func TestScrubSyncsTheCopyOfAKilledStep(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, address := w.servers[1], w.servers[1].getHeadAddress(sharedRef)
+		s.replaceDisk(s.disk, 0)
+		s.getStoreView().readFile(getDataFileName(address))[address.GetEnd()-slice.TrailerSize-1] ^= 0xff
+		p := w.startCommand(lab, "maintain", runCompleteUpkeep)
+		held := w.holdRequest(p, matchRequest(operationReplace, getSideFileName(address)))
+		w.killProcess(p)
+		w.deliverRequest(held, delivery{isUnsynced: true})
+		w.expireLocks()
+		w.runCommand(lab, "maintain", runCompleteUpkeep)
+		w.require(s.auditor.getDurable().hasSlice(address), "the scrub has left server1 without a durable copy of %s", address)
+	})
+}
