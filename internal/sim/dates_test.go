@@ -67,7 +67,7 @@ func (w *world) checkHeadAtDate(p *process, found savedHead, date time.Time) {
 		isCopy := slices.ContainsFunc(moves[:index], func(earlier acceptedMove) bool {
 			return earlier.Head == move.Head && earlier.EarliestTime == move.EarliestTime
 		})
-		if (move.isOriginal() || !isCopy) && move.sender.mayTrustWrongClock() {
+		if (move.isOriginal() || !isCopy) && move.mayBeMisdated(date) {
 			return
 		}
 	}
@@ -113,18 +113,36 @@ func (w *world) mayHideLoss(p *process) bool {
 	return w.hasLostData() && (!w.hasIntactServer() || !p.client.forbidsPartial)
 }
 
-// mayTrustWrongClock reports whether two clocks that p may have read were wrong.
-func (p *process) mayTrustWrongClock() bool {
-	wrongCount := 0
-	if p.client.clockOffset != 0 {
-		wrongCount++
-	}
+// mayBeMisdated reports whether wrong clocks that nothing contradicts may have put m on the other side of date. The clock of its sender
+// must be wrong, and either agree with a server's, or be compared with no right one.
+func (m acceptedMove) mayBeMisdated(date time.Time) bool {
+	p, offsets := m.sender, []time.Duration{0, m.sender.client.clockOffset}
+	var hasAgreeingClock, hasRightClock bool
 	for _, s := range p.world.servers {
-		if s.lastProcessBeforeClockStep > 0 && (p.lastProcessAtExit == 0 || p.lastProcessAtExit >= s.lastProcessBeforeClockStep) {
-			wrongCount++
+		serverOffsets := p.listClockOffsets(s)
+		offsets = append(offsets, serverOffsets...)
+		// A reading is as imprecise as its reply is late.
+		hasAgreeingClock = hasAgreeingClock || slices.ContainsFunc(serverOffsets, func(offset time.Duration) bool {
+			return (offset - p.client.clockOffset).Abs() <= dateTolerance+m.time.Sub(p.startTime)
+		})
+		hasRightClock = hasRightClock || len(serverOffsets) == 0 && slices.ContainsFunc(p.world.history.moves, func(other acceptedMove) bool {
+			return other.server == s && other.sender == p && other.getHead() == m.getHead()
+		})
+	}
+	return p.client.clockOffset != 0 && len(offsets) > 2 && (hasAgreeingClock || !hasRightClock) &&
+		date.After(p.startTime.Add(slices.Min(offsets)-dateTolerance)) && date.Before(m.time.Add(slices.Max(offsets)+dateTolerance))
+}
+
+// listClockOffsets returns the errors that the clock of s has had while p ran.
+func (p *process) listClockOffsets(s *server) (offsets []time.Duration) {
+	for _, step := range s.clockSteps {
+		if step.lastProcess < p.number {
+			offsets = []time.Duration{step.offset}
+		} else if !p.isFinished || step.lastProcess <= p.lastProcessAtExit {
+			offsets = append(offsets, step.offset)
 		}
 	}
-	return wrongCount > 1
+	return offsets
 }
 
 // checkReflog has the reflog checked: it has only accepted moves, and each saved one unless it shows a gap.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -140,13 +139,19 @@ func (w *world) triggerFaults(r *request) {
 	trigger(rates.partition, func() { w.startPartition(p.client, s, w.drawDuration(500*time.Millisecond, 15*time.Second)) })
 	trigger(rates.clockStep, func() {
 		w.countEvent("fault: server clock step")
-		s.lastProcessBeforeClockStep = cmp.Or(s.lastProcessBeforeClockStep, w.processCount)
 		s.clockOffset = drawElement[time.Duration](w, -1, 1) * w.drawDuration(time.Second, maxClockOffset)
+		s.clockSteps = append(s.clockSteps, clockStep{w.processCount, s.clockOffset})
 	})
 	trigger(rates.derivedDamage, func() { w.damageDerivedFiles(s) })
 }
 
 const maxClockOffset = 10 * time.Minute
+
+// clockStep has set the offset of a server's clock after the start of the process with the number lastProcess.
+type clockStep struct {
+	lastProcess int
+	offset      time.Duration
+}
 
 func (w *world) loseServerPower(s *server) {
 	if w.isRecovering {

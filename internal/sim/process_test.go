@@ -87,6 +87,8 @@ type process struct {
 	world  *world
 	client *client
 	number int
+	// startTime is the true time of its start.
+	startTime time.Time
 	// name is also the author of the process's commits and length record entries.
 	name       string
 	command    string
@@ -135,7 +137,7 @@ type process struct {
 func (w *world) startProcess(c *client, command string, main func(*process) error) *process {
 	w.processCount++
 	p := &process{
-		world: w, client: c, command: command, number: w.processCount, name: fmt.Sprintf("%s.%d", c.name, w.processCount),
+		world: w, client: c, command: command, number: w.processCount, startTime: time.Now(), name: fmt.Sprintf("%s.%d", c.name, w.processCount),
 		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved),
 		overlapsFetch: slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
 	}

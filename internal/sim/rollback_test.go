@@ -308,8 +308,8 @@ func TestDeadClientsLockBlocksNobody(t *testing.T) {
 
 // stopFileTimes gives every file of s, now and later, the same modification time.
 func (s *server) stopFileTimes() {
-	s.lastProcessBeforeClockStep = s.world.processCount
 	s.clockResolution = 100 * 365 * 24 * time.Hour
+	s.clockSteps = append(s.clockSteps, clockStep{s.world.processCount, time.Until(s.getTime())})
 	for _, f := range s.disk {
 		f.modTime = s.getTime()
 	}

@@ -40,8 +40,8 @@ type server struct {
 	hasUntrackedLoss bool
 	// lastProcessBeforeLoss is the number of the last process that started before the last change of disk.
 	lastProcessBeforeLoss int
-	// lastProcessBeforeClockStep is the number of the last process that started before the first step of the clock, or 0.
-	lastProcessBeforeClockStep int
+	// clockSteps are those of the random faults, in order.
+	clockSteps []clockStep
 	// lastProcessBeforePowerLoss is the number of the last process that started before the last power loss.
 	lastProcessBeforePowerLoss int
 	powerLossTimes             []time.Time
