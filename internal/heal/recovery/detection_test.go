@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 func TestRestoredServerIsNoticedAndMarked(t *testing.T) {
@@ -262,6 +264,34 @@ func TestRestoredServerAcceptsNoTagBesideAnUnreadableServer(t *testing.T) {
 			PushTag(t, unaware, "unsaved", bkv.ErrCorrupt)
 			if heads := servers.ReadHeads(0); !heads["tags/v1"].IsZero() {
 				t.Errorf("the restored server has v1 at %s, expected no tag", heads["tags/v1"])
+			}
+		})
+	}
+}
+
+// The second server has the only copy of the saved tag, and is out of service for the loss of other files.
+func TestRestoredServerAcceptsNoTagThatAStaleServerMayHave(t *testing.T) {
+	t.Parallel()
+	for _, readErr := range []error{nil, transport.ErrRejected} {
+		t.Run(fmt.Sprint(readErr), func(t *testing.T) {
+			servers := startRemote(t, 2)
+			unaware := restoreFirstServerDuringOutage(t, servers, func(lab *bkv.Repository) { PushTag(t, lab, "saved", nil) })
+			servers.Servers[1].IsDown.Store(false)
+			for _, path := range append(servers.GlobFiles(1, "store-*/feeds/*"), servers.GetRecordPath(1, "heads/main")) {
+				MustSucceed(os.Remove(path))
+			}
+			MustReturn(unaware.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"main"}}))
+			GetOptions(unaware).Remote = servers.WithRequestErrors(1, func(request transport.Request) error {
+				if strings.Contains(request.Path, "/tags/") {
+					return readErr
+				}
+				return nil
+			}).Options.Remote
+			CommitKey(t, unaware, "unsaved", "1")
+			MustReturn(unaware.CreateTag(t.Context(), "v1", "HEAD"))
+			_, err := unaware.Push(t.Context(), bkv.PushOptions{Branches: []string{"v1"}})
+			if heads := servers.ReadHeads(0); err == nil || !heads["tags/v1"].IsZero() {
+				t.Errorf("push = %v, and the restored server has v1 at %s; expected an error and no tag", err, heads["tags/v1"])
 			}
 		})
 	}

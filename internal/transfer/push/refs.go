@@ -159,16 +159,20 @@ func (a *attempt) compareTags(ctx context.Context) {
 	})
 }
 
-// isTakenOnStaleServer reports whether the second member is out of service, and still has another value of the tag r. That value may
-// be saved, and lost by the first.
+// isTakenOnStaleServer reports whether the second member is out of service, and has another value of the tag r, or does not
+// show its record. That value may be saved, and lost by the first.
 func (a *attempt) isTakenOnStaleServer(ctx context.Context, r *ref) bool {
 	return slices.ContainsFunc(a.session.ListReachable(), func(m *replica.Member) bool {
 		if m.GetIndex() != 1 || m.GetError() == nil {
 			return false
 		}
-		record, _ := m.ReadRecord(ctx, commitlog.GetRefID(r.Name)) // a stale member may have lost the record
-		move := record.GetMove()
-		return !move.Head.IsZero() && move.Kind != commitlog.MoveRemoval && move.Head != r.Commit
+		var move commitlog.Move
+		err := m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error {
+			record, err := m.ReadRecord(ctx, commitlog.GetRefID(r.Name))
+			move = record.GetMove()
+			return failure.Ignore(err, failure.ErrCorrupt) // a stale member may have lost the record
+		})
+		return err != nil || !move.Head.IsZero() && move.Kind != commitlog.MoveRemoval && move.Head != r.Commit
 	})
 }
 
