@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -304,5 +305,26 @@ func TestStepCopiesAgainAKilledHealersEntryThatAPowerLossRemoves(t *testing.T) {
 			w.runCommand(operator, "maintenance step", runUpkeepStep)
 		}
 		w.require(s.holdsHead(w.getLastCommit()), "server1 lacks the head of server0")
+	})
+}
+
+// Each read of the end of the last batch is corrupt, also after the rebuild of the catalog.
+func TestRepeatedCorruptionOfTheCatalogIsNoLoss(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		w.runCommand(lab, "maintain", runCompleteUpkeep)
+		p := w.startCommand(lab, "maintain", runCompleteUpkeep)
+		isProgressRead := func(r *request) bool {
+			return matchRequest(operationRead, "buckets/catalog")(r) && r.offset == 0 && r.length == int64(len(r.server.getStoreView().readFile("buckets/catalog")))
+		}
+		corruptionCount := 0
+		for held := w.tryHoldRequest(p, isProgressRead); held != nil; held = w.tryHoldRequest(p, isProgressRead) {
+			data := held.server.getStoreView().readFile("buckets/catalog")
+			clear(data[len(data)/4 : len(data)/2])
+			corruptionCount++
+			w.deliverRequest(held, delivery{})
+		}
+		w.require(corruptionCount >= 2 && !errors.Is(p.err, bkv.ErrCorrupt), "maintain has ended with %v after %d corruptions", p.err, corruptionCount)
+		w.runCommand(lab, "maintain", runCompleteUpkeep)
 	})
 }

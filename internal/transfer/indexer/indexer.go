@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/catalog"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
@@ -74,6 +75,9 @@ func Update(ctx context.Context, session *replica.Session, m *replica.Member, op
 			u.hasReadFeeds = false
 			hasMore, err = u.run(ctx)
 		}
+	}
+	if errors.Is(err, catalog.ErrCorrupt) { // The next update starts again. A derived file is no loss of data.
+		err = failure.Errorf(failure.ErrUnreachable, "%s again, directly after its rebuild", err.Error())
 	}
 	if err != nil {
 		return false, fmt.Errorf("update the object index: %w", err)
