@@ -125,9 +125,10 @@ func (m acceptedMove) mayBeMisdated(date time.Time) bool {
 		hasAgreeingClock = hasAgreeingClock || slices.ContainsFunc(serverOffsets, func(offset time.Duration) bool {
 			return (offset - p.client.clockOffset).Abs() <= dateTolerance+m.time.Sub(p.startTime)
 		})
-		hasRightClock = hasRightClock || len(serverOffsets) == 0 && slices.ContainsFunc(p.world.history.moves, func(other acceptedMove) bool {
+		hasCopy := slices.ContainsFunc(p.world.history.moves, func(other acceptedMove) bool {
 			return other.server == s && other.sender == p && other.getHead() == m.getHead()
 		})
+		hasRightClock = hasRightClock || len(serverOffsets) == 0 && hasCopy && p.missedStatCounts[s.index] == 0
 	}
 	return p.client.clockOffset != 0 && len(offsets) > 2 && (hasAgreeingClock || !hasRightClock) &&
 		date.After(p.startTime.Add(slices.Min(offsets)-dateTolerance)) && date.Before(m.time.Add(slices.Max(offsets)+dateTolerance))

@@ -125,6 +125,9 @@ func (w *world) acceptRequest(r *request) {
 	}
 	p.requestCount++
 	r.number = p.requestCount
+	if r.operation == operationStat && !r.isPing {
+		p.missedStatCounts[r.server.index]++
+	}
 	w.require(r.offset >= 0 && r.length >= 0, "unexpected request: %s has offset %d and length %d", r, r.offset, r.length)
 	r.server.auditor.recordRequest(r)
 	w.tracef("%s offset=%d length=%d data=%d", r, r.offset, r.length, len(r.data))
@@ -243,6 +246,9 @@ func (w *world) sendReply(r *request, plan delivery, result reply) {
 		isAbsentInStore := errors.Is(result.err, fs.ErrNotExist) && strings.HasPrefix(store, storePrefix) && r.server.disk[store] != nil
 		if r.operation == operationRead && r.server.auditor.showsHeads(r.path) && (result.err == nil || len(result.data) > 0 || isAbsentInStore) {
 			r.process.hasReadRecord[r.server.index] = true
+		}
+		if r.operation == operationStat && !r.isPing && r.ctx.Err() == nil && (result.err == nil || isAbsentInStore) {
+			r.process.missedStatCounts[r.server.index]--
 		}
 		if r.session != nil && r.ctx.Err() != nil && result.err == nil && !r.isPing {
 			r.connection.onReceive(len(result.data)) // a serial connection also receives the replies that nobody awaits

@@ -107,6 +107,8 @@ type process struct {
 	zeroedPaths  map[string]bool
 	// hasReadRecord is set, by server index, once a read of the length record has been answered.
 	hasReadRecord [2]bool
+	// missedStatCounts are, by server index, the stats without a result. Each may have been the reading of that server's clock.
+	missedStatCounts [2]int
 	// overlapsFetch is set if a concurrent fetch was running in the clone when the process started.
 	overlapsFetch bool
 	// mustAdmit makes a repair admit the servers, as an operator would who has replaced or restored one.

@@ -173,4 +173,8 @@ func requireSavedStatus(p *process, r *bkv.Repository) error {
 	return err
 }
 
-var reportCoverage = []string{"report: remote without a problem", "report: status (saved: true)", "report: status (saved: false)"}
+// After a restore of every server, no status is saved before the clone's next push.
+var (
+	restoreReportCoverage = []string{"report: remote without a problem", "report: status (saved: false)"}
+	reportCoverage        = append([]string{"report: status (saved: true)"}, restoreReportCoverage...)
+)

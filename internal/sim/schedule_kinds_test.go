@@ -40,7 +40,7 @@ func listScheduleKinds() []scheduleKind {
 			"recovery: healed by a new clone", "recovery: healed by maintenance alone", "recovery: server destroyed after healing",
 		}, quickSeedCount},
 		{firstReportSeed, faultSelection{losesData: true}.wrapScript(runReportSchedule), reportCoverage, quickSeedCount},
-		{firstRestoreReportSeed, faultSelection{losesData: true}.wrapScript(runRestoreReportSchedule), reportCoverage, quickSeedCount},
+		{firstRestoreReportSeed, faultSelection{losesData: true}.wrapScript(runRestoreReportSchedule), restoreReportCoverage, quickSeedCount},
 		{firstLastCopySeed, faultSelection{losesData: true}.wrapScript(runLastCopySchedule),
 			[]string{"fault: lost end of the record", "fault: objects lost on every server"}, quickSeedCount},
 		{firstCorruptRecordSeed, faultSelection{losesData: true}.wrapScript(runCorruptRecordSchedule), []string{"fault: corrupt record on every server"}, 1},
