@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -110,10 +111,7 @@ func (s *Snapshot) hasKeyWithPrefix(ctx context.Context, prefix string) (bool, e
 // StatVersions returns the Entry of key in each of commits, with a zero Hash where it does not exist. A lazy clone looks
 // them up together.
 func (r *Repository) StatVersions(ctx context.Context, key string, commits []Commit) ([]Entry, error) {
-	roots := make([]Hash, len(commits))
-	for index, commit := range commits {
-		roots[index] = commit.Tree
-	}
+	roots := sliceutil.Map(commits, func(commit Commit) Hash { return commit.Tree })
 	refs, err := tree.GetInTrees(ctx, r.objects, roots, []byte(key))
 	entries := make([]Entry, len(refs))
 	for index := 0; err == nil && index < len(refs); index++ {

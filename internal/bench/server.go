@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // Link holds the delay and fault settings of a bkv-fileserver. The zero value is a perfect link.
@@ -92,11 +94,7 @@ func (e *Environment) StartServer(name string, options ServerOptions) (*Server, 
 
 // GetURLs returns the URL of each server.
 func GetURLs(servers []*Server) []string {
-	urls := make([]string, len(servers))
-	for index, server := range servers {
-		urls[index] = server.URL
-	}
-	return urls
+	return sliceutil.Map(servers, func(server *Server) string { return server.URL })
 }
 
 func (s *Server) start() error {

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // pageStart begins a page that loads nothing and runs no script, which its policy also enforces.
@@ -143,10 +144,7 @@ func (a *app) printMergePage(revisions []string, result bkv.MergeResult) {
 func (a *app) printConflictTable(conflicts []bkv.Conflict) {
 	a.printHTML("<table>\n<tr><th>key or cell<th>conflict</tr>\n")
 	for _, conflict := range conflicts {
-		var names []string
-		for _, side := range conflict.Theirs {
-			names = append(names, side.Name)
-		}
+		names := sliceutil.Map(conflict.Theirs, func(side bkv.ConflictSide) string { return side.Name })
 		a.printHTML("<tr class=key><td>%s<td>%s\nchanged by %s</tr>\n", formatCell(conflict.Key), conflict.Reason, strings.Join(names, ", "))
 		for _, cell := range conflict.Cells {
 			texts := []string{"base: " + formatElement(cell.Base, cell.Field == nil)}

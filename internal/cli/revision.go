@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 func newRevParseCommand(a *app) *cobra.Command {
@@ -40,10 +41,7 @@ func newRevParseCommand(a *app) *cobra.Command {
 }
 
 func (a *app) printHashes(format string, commits []bkv.Hash) error {
-	results := make([]commitResult, len(commits))
-	for index, commit := range commits {
-		results[index].Commit = commit
-	}
+	results := sliceutil.Map(commits, func(commit bkv.Hash) commitResult { return commitResult{Commit: commit} })
 	return printList(a, iterateSlice(results, nil), func(result commitResult) { a.printf(format, result.Commit) })
 }
 

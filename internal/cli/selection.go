@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/glob"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 func addMatchFlag(command *cobra.Command, patterns *[]string) {
@@ -18,12 +19,9 @@ func addMatchFlag(command *cobra.Command, patterns *[]string) {
 }
 
 // hasItem reports whether items yields an item or an error. A warning then does not apply.
-func hasItem[T any](items iter.Seq2[T, error]) (isFound bool) {
-	items(func(T, error) bool {
-		isFound = true
-		return false
-	})
-	return isFound
+func hasItem[T any](items iter.Seq2[T, error]) bool {
+	_, found, err := pipeline.FindFirst(items)
+	return found || err != nil
 }
 
 // warnOfUnmatchedPrefixes warns of each of prefixes that starts no key in any of snapshots, and reports whether there is one.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -149,10 +150,7 @@ type deferredValue struct {
 
 // storeDeferredValues sets the Value of the record of each of values.
 func storeDeferredValues(ctx context.Context, target staging.Target, records []Record, values []deferredValue) error {
-	keys := make([]string, len(values))
-	for index, deferred := range values {
-		keys[index] = string(records[deferred.recordIndex].Key)
-	}
+	keys := sliceutil.Map(values, func(deferred deferredValue) string { return string(records[deferred.recordIndex].Key) })
 	knownValues, err := target.GetKnownValues(ctx, keys)
 	if err != nil {
 		return err

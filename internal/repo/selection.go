@@ -52,10 +52,7 @@ func (k KeySelection) MatchesPatterns(key string) bool {
 
 // ScanSelection yields the selected entries in byte order, without the segments of segmented keys.
 func (s *Snapshot) ScanSelection(ctx context.Context, selection KeySelection) iter.Seq2[tree.Entry, error] {
-	scans := make([]iter.Seq2[tree.Entry, error], len(selection.Prefixes))
-	for index, prefix := range selection.Prefixes {
-		scans[index] = s.ScanEntries(ctx, prefix)
-	}
+	scans := sliceutil.Map(selection.Prefixes, func(prefix string) iter.Seq2[tree.Entry, error] { return s.ScanEntries(ctx, prefix) })
 	entries := segment.OmitSegments(pipeline.Concat(scans...))
 	if len(selection.matchers) == 0 {
 		return entries

@@ -1,3 +1,4 @@
+// Package sliceutil has the operations on Go slices that the standard library lacks.
 package sliceutil
 
 import "slices"
@@ -19,4 +20,13 @@ func Map[T, R any](values []T, convert func(T) R) []R {
 		results[index] = convert(value)
 	}
 	return results
+}
+
+// ListIndexes returns the indexes of values, in ascending order.
+func ListIndexes[T any](values []T) []int {
+	indexes := make([]int, len(values))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
 }

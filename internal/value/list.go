@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // The list boundary rule is part of the format: a list ends after a child whose hash starts with a
@@ -131,10 +132,7 @@ func prefetchRefs[R interface{ getHash() object.Hash }](ctx context.Context, rea
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	hashes := make([]object.Hash, len(refs))
-	for index, ref := range refs {
-		hashes[index] = ref.getHash()
-	}
+	hashes := sliceutil.Map(refs, R.getHash)
 	return reader.Prefetch(ctx, hashes)
 }
 

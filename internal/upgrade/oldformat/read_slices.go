@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 const (
@@ -26,10 +27,7 @@ type fileRange struct {
 // ReadSlices returns the content of each of selected. It reads and hashes the records only with includesData. It is safe for concurrent use.
 func (s Server) ReadSlices(ctx context.Context, selected []Slice, includesData bool) ([]Content, error) {
 	contents := make([]Content, len(selected))
-	pending := make([]int, len(selected))
-	for index := range pending {
-		pending[index] = index
-	}
+	pending := sliceutil.ListIndexes(selected)
 	for readCount := 0; readCount < maxReadCount && len(pending) > 0; readCount++ {
 		var ranges []*fileRange
 		indexes, extents := make([]fileRange, len(selected)), make([]fileRange, len(selected))
