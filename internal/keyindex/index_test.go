@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv/internal/ancestry"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/local"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
@@ -19,7 +21,18 @@ import (
 	"github.com/cuvela/bkv/internal/value"
 )
 
-type memorySource struct{ object.Memory }
+// memorySource lacks the object hidden.
+type memorySource struct {
+	object.Memory
+	hidden object.Hash
+}
+
+func (s *memorySource) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	if hash == s.hidden {
+		return 0, nil, object.NewMissingError(hash)
+	}
+	return s.Memory.Read(ctx, hash)
+}
 
 func (*memorySource) NeedsDownload(object.Hash) bool                        { return false }
 func (*memorySource) PrefetchHistory(context.Context, []object.Hash, int64) {}
@@ -28,66 +41,123 @@ func (*memorySource) FetchNodes(context.Context, []object.Hash) (map[object.Hash
 	return nil, nil
 }
 
-// Commit number n of 40 writes the key n % 10, except that the tree of commit 15 is lost.
-func TestUncoveredCommitsAreCandidatesAndAGapIsAnError(t *testing.T) {
-	t.Parallel()
-	ctx, source, directory := t.Context(), &memorySource{}, t.TempDir()
-	root, heads := tree.EmptyRoot, []object.Hash(nil)
-	for number := 1; number <= 40; number++ {
-		ref, err := value.WriteBytes(source, fmt.Append(nil, number))
+// indexedHistory is one branch with an ancestry index.
+type indexedHistory struct {
+	t            *testing.T
+	source       *memorySource
+	directory    string
+	roots, heads []object.Hash
+	server       Server
+}
+
+// createHistory makes one commit for each of keyLists, which are sorted.
+func createHistory(t *testing.T, keyLists [][]string) *indexedHistory {
+	ctx, h := t.Context(), &indexedHistory{t: t, source: &memorySource{}, directory: t.TempDir(), roots: []object.Hash{tree.EmptyRoot}}
+	for index, keys := range keyLists {
+		ref, err := value.WriteBytes(h.source, fmt.Append(nil, index))
 		MustSucceed(t, err)
-		root, err = tree.Apply(ctx, source, root, pipeline.IterateSlice([]tree.Entry{{Key: fmt.Append(nil, number%10), Value: ref}}))
+		entries := sliceutil.Map(keys, func(key string) tree.Entry { return tree.Entry{Key: []byte(key), Value: ref} })
+		root, err := tree.Apply(ctx, h.source, h.roots[index], pipeline.IterateSlice(entries))
 		MustSucceed(t, err)
-		commit := object.Commit{Tree: root, Parents: heads, Generation: int64(number), Time: int64(number)}
-		if number == 15 {
-			commit.Tree = object.Hash{1}
-		}
-		head, err := source.Write(object.KindCommit, commit.Encode())
+		head, err := h.source.Write(object.KindCommit, (&object.Commit{Tree: root, Parents: h.heads, Generation: int64(index + 1), Time: 1}).Encode())
 		MustSucceed(t, err)
-		heads = []object.Hash{head}
+		h.roots, h.heads = append(h.roots, root), []object.Hash{head}
 	}
-	builder, err := ancestry.NewBuilder(ctx, ancestry.Open(nil, nil, source))
+	builder, err := ancestry.NewBuilder(ctx, ancestry.Open(nil, nil, h.source))
 	MustSucceed(t, err)
-	MustSucceed(t, builder.Add(ctx, heads))
+	MustSucceed(t, builder.Add(ctx, h.heads))
 	_, file, manifest, err := builder.Finish(ctx)
 	MustSucceed(t, err)
-	openIndex := func() *Index {
-		readFile := func(_ context.Context, _ string, offset, length int64) ([]byte, error) {
-			return file[offset:][:length], nil
-		}
-		x, err := Open(ctx, Server{
-			Transport: local.NewUnsynced(directory, transport.Options{}), Path: Directory,
-			OpenAncestry: func(context.Context) (*ancestry.Index, error) { return ancestry.Open(manifest, readFile, source), nil },
-		})
-		MustSucceed(t, err)
-		return x
+	readFile := func(_ context.Context, _ string, offset, length int64) ([]byte, error) {
+		return file[offset:][:length], nil
 	}
-	addCommits := func(x *Index, limit int) bool {
-		hasWorked, err := x.Update(ctx, source, limit, func(context.Context) error { return nil })
-		MustSucceed(t, err)
-		return hasWorked
+	h.server = Server{
+		Transport: local.NewUnsynced(h.directory, transport.Options{}), Path: Directory,
+		OpenAncestry: func(context.Context) (*ancestry.Index, error) {
+			return ancestry.Open(manifest, readFile, h.source), nil
+		},
 	}
-	// A negative number is the position of a candidate that is not listed.
+	return h
+}
+
+func (h *indexedHistory) openIndex() *Index {
+	x, err := Open(h.t.Context(), h.server)
+	MustSucceed(h.t, err)
+	return x
+}
+
+func (h *indexedHistory) addCommits(x *Index, limit int) bool {
+	hasWorked, err := x.Update(h.t.Context(), h.source, limit, func(context.Context) error { return nil })
+	if !failure.IsUnavailable(err) {
+		MustSucceed(h.t, err)
+	}
+	return hasWorked
+}
+
+func (h *indexedHistory) repairIndex(limit int) {
+	x := h.openIndex()
+	for MustSucceed(h.t, x.Verify(h.t.Context())); h.addCommits(x, limit); {
+	}
+}
+
+func (h *indexedHistory) removeRun(number int) {
+	paths, _ := filepath.Glob(filepath.Join(h.directory, Directory, "0-*"))
+	MustSucceed(h.t, os.Remove(paths[number]))
+}
+
+// findCandidates returns positions, which are negative for candidates that are not listed.
+func (h *indexedHistory) findCandidates(key string) ([]int, error) {
+	candidates, _, err := h.openIndex().Find(h.t.Context(), h.heads, Key+Term(key))
+	return sliceutil.Map(candidates, func(c Candidate) int { return map[bool]int{true: 1, false: -1}[c.IsListed] * int(c.Position) }), err
+}
+
+// Commit number n of 40 writes the key n % 10.
+func TestUncoveredCommitsAreCandidatesAndAGapIsAnError(t *testing.T) {
+	t.Parallel()
+	var keyLists [][]string
+	for number := 1; number <= 40; number++ {
+		keyLists = append(keyLists, []string{fmt.Sprint(number % 10)})
+	}
+	h := createHistory(t, keyLists)
 	expectCandidates := func(name string, expected ...int) {
-		candidates, _, err := openIndex().Find(ctx, heads, Key+"3")
-		var actual []int
-		for _, c := range candidates {
-			actual = append(actual, map[bool]int{true: 1, false: -1}[c.IsListed]*int(c.Position))
-		}
-		if !slices.Equal(actual, expected) || (err == nil) != (expected != nil) {
+		if actual, err := h.findCandidates("3"); !slices.Equal(actual, expected) || (err == nil) != (expected != nil) {
 			t.Errorf("%s: the candidates are %v, %v; expected %v", name, actual, err, expected)
 		}
 	}
 	expectCandidates("no index")
-	addCommits(openIndex(), 10)
+	h.addCommits(h.openIndex(), 10)
 	expectCandidates("a quarter of the commits")
-	addCommits(openIndex(), 28)
-	expectCandidates("a stale index", 3, 13, -15, -16, 23, 33, -39, -40)
-	paths, _ := filepath.Glob(filepath.Join(directory, Directory, "0-*"))
-	MustSucceed(t, os.Remove(paths[0]))
+	h.source.hidden = h.roots[37]
+	h.repairIndex(30)
+	expectCandidates("an unavailable tree", 3, 13, 23, 33, -37, -38, -39, -40)
+	h.source.hidden = object.Hash{}
+	h.addCommits(h.openIndex(), 2)
+	expectCandidates("a stale index", 3, 13, 23, 33, -39, -40)
+	h.removeRun(0)
 	expectCandidates("a missing run")
-	x := openIndex()
-	for MustSucceed(t, x.Verify(ctx)); addCommits(x, 3); {
+	h.repairIndex(3)
+	expectCandidates("a repaired index", 3, 13, 23, 33)
+}
+
+// The entries of the commit fill two runs, of which one is lost and built again while the commit's tree is unavailable.
+func TestRebuildDuringAnUnavailableTreeOmitsNoCommit(t *testing.T) {
+	t.Parallel()
+	keys := make([]string, 180_000)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%06d", index)
 	}
-	expectCandidates("a repaired index", 3, 13, -15, -16, 23, 33)
+	h := createHistory(t, [][]string{keys})
+	for number := range 2 {
+		h.source.hidden = object.Hash{}
+		MustSucceed(t, os.RemoveAll(filepath.Join(h.directory, Directory)))
+		h.repairIndex(1)
+		h.removeRun(number)
+		h.source.hidden = h.roots[1]
+		h.repairIndex(1)
+		for _, key := range keys[:10] {
+			if positions, err := h.findCandidates(key); err == nil && len(positions) != 1 {
+				t.Fatalf("after the loss of run %d, the candidates for key %s are %v, expected the commit or an error", number, key, positions)
+			}
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -20,7 +21,7 @@ const (
 	// and is unlisted beyond largeNodeLimit.
 	maxTaskCount, smallNodeLimit, largeNodeLimit = 64, 256, 16 << 10
 	// maxEntryCount ends an update early.
-	maxEntryCount = 256 << 10
+	maxEntryCount = 128 << 10
 )
 
 // Source has the objects of the remote.
@@ -38,6 +39,9 @@ func (x *Index) Verify(ctx context.Context) error {
 
 // Update does a merge that is due, or else adds up to limit commits: first those of a gap, and then those beyond the cursor.
 // It calls prepareWrite before either, and reports whether it has found work.
+//
+// It fails if the first of those commits needs an unavailable object. To mark that as unlisted would make its entries depend on the time of
+// the build, and a lookup could then get the term from a run that has the mark, and the mark from a run that has the term.
 func (x *Index) Update(ctx context.Context, source Source, limit int, prepareWrite func(context.Context) error) (hasWorked bool, _ error) {
 	gap, hasGap, err := x.runs.FindGap(ctx)
 	if !hasGap {
@@ -58,8 +62,13 @@ func (x *Index) Update(ctx context.Context, source Source, limit int, prepareWri
 	if err != nil {
 		return false, err
 	}
+	if gap.EndOffset-gap.From.Offset > maxLag { // The failure may be permanent, so it must be cheap.
+		if _, err := listTerms(ctx, source, commits[0].Hash, smallNodeLimit); err != nil {
+			return false, err
+		}
+	}
 	entries, count, err := listEntries(ctx, source, commits)
-	if err != nil {
+	if err != nil && (count == 0 || !failure.IsUnavailable(err)) {
 		return false, err
 	}
 	to, err := x.readCursor(ctx, gap.From.Offset+int64(count))
@@ -69,7 +78,7 @@ func (x *Index) Update(ctx context.Context, source Source, limit int, prepareWri
 	return true, x.runs.Add(ctx, gap.From, to, entries)
 }
 
-// listEntries returns the entries of the first count of commits.
+// listEntries returns the entries of the first count of commits, also with the error of the next one.
 func listEntries(ctx context.Context, source Source, commits []ancestry.Commit) (entries []objectindex.Entry, count int, _ error) {
 	hashes := sliceutil.Map(commits, func(commit ancestry.Commit) object.Hash { return commit.Hash })
 	locations, err := source.FetchNodes(ctx, hashes)
@@ -87,64 +96,81 @@ func listEntries(ctx context.Context, source Source, commits []ancestry.Commit) 
 	if _, err := source.FetchNodes(ctx, sliceutil.RemoveDuplicates(parents)); err != nil {
 		return nil, 0, err
 	}
-	for chunk := range slices.Chunk(hashes, 8*maxTaskCount) {
-		lists := make([][]Term, len(chunk))
+	taskCount, entryLimit := pipeline.SelectBufferSize(maxTaskCount, maxTaskCount/8), pipeline.SelectBufferSize(maxEntryCount, maxEntryCount/8)
+	for chunk := range slices.Chunk(hashes, 8*taskCount) {
+		lists, errs := make([][]termHash, len(chunk)), make([]error, len(chunk))
 		group, groupCtx := errgroup.WithContext(ctx)
-		group.SetLimit(maxTaskCount)
+		group.SetLimit(taskCount)
 		for index, hash := range chunk {
-			group.Go(func() (err error) {
-				lists[index], err = listTerms(groupCtx, source, hash, smallNodeLimit)
-				return err
+			group.Go(func() error {
+				if lists[index], errs[index] = listTerms(groupCtx, source, hash, smallNodeLimit); failure.IsUnavailable(errs[index]) {
+					return nil
+				}
+				return errs[index]
 			})
 		}
-		err := group.Wait()
-		for index := 0; index < len(chunk) && err == nil && len(entries) < maxEntryCount; index, count = index+1, count+1 {
-			if slices.Contains(lists[index], unlisted) {
-				lists[index], err = listTerms(ctx, source, chunk[index], largeNodeLimit)
-			}
-			location := locations[chunk[index]]
-			binary.BigEndian.PutUint32(location.Slice[3:], commits[count].Position)
-			for _, term := range lists[index] {
-				entries = append(entries, objectindex.Entry{Hash: term.computeHash(), Location: location})
-			}
+		if err := group.Wait(); err != nil {
+			return nil, 0, err
 		}
-		if err != nil || len(entries) >= maxEntryCount {
-			return entries, count, err
+		for index, hash := range chunk {
+			if slices.Equal(lists[index], unlistedTerms) {
+				lists[index], errs[index] = listTerms(ctx, source, hash, largeNodeLimit)
+			}
+			if errs[index] != nil || count > 0 && len(entries)+len(lists[index]) > entryLimit {
+				return entries, count, errs[index]
+			}
+			entry := objectindex.Entry{Location: locations[hash]}
+			binary.BigEndian.PutUint32(entry.Slice[3:], commits[count].Position)
+			entries, count = slices.Grow(entries, len(lists[index])), count+1
+			for _, term := range lists[index] {
+				copy(entry.Hash[:], term[:])
+				entries = append(entries, entry)
+			}
 		}
 	}
 	return entries, count, nil
 }
 
-// listTerms returns only unlisted if the commit exceeds nodeLimit, or if no server has one of its objects.
-func listTerms(ctx context.Context, source Source, hash object.Hash, nodeLimit int) (terms []Term, _ error) {
+// termHash is as much of the hash of a term as an entry has.
+type termHash [8]byte
+
+var unlistedTerms = appendTerm(nil, unlisted)
+
+func appendTerm(terms []termHash, term Term) []termHash {
+	hash := term.computeHash()
+	return append(terms, termHash(hash[:]))
+}
+
+// listTerms returns unlistedTerms if the commit exceeds nodeLimit.
+func listTerms(ctx context.Context, source Source, hash object.Hash, nodeLimit int) (terms []termHash, _ error) {
 	commit, err := object.ReadCommit(ctx, source, hash)
+	if err != nil {
+		return nil, err
+	}
 	var roots []object.Hash
-	for index := 0; err == nil && index < len(commit.Parents); index++ {
-		var parent *object.Commit
-		if parent, err = object.ReadCommit(ctx, source, commit.Parents[index]); err == nil {
-			roots = append(roots, parent.Tree)
+	for _, parentHash := range commit.Parents {
+		parent, err := object.ReadCommit(ctx, source, parentHash)
+		if err != nil {
+			return nil, err
 		}
+		roots = append(roots, parent.Tree)
 	}
-	var keys []string
-	var isListed bool
-	if err == nil {
-		keys, isListed, err = tree.ListChangedKeys(ctx, source, commit.Tree, roots, nodeLimit)
-	}
-	if err != nil && !failure.IsUnavailable(err) {
+	keys, isListed, err := tree.ListChangedKeys(ctx, source, commit.Tree, roots, nodeLimit)
+	if err != nil {
 		return nil, err
 	} else if !isListed {
-		return []Term{unlisted}, nil
+		return unlistedTerms, nil
 	} else if len(roots) < 2 {
-		terms = append(terms, Author+Term(commit.Author))
+		terms = appendTerm(terms, Author+Term(commit.Author))
 	}
 	previous := ""
 	for _, key := range keys {
 		for end := range len(key) {
 			if key[end] == '/' && (len(previous) <= end || previous[:end+1] != key[:end+1]) {
-				terms = append(terms, Prefix+Term(key[:end+1]))
+				terms = appendTerm(terms, Prefix+Term(key[:end+1]))
 			}
 		}
-		terms, previous = append(terms, Key+Term(key)), key
+		terms, previous = appendTerm(terms, Key+Term(key)), key
 	}
 	return terms, nil
 }

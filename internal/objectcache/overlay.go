@@ -39,6 +39,9 @@ type overlayEntry struct {
 // NewOverlay returns an empty Overlay on base. The caller must close it.
 func NewOverlay(base backend.Store) *Overlay { return &Overlay{base: base} }
 
+// NewBoundedOverlay is NewOverlay without a base, and holds only size bytes in memory.
+func NewBoundedOverlay(size int64) *Overlay { return &Overlay{memorySize: maxOverlaySize - size} }
+
 // Close deletes the temporary file.
 func (o *Overlay) Close() {
 	o.mutex.Lock()

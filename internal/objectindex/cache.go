@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/bucket"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 const (
@@ -60,7 +61,7 @@ func (c *runCache) reserve(r *run, keyCount, batchSize int) *cachedRun {
 	if keyCount >= minCachedKeyCount {
 		cached.spentBytes += int64(keyCount) * searchCost
 	}
-	if size := r.getSize(); !cached.isReserved && cached.spentBytes >= size && c.reservedBytes+size <= maxCachedBytes {
+	if size := r.getSize(); !cached.isReserved && cached.spentBytes >= size && c.reservedBytes+size <= pipeline.SelectBufferSize[int64](maxCachedBytes, maxCachedBytes/32) {
 		cached.isReserved, c.reservedBytes = true, c.reservedBytes+size
 	}
 	if !cached.isReserved {

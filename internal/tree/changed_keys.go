@@ -8,6 +8,8 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
+const nodesPerComparisonStep = 256
+
 // comparison has the items of one key range: first those of a tree, and then the distinct lists of its parents. A key that both the first
 // list and another lack is unchanged. Every other key of the range is in the lists as it is in the trees.
 type comparison [][]item
@@ -31,37 +33,55 @@ func ListChangedKeys(ctx context.Context, reader object.Reader, root object.Hash
 			whole[index], level = []item{*top}, max(level, top.level)
 		}
 	}
-	pending := whole.splitChanges()
-	for ; level > entryLevel && len(pending) > 0; level-- {
+	search := keySearch{reader: reader, remainingNodeCount: nodeLimit}
+	if err := search.compareParts(ctx, whole.splitChanges(), level); err != nil || search.remainingNodeCount < 0 {
+		return nil, false, err
+	}
+	return search.keys, true, nil
+}
+
+// keySearch is one call of ListChangedKeys.
+type keySearch struct {
+	reader             object.Reader
+	remainingNodeCount int
+	keys               []string
+}
+
+// compareParts adds the changed keys of parts, whose items have at most level. It is depth-first, so that it holds the children of about
+// nodesPerComparisonStep nodes on each level.
+func (s *keySearch) compareParts(ctx context.Context, parts []comparison, level int) error {
+	for level == entryLevel && len(parts) > 0 {
+		s.keys, parts = append(s.keys, string(slices.Concat(parts[0]...)[0].last)), parts[1:]
+	}
+	for len(parts) > 0 {
 		var hashes []object.Hash
-		for _, c := range pending {
-			for _, node := range slices.Concat(c...) {
-				if node.level == level {
-					hashes = append(hashes, node.hash)
+		count := 0
+		for ; count < len(parts) && len(hashes) < nodesPerComparisonStep; count++ {
+			for _, list := range parts[count] {
+				for index := 0; index < len(list) && list[index].level == level; index++ {
+					hashes = append(hashes, list[index].hash)
 				}
 			}
 		}
-		if nodeLimit -= len(hashes); nodeLimit < 0 {
-			return nil, false, nil
-		} else if err := prefetchNodes(ctx, reader, hashes); err != nil {
-			return nil, false, err
+		if s.remainingNodeCount -= len(hashes); s.remainingNodeCount < 0 {
+			return nil
+		} else if err := prefetchNodes(ctx, s.reader, hashes); err != nil {
+			return err
 		}
 		var next []comparison
-		for _, c := range pending {
-			if err := c.expandLevel(ctx, reader, level); err != nil {
-				return nil, false, err
-			} else if level > 0 {
-				next = append(next, c.splitChanges()...)
-				continue
+		for _, c := range parts[:count] {
+			if err := c.expandLevel(ctx, s.reader, level); err != nil {
+				return err
 			}
-			for _, entries := range c.splitChanges() {
-				keys = append(keys, string(slices.Concat(entries...)[0].last))
-			}
+			next = append(next, c.splitChanges()...)
 			clear(c)
 		}
-		pending = next
+		if err := s.compareParts(ctx, next, level-1); err != nil {
+			return err
+		}
+		parts = parts[count:]
 	}
-	return keys, true, nil
+	return nil
 }
 
 // expandLevel replaces each subtree of level by its children.
@@ -71,9 +91,12 @@ func (c comparison) expandLevel(ctx context.Context, reader object.Reader, level
 			c[index] = nil
 			for _, parent := range list {
 				children, err := readChildren(ctx, reader, &parent, nil)
-				if c[index] = append(c[index], children...); err != nil {
+				if err != nil {
 					return err
+				} else if c[index] != nil {
+					children = append(c[index], children...)
 				}
+				c[index] = children
 			}
 		}
 	}
@@ -83,20 +106,36 @@ func (c comparison) expandLevel(ctx context.Context, reader object.Reader, level
 // removeUnchanged removes each item of the first list that another list has too, from both. It then removes the items whose ranges
 // both the first list and another lack.
 func (c comparison) removeUnchanged() {
+	rests, keptCounts := slices.Clone(c), make([]int, len(c))
+	keepItems := func(index, count int) {
+		keptCounts[index] += copy(c[index][keptCounts[index]:], rests[index][:count])
+		rests[index] = rests[index][count:]
+	}
 	c[0] = slices.DeleteFunc(c[0], func(next item) bool {
 		for index := 1; index < len(c); index++ {
-			if position := findFirstReaching(c[index], next.first); position < len(c[index]) && areEqual(&c[index][position], &next) {
-				c[index] = slices.Delete(c[index], position, position+1)
+			for len(rests[index]) > 0 && bytes.Compare(rests[index][0].last, next.first) < 0 {
+				keepItems(index, 1)
+			}
+			if len(rests[index]) > 0 && areEqual(&rests[index][0], &next) {
+				rests[index] = rests[index][1:]
 				return true
 			}
 		}
 		return false
 	})
 	for index := 1; index < len(c); index++ {
-		c[index] = slices.DeleteFunc(slices.Clone(c[index]), func(next item) bool {
+		keepItems(index, len(rests[index]))
+		c[index] = c[index][:keptCounts[index]]
+	}
+	for index := 1; index < len(c) && len(c) > 2; index++ {
+		var kept []item
+		for _, next := range c[index] {
 			lacksRange := func(list []item) bool { return len(selectOverlapping(list, next.first, next.last)) == 0 }
-			return lacksRange(c[0]) && slices.ContainsFunc(c[1:], lacksRange)
-		})
+			if !lacksRange(c[0]) || !slices.ContainsFunc(c[1:], lacksRange) {
+				kept = append(kept, next)
+			}
+		}
+		c[index] = kept
 	}
 }
 

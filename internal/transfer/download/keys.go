@@ -82,15 +82,29 @@ func (d *Downloader) FetchNodes(ctx context.Context, commits []object.Hash) (map
 	if err != nil {
 		return nil, err
 	}
-	targets, err := r.readMarkers(ctx, locations)
-	if err != nil {
-		return nil, err
-	}
-	tables, err := r.ReadHeaders(ctx, sliceutil.RemoveDuplicates(sliceutil.Map(targets, func(t Target) slice.Address { return t.Address })))
-	if err != nil {
-		return nil, err
-	}
+	// The marker and the header of a slice precede its commits, so one request reads both.
+	isRequested := map[slice.Address]bool{}
 	var extents []*Extent
+	var tables []*Table
+	for _, hash := range commits {
+		location, found := locations[hash]
+		if partial := catalog.GetPartialAddress(location); found && !isRequested[partial] {
+			t := &Table{}
+			extent := &Extent{Address: partial, Length: location.Offset, Consume: func(data []byte) (err error) {
+				t.Address, _ = slice.DecodeMarker(data)
+				if t.Address.IsZero() || catalog.GetPartialAddress(catalog.GetMarkerLocation(t.Address)) != partial {
+					return errRejectedCopy
+				}
+				t.Header, err = slice.DecodeHeader(t.Address, data)
+				return err
+			}}
+			isRequested[partial], extents, tables = true, append(extents, extent), append(tables, t)
+		}
+	}
+	if err := r.Read(ctx, extents); err != nil {
+		return nil, err
+	}
+	extents = nil
 	for _, t := range tables {
 		if t.Header == nil {
 			continue

@@ -138,7 +138,8 @@ func (u *update) writeSegment(ctx context.Context, manifest []byte) (next []byte
 	if err != nil {
 		return nil, false, err
 	}
-	builder.Progress, u.sliceLimit = state.Encode(), min(4*u.sliceLimit, maxSliceLimit)
+	builder.Progress = state.Encode()
+	u.raiseSliceLimit()
 	name, file, next, err := builder.Finish(ctx)
 	if err == nil {
 		err = builder.Confirm(ctx, manifest, next, commits)

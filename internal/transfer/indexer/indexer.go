@@ -210,7 +210,7 @@ func (u *update) appendToCatalog(ctx context.Context, data []byte) error {
 func (u *update) indexBatches(ctx context.Context, from objectindex.Cursor, endOffset int64) error {
 	var entries []objectindex.Entry
 	to := from
-	for sliceCount := 0; to.Offset < endOffset && sliceCount < u.sliceLimit && len(entries) < maxEntryCount; sliceCount++ {
+	for sliceCount := 0; to.Offset < endOffset && sliceCount < u.sliceLimit && len(entries) < getMaxEntryCount(); sliceCount++ {
 		batch, found, err := catalog.ReadNext(ctx, u.member, to)
 		if err != nil {
 			return err
@@ -232,6 +232,6 @@ func (u *update) indexBatches(ctx context.Context, from objectindex.Cursor, endO
 		}
 		to, sliceCount = batch.End, sliceCount+len(tables)
 	}
-	u.sliceLimit = min(4*u.sliceLimit, maxSliceLimit)
+	u.raiseSliceLimit()
 	return u.index.Add(ctx, from, to, entries)
 }

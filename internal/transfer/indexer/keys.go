@@ -7,28 +7,33 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/keyindex"
 	"github.com/cuvela/bkv/internal/objectcache"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
-// An update first adds firstCommitLimit commits to the key index, and then four times as many at once, up to maxCommitLimit.
-const firstCommitLimit, maxCommitLimit = 256, 4 << 10
+const (
+	// An update first adds firstCommitLimit commits to the key index, and then four times as many at once, up to maxCommitLimit.
+	firstCommitLimit, maxCommitLimit = 256, 4 << 10
+	// Downloaded tree nodes beyond maxNodeMemorySize are held in a temporary file.
+	maxNodeMemorySize = 16 << 20
+)
 
 // extendKeys does one piece of work on the key index, and reports whether it has found any.
 func (u *update) extendKeys(ctx context.Context) (hasWorked bool, _ error) {
 	if !u.needsAncestry() {
 		return false, nil
 	}
-	overlay := objectcache.NewOverlay(nil)
+	overlay := objectcache.NewBoundedOverlay(pipeline.SelectBufferSize[int64](maxNodeMemorySize, maxNodeMemorySize/16))
 	defer overlay.Close()
 	d := download.NewDownloader(u.session, overlay, download.Options{Members: u.members, IsQuiet: true})
 	index, err := d.OpenKeyIndex(ctx, u.member)
 	if err == nil && u.Verifies && u.commitLimit == 0 {
 		err = index.Verify(ctx)
 	}
-	if u.commitLimit = min(max(4*u.commitLimit, firstCommitLimit), maxCommitLimit); err == nil {
+	if u.commitLimit = min(max(4*u.commitLimit, firstCommitLimit), pipeline.SelectBufferSize(maxCommitLimit, 2*firstCommitLimit)); err == nil {
 		hasWorked, err = index.Update(ctx, d, u.commitLimit, u.member.Files.ProbeStorage)
 	}
-	// Another client is ahead, the ancestry index is corrupt, or one term has too many entries for a run.
+	// Another client is ahead, the ancestry index is corrupt, the next commit needs an unavailable object, or one term has too many entries for a run.
 	if errors.Is(err, keyindex.ErrOutdated) || failure.IsUnavailable(err) || errors.Is(err, failure.ErrInvalid) {
 		return false, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvela/bkv/internal/catalog"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
@@ -20,6 +21,12 @@ const (
 	entriesPerSlice = 256
 	maxEntryCount   = 400_000
 )
+
+func getMaxEntryCount() int { return pipeline.SelectBufferSize(maxEntryCount, maxEntryCount/16) }
+
+func (u *update) raiseSliceLimit() {
+	u.sliceLimit = min(4*u.sliceLimit, pipeline.SelectBufferSize(maxSliceLimit, maxSliceLimit/8))
+}
 
 // planBatch moves some of the work in batch.Progress to batch.Slices, and returns the entries of those.
 func (u *update) planBatch(ctx context.Context, batch *catalog.Batch) (entries []objectindex.Entry, err error) {
@@ -39,7 +46,7 @@ func (u *update) planBatch(ctx context.Context, batch *catalog.Batch) (entries [
 	}
 	walk.Add(sliceutil.Map(slices.Concat(batch.NewLinks, batch.Links), func(link slice.Link) download.Target { return download.Target{Link: link} })...)
 	walk.Add(sliceutil.Map(moves, func(move catalog.Move) download.Target { return download.NewTarget(move.Ref, move.Move) })...)
-	remainingSize := pack.GetTableSize(min(u.sliceLimit*entriesPerSlice, maxEntryCount))
+	remainingSize := pack.GetTableSize(min(u.sliceLimit*entriesPerSlice, getMaxEntryCount()))
 	for checkedCount := 0; !walk.IsDone() && len(batch.Slices) < u.sliceLimit && checkedCount < 4*u.sliceLimit && remainingSize > 0; {
 		round := walk.TakeRound(u.sliceLimit - len(batch.Slices))
 		checkedCount += len(round)
@@ -87,7 +94,7 @@ func (u *update) planBatch(ctx context.Context, batch *catalog.Batch) (entries [
 			}
 		}
 	}
-	u.sliceLimit = min(4*u.sliceLimit, maxSliceLimit)
+	u.raiseSliceLimit()
 	return entries, nil
 }
 
