@@ -23,7 +23,8 @@ type Commit struct {
 	Hash               object.Hash
 	Generation, Digest uint32
 	// Time is that of the commit, or if it has none the latest Time of its parents.
-	Time int64
+	Time    int64
+	IsMerge bool
 }
 
 // RunStart is the first commit of a run, with its parents in their order.
@@ -35,9 +36,10 @@ type RunStart struct {
 // Ancestors is the set of some heads and their ancestors.
 type Ancestors struct {
 	Heads []Ref
-	// LastPosition is the highest in the set.
-	LastPosition uint32
-	clock        clock
+	// LastPosition and MaxGeneration are the highest in the set.
+	LastPosition  uint32
+	MaxGeneration int64
+	clock         clock
 }
 
 // Contains reports whether commit is in the set.
@@ -47,6 +49,10 @@ func (a *Ancestors) Contains(commit Ref) bool {
 
 func (n *node) getRef() Ref { return Ref{n.position, n.chain} }
 
+func (n *node) describe() Commit {
+	return Commit{n.getRef(), n.hash, n.generation, n.digest, n.time, n.isMerge()}
+}
+
 // FindAncestors returns the ancestors of heads.
 func (x *Index) FindAncestors(ctx context.Context, heads []object.Hash) (_ *Ancestors, err error) {
 	nodes, err := x.findNodes(ctx, heads, maxUnindexedCount)
@@ -54,6 +60,9 @@ func (x *Index) FindAncestors(ctx context.Context, heads []object.Hash) (_ *Ance
 		return nil, err
 	}
 	a := &Ancestors{Heads: sliceutil.Map(nodes, (*node).getRef)}
+	for _, n := range nodes {
+		a.MaxGeneration = max(a.MaxGeneration, int64(n.generation))
+	}
 	a.clock, err = x.joinClocks(ctx, nodes, -1)
 	a.LastPosition = slices.Max(append(slices.Clip(a.clock), 0))
 	return a, err
@@ -65,7 +74,7 @@ func (x *Index) ReadCommits(ctx context.Context, positions []uint32) ([]Commit, 
 	if err != nil {
 		return nil, err
 	}
-	return sliceutil.Map(nodes, func(n *node) Commit { return Commit{n.getRef(), n.hash, n.generation, n.digest, n.time} }), nil
+	return sliceutil.Map(nodes, (*node).describe), nil
 }
 
 func appendRunStart(buffer []byte, n *node, parents []*node) []byte {
@@ -77,7 +86,7 @@ func appendRunStart(buffer []byte, n *node, parents []*node) []byte {
 }
 
 // ReadRunStarts returns, by position, the run starts in ancestors from minPosition on.
-func (x *Index) ReadRunStarts(ctx context.Context, ancestors *Ancestors, minPosition uint32) (starts []RunStart, _ error) {
+func (x *Index) ReadRunStarts(ctx context.Context, ancestors *Ancestors, minPosition uint32) ([]RunStart, error) {
 	columns := append(make([][]byte, len(x.segments)), x.addedStarts)
 	var group errgroup.Group
 	group.SetLimit(maxRequestCount)
@@ -92,7 +101,11 @@ func (x *Index) ReadRunStarts(ctx context.Context, ancestors *Ancestors, minPosi
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	decoder := codec.NewDecoder(slices.Concat(columns...))
+	return decodeRunStarts(slices.Concat(columns...), ancestors, minPosition)
+}
+
+func decodeRunStarts(column []byte, ancestors *Ancestors, minPosition uint32) (starts []RunStart, _ error) {
+	decoder := codec.NewDecoder(column)
 	for decoder.Len() > 0 && !decoder.HasFailed() {
 		next := RunStart{Ref: Ref{uint32(decoder.ReadBounded(math.MaxInt32)), uint32(decoder.ReadBounded(math.MaxInt32))}}
 		for range decoder.ReadCount(2) {

@@ -111,14 +111,14 @@ type Candidate struct {
 	location objectindex.Location
 }
 
-// Find returns, by position, the ancestors of heads that may have term, and the set of all their ancestors.
-func (x *Index) Find(ctx context.Context, heads []object.Hash, term Term) ([]Candidate, *ancestry.Ancestors, error) {
+// Find returns, by position, the ancestors of heads that may have one of terms, and the set of all their ancestors.
+func (x *Index) Find(ctx context.Context, heads []object.Hash, terms ...Term) ([]Candidate, *ancestry.Ancestors, error) {
 	cursor := x.runs.GetCursor()
 	limit := min(cursor.Offset/4, maxLag)
 	if cursor.Offset == 0 || x.GetCommitCount()-cursor.Offset > limit {
 		return nil, nil, errStale
 	}
-	lists, err := x.runs.Lookup(ctx, cursor, []object.Hash{unlisted.computeHash(), term.computeHash()})
+	lists, err := x.runs.Lookup(ctx, cursor, sliceutil.Map(append([]Term{unlisted}, terms...), Term.computeHash))
 	if err != nil {
 		return nil, nil, err
 	}

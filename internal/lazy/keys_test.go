@@ -27,6 +27,8 @@ type keyFleet struct {
 	author *bkv.Repository
 	random *rand.Rand
 	clock  time.Time
+	// wrongClockPercent of the commits are dated up to two days early or late.
+	wrongClockPercent int
 }
 
 func startKeyFleet(t *testing.T, seed uint64) *keyFleet {
@@ -96,6 +98,9 @@ func (f *keyFleet) pushSteps(stepCount int) {
 		f.clock = f.clock.Add(time.Hour)
 		f.rewriteHead(func(commit *object.Commit) {
 			commit.Author, commit.Time, commit.Message = branches[0], f.clock.Unix(), ""
+			if f.wrongClockPercent > 0 && f.random.IntN(100) < f.wrongClockPercent {
+				commit.Time += 3600 * (f.random.Int64N(97) - 48)
+			}
 			for range 100 { // A lazy clone defers only a long history.
 				commit.Message += fmt.Sprintf("%x", f.random.Int64())
 			}
@@ -129,6 +134,10 @@ func (f *keyFleet) readAnswers(repository *bkv.Repository, prefix string) map[st
 	readLog("author", bkv.LogFilter{Author: "lab/1", Since: since}, "main")
 	readLog("range", bkv.LogFilter{Since: since}, prefix+"lab/0..main")
 	readLog("prefix", bkv.LogFilter{Author: "lab/*", Prefixes: []string{"tables/deep/"}}, "main")
+	for _, prefixes := range [][]string{{"tables/"}, {"tables/deep/"}, {"lab/1/"}, {"lab/2/", "tables/a"}, {"lab/"}, {"absent/"}} {
+		readLog(fmt.Sprint(prefixes), bkv.LogFilter{Prefixes: prefixes, ExpectedCount: 2}, "main")
+		readLog(fmt.Sprint(prefixes, " in a range"), bkv.LogFilter{Prefixes: prefixes}, prefix+"lab/0", prefix+"lab/1", "^"+prefix+"lab/2")
+	}
 	for _, key := range append(tableKeys, "absent.csv") {
 		readLog(key, bkv.LogFilter{Key: &key, ExpectedCount: 2}, "main")
 		readLog(key+" in a range", bkv.LogFilter{Key: &key}, prefix+"lab/0", prefix+"lab/1", "^"+prefix+"lab/2")
@@ -169,6 +178,34 @@ func TestKeyIndexAgreesWithAPlainWalk(t *testing.T) {
 			f.expectAnswers("current indexes", false)
 			f.pushSteps(20)
 			f.expectAnswers("stale indexes", false)
+		})
+	}
+}
+
+// Each query has a new clone, so that no earlier one has downloaded its commits.
+func TestLogWithTimesAgreesWithAPlainWalk(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*keySeedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := startKeyFleet(t, seed)
+			f.wrongClockPercent = 10 * int(seed%2)
+			f.pushSteps(150)
+			f.rebuildIndexes()
+			f.pushSteps(5)
+			getTime := func(hourCount int) time.Time { return f.clock.Add(-time.Duration(hourCount) * time.Hour) }
+			for _, filter := range []bkv.LogFilter{
+				{Since: getTime(20)}, {Since: getTime(10), ExpectedCount: 2}, {Until: getTime(80), ExpectedCount: 3}, {Since: getTime(60), Until: getTime(50)},
+				{Since: getTime(60), Until: getTime(30), Key: &tableKeys[0]}, {Since: getTime(30), Prefixes: []string{"tables/"}}, {Until: getTime(90), Author: "lab/*"},
+			} {
+				clone, expected := f.OpenClone(true), CollectItems(f.author.LogFiltered(t.Context(), filter, "main"))
+				if actual := CollectItems(clone.LogFiltered(t.Context(), filter, "main")); !reflect.DeepEqual(actual, expected) {
+					t.Errorf("%+v selects %.12v, expected %.12v", filter, actual, expected)
+				}
+				if GetStore(clone).Graph.Contains(MustReturn(f.author.Resolve(t.Context(), "main"))) {
+					t.Errorf("%+v has downloaded the whole history", filter)
+				}
+			}
 		})
 	}
 }
@@ -231,6 +268,27 @@ func TestMergeThatDropsAWriteIsAChangeOfItsCell(t *testing.T) {
 	f.expectAnswers("a dropped write", true)
 	if changes := f.readAnswers(f.author, "")["absent.csv x"].([]bkv.Attribution); len(changes) != 3 || changes[0].Author != "" {
 		t.Errorf("the changes of the cell are %+v, expected the merge and two writes", changes)
+	}
+}
+
+// The merge keeps only one of two writes that follow each other, so it differs from each parent although it writes no key.
+func TestMergeThatDropsAWriteIsAChangeOfItsPrefix(t *testing.T) {
+	t.Parallel()
+	f, ctx, filter := startKeyFleet(t, 201), t.Context(), bkv.LogFilter{Prefixes: []string{"pair/"}, ExpectedCount: 1}
+	f.pushSteps(150)
+	MustReturn(f.author.CreateBranch(ctx, "dropping", "main"))
+	first := MustReturn(object.ReadCommit(ctx, GetStore(f.author), CommitKey(t, f.author, "pair/a", "1")))
+	CommitKey(t, f.author, "pair/b", "1")
+	MustSucceed(SwitchTo(ctx, f.author, "dropping"))
+	CommitKey(t, f.author, "other", "1")
+	MustSucceed(SwitchTo(ctx, f.author, "main"))
+	MustReturn(f.author.Merge(ctx, []string{"dropping"}, bkv.MergeOptions{}))
+	f.rewriteHead(func(commit *object.Commit) { commit.Tree = first.Tree })
+	CommitKey(t, f.author, "pair/c", "1")
+	f.pushSteps(0)
+	f.rebuildIndexes()
+	if commits := CollectItems(f.OpenClone(true).LogFiltered(ctx, filter, "main")); len(commits) != 4 || len(commits[1].Parents) != 2 {
+		t.Errorf("the log is %.12v, expected the merge and three writes", commits)
 	}
 }
 

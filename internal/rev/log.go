@@ -3,6 +3,7 @@ package rev
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -27,7 +28,13 @@ func (r *Resolver) WalkHistory(ctx context.Context, revisions []string, visit fu
 }
 
 // commitRange is the ancestors of heads that are none of excluded. A commit is its own ancestor.
-type commitRange struct{ heads, excluded []Hash }
+type commitRange struct {
+	heads, excluded []Hash
+	// subset, unless nil, has the only commits that logRange yields.
+	subset map[Hash]bool
+}
+
+func (c commitRange) isInSubset(commit Hash) bool { return c.subset == nil || c.subset[commit] }
 
 func (r *Resolver) resolveRange(ctx context.Context, revisions []string) (commitRange, error) {
 	included, excluded := SplitRanges(revisions)
@@ -36,7 +43,7 @@ func (r *Resolver) resolveRange(ctx context.Context, revisions []string) (commit
 		return commitRange{}, err
 	}
 	excludedRefs, err := r.ExpandRevisions(ctx, excluded)
-	return commitRange{repo.CollectCommits(refs), repo.CollectCommits(excludedRefs)}, err
+	return commitRange{heads: repo.CollectCommits(refs), excluded: repo.CollectCommits(excludedRefs)}, err
 }
 
 // walkHistory is WalkHistory with LogFilter.ExpectedCount.
@@ -138,33 +145,54 @@ func (r *Resolver) Log(ctx context.Context, filter LogFilter, revisions []string
 	}
 }
 
+// errNeedsNextSource ends a source of a log that cannot list the remaining commits, or only at a higher cost than the next one.
+var errNeedsNextSource = errors.New("the log needs another source of commits")
+
+// logRange tries the sources of a lazy clone from the cheapest to the walk that may download the whole history. Each skips the commits that
+// the earlier ones have yielded.
 func (r *Resolver) logRange(ctx context.Context, filter LogFilter, span commitRange) iter.Seq2[repo.Commit, error] {
 	return func(yield func(repo.Commit, error) bool) {
-		var err error
-		commits, localCount := r.applyFilter(ctx, filter, r.iterateRange(ctx, span, filter.ExpectedCount)), 0
-		if term, _, _ := filter.splitTerm(); r.Objects.IsLazy() && (term != "" || len(span.excluded) > 0) {
-			// The walk continues for as long as it needs no server.
-			offline := lazy.WithoutDownloads(ctx)
-			for commit, localErr := range r.applyFilter(offline, filter, r.iterateRange(offline, span, 0)) {
-				if err = localErr; err != nil {
+		yieldedCount := 0
+		// continueLog reports whether the log has ended. An error that isSkipped accepts ends only commits.
+		continueLog := func(commits iter.Seq2[repo.Commit, error], isSkipped func(error) bool) bool {
+			count := 0
+			for commit, err := range pipeline.Filter(commits, func(commit repo.Commit) bool { return span.isInSubset(commit.Hash) }) {
+				if err != nil {
+					if isSkipped(err) {
+						return false
+					}
+					yield(commit, err)
 					break
-				} else if localCount++; !yield(commit, nil) {
-					return
+				} else if count++; count > yieldedCount {
+					if yieldedCount++; !yield(commit, nil) {
+						return true
+					}
 				}
 			}
-			if err == nil {
+			return true
+		}
+		walkRange := func(ctx context.Context) iter.Seq2[repo.Commit, error] {
+			commits := r.listShortRange(ctx, span, filter.ExpectedCount)
+			if commits == nil {
+				commits = r.iterateRange(ctx, span, filter.ExpectedCount)
+			}
+			return r.applyFilter(ctx, filter, commits)
+		}
+		trySource := func(commits iter.Seq2[repo.Commit, error]) bool {
+			return continueLog(commits, func(err error) bool { return errors.Is(err, errNeedsNextSource) })
+		}
+		if terms, _, _ := filter.splitTerms(); r.Objects.IsLazy() && (len(terms) > 0 || len(span.excluded) > 0 || filter.hasTimes()) {
+			offline := lazy.WithoutDownloads(ctx)
+			if continueLog(r.applyFilter(offline, filter, r.iterateRange(offline, span, 0)), func(error) bool { return true }) ||
+				len(terms) > 0 && trySource(r.logByIndex(ctx, filter, span)) {
 				return
-			} else if indexed := r.logByIndex(ctx, filter, span); indexed != nil {
-				commits = indexed
-			} else if listed := r.listShortRange(ctx, span, filter.ExpectedCount); listed != nil {
-				commits = r.applyFilter(ctx, filter, listed)
+			}
+			if filter.hasTimes() && (trySource(walkRange(forbidWholeHistory(ctx))) ||
+				filter.ExpectedCount > 0 && trySource(r.logByScan(ctx, filter, span, filter.ExpectedCount)) || trySource(r.logByScan(ctx, filter, span, 0))) {
+				return
 			}
 		}
-		for commit, err := range commits {
-			if localCount--; (localCount < 0 || err != nil) && !yield(commit, err) {
-				return
-			}
-		}
+		continueLog(walkRange(ctx), func(error) bool { return false })
 	}
 }
 
@@ -176,12 +204,10 @@ func (r *Resolver) iterateRange(ctx context.Context, span commitRange, expectedC
 	}
 }
 
-func (f LogFilter) hasTimes() bool { return !f.Since.IsZero() || !f.Until.IsZero() }
-
 // applyFilter returns those of commits that filter selects. With times, commits must be a whole log if one of them is a merge.
 func (r *Resolver) applyFilter(ctx context.Context, filter LogFilter, commits iter.Seq2[repo.Commit, error]) iter.Seq2[repo.Commit, error] {
 	if filter.hasTimes() {
-		commits = r.filterByTime(ctx, commits, filter.Since, filter.Until)
+		commits = r.filterByTime(ctx, commits, filter)
 	}
 	if filter.Author != "" {
 		matchesAuthor := glob.Compile(filter.Author)
@@ -197,111 +223,6 @@ func (r *Resolver) applyFilter(ctx context.Context, filter LogFilter, commits it
 	return pipeline.Flatten(pipeline.Map(ctx, tasks, func(ctx context.Context, commits []repo.Commit) ([]repo.Commit, error) {
 		return r.selectCommitsChanging(ctx, commits, []byte(*filter.Key))
 	}))
-}
-
-// filterByTime applies LogFilter.Since and LogFilter.Until to commits, which are in the order of Log.
-func (r *Resolver) filterByTime(
-	ctx context.Context, commits iter.Seq2[repo.Commit, error], since, until time.Time,
-) iter.Seq2[repo.Commit, error] {
-	return func(yield func(repo.Commit, error) bool) {
-		boundsByCommit, earliestTimes := map[Hash]descendantTimes{}, map[Hash]time.Time{}
-		currentTime, hasWarned := r.GetTime(), false
-		for commit, err := range commits {
-			bounds, found := boundsByCommit[commit.Hash]
-			if delete(boundsByCommit, commit.Hash); !found {
-				bounds.first = currentTime
-			}
-			earliest := commit.Time
-			if !commit.Time.IsZero() {
-				bounds = bounds.combine(descendantTimes{first: commit.Time, lastEarly: commit.Time})
-				if !commit.Time.Before(since) {
-					bounds.lastEarly = time.Time{}
-				}
-			} else if err == nil && (!bounds.lastEarly.IsZero() || !until.IsZero()) {
-				earliest, err = r.FindEarliestTime(ctx, commit, earliestTimes)
-			}
-			// A descendant that is dated before an ancestor shows a wrong clock, so neither of them excludes a merge.
-			if bounds.lastEarly.Before(earliest) {
-				bounds.lastEarly = time.Time{}
-			}
-			isLate := !until.IsZero() && earliest.After(until)
-			if err == nil && isLate && commit.Time.IsZero() && bounds.first.Before(earliest) {
-				if isLate, err = r.hasParentBetween(ctx, commit, until, bounds.first, earliestTimes); !isLate && !hasWarned {
-					hasWarned = true
-					r.Warn(fmt.Sprintf("merges such as %.12s are listed although they may be too late: it has an ancestor dated %s, and must precede %s, "+
-						"so a clock was wrong", commit.Hash, earliest.Format(time.RFC3339), bounds.first.UTC().Format(time.RFC3339)))
-				}
-			}
-			for _, parent := range commit.Parents {
-				inherited := bounds
-				if other, found := boundsByCommit[parent]; found {
-					inherited = bounds.combine(other)
-				}
-				boundsByCommit[parent] = inherited
-			}
-			if (err != nil || bounds.lastEarly.IsZero() && !isLate) && (!yield(commit, err) || err != nil) {
-				return
-			}
-		}
-	}
-}
-
-// descendantTimes limits when a merge was made.
-type descendantTimes struct {
-	// first is the earliest time of a descendant, or the current time. lastEarly is the latest time before LogFilter.Since of a descendant, or zero.
-	first, lastEarly time.Time
-}
-
-func (d descendantTimes) combine(other descendantTimes) descendantTimes {
-	return descendantTimes{slices.MinFunc([]time.Time{d.first, other.first}, time.Time.Compare), getLaterTime(d.lastEarly, other.lastEarly)}
-}
-
-func getLaterTime(first, second time.Time) time.Time {
-	return slices.MaxFunc([]time.Time{first, second}, time.Time.Compare)
-}
-
-// hasParentBetween reports whether FindEarliestTime of a parent of merge is after start, and not after end.
-func (r *Resolver) hasParentBetween(ctx context.Context, merge repo.Commit, start, end time.Time, mergeTimes map[Hash]time.Time) (bool, error) {
-	times, err := r.listParentTimes(ctx, merge, mergeTimes)
-	return slices.ContainsFunc(times, func(parentTime time.Time) bool { return parentTime.After(start) && !parentTime.After(end) }), err
-}
-
-// FindEarliestTime returns the time of commit or, for a merge, the latest such time of its parents. It memoizes
-// the latter in mergeTimes.
-func (r *Resolver) FindEarliestTime(ctx context.Context, commit repo.Commit, mergeTimes map[Hash]time.Time) (time.Time, error) {
-	if !commit.Time.IsZero() {
-		return commit.Time, nil
-	}
-	latest, isKnown := mergeTimes[commit.Hash]
-	if isKnown {
-		return latest, nil
-	}
-	times, err := r.listParentTimes(ctx, commit, mergeTimes)
-	for _, parentTime := range times {
-		latest = getLaterTime(latest, parentTime)
-	}
-	mergeTimes[commit.Hash] = latest
-	return latest, err
-}
-
-// listParentTimes returns FindEarliestTime of each parent of merge.
-func (r *Resolver) listParentTimes(ctx context.Context, merge repo.Commit, mergeTimes map[Hash]time.Time) ([]time.Time, error) {
-	parents, _ := r.Graph.GetLosses().SkipGaps(merge.Parents)
-	// The search follows every path of merges, which one download for each commit would make far slower than the whole history.
-	if err := r.Objects.EnsureHistoryIfAbsent(ctx, parents, []Hash{merge.Hash}); err != nil {
-		return nil, err
-	}
-	times := make([]time.Time, len(parents))
-	for index, hash := range parents {
-		parent, err := r.LoadCommit(ctx, hash)
-		if err != nil {
-			return nil, err
-		}
-		if times[index], err = r.FindEarliestTime(ctx, parent, mergeTimes); err != nil {
-			return nil, err
-		}
-	}
-	return times, nil
 }
 
 func (r *Resolver) selectCommitsChanging(ctx context.Context, commits []repo.Commit, key []byte) (selected []repo.Commit, err error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -18,23 +19,32 @@ import (
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/tree"
 )
 
 // The ancestry index lists a range of up to maxRangeCount commits, and up to rangeFactor times the expected ones.
 const maxRangeCount, rangeFactor = 100_000, 100
 
-// splitTerm divides f into a filter that selects the commits with term, and the rest. term is empty if the key index has none for f.
-func (f LogFilter) splitTerm() (term keyindex.Term, indexed, rest LogFilter) {
+// The terms of the directories of some prefixes replace a walk if they leave up to maxWiderCandidateCount commits.
+const maxWiderCandidateCount = 10_000
+
+// splitTerms divides f into a filter that selects the commits with one of terms, and the rest. terms is empty if the key index has none for f.
+func (f LogFilter) splitTerms() (terms []keyindex.Term, indexed, rest LogFilter) {
+	directories := tree.ReducePrefixes(sliceutil.Map(f.Prefixes, func(prefix string) string { return prefix[:strings.LastIndexByte(prefix, '/')+1] }))
+	areDirectories := slices.Equal(directories, tree.ReducePrefixes(f.Prefixes))
+	hasLiteralAuthor := f.Author != "" && glob.GetLiteralPrefix(f.Author) == f.Author
 	switch rest = f; {
 	case f.Key != nil:
-		term, indexed.Key, rest.Key = keyindex.Key+keyindex.Term(*f.Key), f.Key, nil
-	// A merge, which has no author, can differ from each parent in another key, and then has no term for the prefix.
-	case f.Author != "" && len(f.Prefixes) == 1 && strings.HasSuffix(f.Prefixes[0], "/"):
-		term, indexed.Prefixes, rest.Prefixes = keyindex.Prefix+keyindex.Term(f.Prefixes[0]), f.Prefixes, nil
-	case f.Author != "" && glob.GetLiteralPrefix(f.Author) == f.Author:
-		term, indexed.Author, rest.Author = keyindex.Author+keyindex.Term(f.Author), f.Author, ""
+		terms, indexed.Key, rest.Key = []keyindex.Term{keyindex.Key + keyindex.Term(*f.Key)}, f.Key, nil
+	case len(directories) > 0 && directories[0] != "" && (areDirectories || !hasLiteralAuthor):
+		terms = sliceutil.Map(directories, func(directory string) keyindex.Term { return keyindex.Prefix + keyindex.Term(directory) })
+		if indexed.Prefixes = directories; areDirectories {
+			rest.Prefixes = nil
+		}
+	case hasLiteralAuthor:
+		terms, indexed.Author, rest.Author = []keyindex.Term{keyindex.Author + keyindex.Term(f.Author)}, f.Author, ""
 	}
-	return term, indexed, rest
+	return terms, indexed, rest
 }
 
 // hasGap reports whether a commit is lost. Only a walk has rules for that.
@@ -49,7 +59,7 @@ func (r *Resolver) listShortRange(ctx context.Context, span commitRange, expecte
 	if expectedCount > 0 {
 		limit = min(limit, rangeFactor*expectedCount)
 	}
-	if len(span.excluded) == 0 || r.hasGap() {
+	if len(span.excluded) == 0 || !r.Objects.IsLazy() || r.hasGap() {
 		return nil
 	}
 	r.Objects.QueryAncestry(ctx, func(pair ancestry.Pair) error {
@@ -65,54 +75,87 @@ func (r *Resolver) listShortRange(ctx context.Context, span commitRange, expecte
 	return commits
 }
 
-// findIndexed returns, by position, the commits of span that the indexed part of filter selects, and the ancestors of span.heads.
-func (r *Resolver) findIndexed(ctx context.Context, index *keyindex.Index, filter LogFilter, span commitRange) ([]keyindex.Candidate, *ancestry.Ancestors, error) {
-	term, indexed, _ := filter.splitTerm()
-	candidates, ancestors, err := index.Find(ctx, span.heads, term)
-	if err != nil {
-		return nil, nil, err
-	}
-	excluded, err := index.FindAncestors(ctx, span.excluded)
-	if err != nil {
-		return nil, nil, err
-	}
-	candidates = slices.DeleteFunc(candidates, func(c keyindex.Candidate) bool { return excluded.Contains(c.Ref) })
+// removeUnselected removes each of candidates that is not listed, and that filter does not select.
+func (r *Resolver) removeUnselected(ctx context.Context, filter LogFilter, candidates []keyindex.Candidate) ([]keyindex.Candidate, error) {
 	unlisted := slices.DeleteFunc(slices.Clone(candidates), func(c keyindex.Candidate) bool { return c.IsListed })
 	isSelected := map[Hash]bool{}
-	for commit, err := range r.filterSubset(ctx, indexed, span, listHashes(unlisted), true) {
+	for commit, err := range r.filterSubset(ctx, filter, commitRange{}, listHashes(unlisted), true) {
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		isSelected[commit.Hash] = true
 	}
-	return slices.DeleteFunc(candidates, func(c keyindex.Candidate) bool { return !c.IsListed && !isSelected[c.Hash] }), ancestors, nil
+	return slices.DeleteFunc(candidates, func(c keyindex.Candidate) bool { return !c.IsListed && !isSelected[c.Hash] }), nil
+}
+
+// splitBatches sorts candidates by descending generation, and divides them between generations. The first batch has about firstCount, or
+// all if that is not positive, and each further one four times as many.
+func splitBatches(candidates []keyindex.Candidate, firstCount int) (batches [][]keyindex.Candidate) {
+	slices.SortFunc(candidates, func(a, b keyindex.Candidate) int { return cmp.Compare(b.Generation, a.Generation) })
+	for count := firstCount; len(candidates) > 0; count *= 4 {
+		if count <= 0 || count > len(candidates) {
+			count = len(candidates)
+		}
+		for count < len(candidates) && candidates[count].Generation == candidates[count-1].Generation {
+			count++
+		}
+		batches, candidates = append(batches, candidates[:count]), candidates[count:]
+	}
+	return batches
 }
 
 func listHashes(candidates []keyindex.Candidate) []Hash {
 	return sliceutil.Map(candidates, func(c keyindex.Candidate) Hash { return c.Hash })
 }
 
-// logByIndex is Log without a walk, or nil if no index of a server answers.
+// logByIndex is logRange for a filter with terms, from the key index of a server.
 func (r *Resolver) logByIndex(ctx context.Context, filter LogFilter, span commitRange) iter.Seq2[repo.Commit, error] {
-	term, _, rest := filter.splitTerm()
-	var first, later []keyindex.Candidate
-	if term == "" || r.hasGap() || !r.Objects.QueryKeys(ctx, func(ctx context.Context, index *keyindex.Index) (err error) {
-		if first, _, err = r.findIndexed(ctx, index, filter, span); err != nil {
+	terms, indexed, rest := filter.splitTerms()
+	if rest.hasTimes() { // Each batch with a merge would need a scan.
+		rest.ExpectedCount = 0
+	}
+	var batches [][]keyindex.Candidate
+	var expectations prefixExpectations
+	if r.hasGap() || !r.Objects.QueryKeys(ctx, func(ctx context.Context, index *keyindex.Index) error {
+		candidates, ancestors, err := index.Find(ctx, span.heads, terms...)
+		if err == nil && len(indexed.Prefixes) > 0 && filter.Author == "" {
+			candidates, expectations, err = addMerges(ctx, index, ancestors, candidates)
+		}
+		if err != nil || len(rest.Prefixes) > 0 && len(indexed.Prefixes) > 0 && len(candidates) > maxWiderCandidateCount {
 			return err
 		}
-		slices.SortFunc(first, func(a, b keyindex.Candidate) int { return cmp.Compare(b.Generation, a.Generation) })
-		count := len(first)
-		if filter.ExpectedCount > 0 && !rest.hasTimes() && rest.Author == "" && len(rest.Prefixes) == 0 {
-			for count = min(filter.ExpectedCount, count); count < len(first) && first[count].Generation == first[count-1].Generation; {
-				count++
+		excluded, err := index.FindAncestors(ctx, span.excluded)
+		if err != nil {
+			return err
+		}
+		batches = splitBatches(slices.DeleteFunc(candidates, func(c keyindex.Candidate) bool { return excluded.Contains(c.Ref) }), rest.ExpectedCount)
+		if len(batches) == 0 {
+			batches = append(batches, nil)
+		}
+		return index.Prefetch(ctx, batches[0])
+	}) || batches == nil {
+		return pipeline.Fail[repo.Commit](errNeedsNextSource)
+	}
+	return func(yield func(repo.Commit, error) bool) {
+		for number, batch := range batches {
+			if number > 0 {
+				r.Objects.QueryKeys(ctx, func(ctx context.Context, index *keyindex.Index) error { return index.Prefetch(ctx, batch) })
+			}
+			err := r.checkExpectations(ctx, expectations, listHashes(batch), indexed.Prefixes)
+			if err == nil && (len(indexed.Prefixes) == 0 || len(rest.Prefixes) == 0) { // Narrower prefixes imply the wider ones.
+				batch, err = r.removeUnselected(ctx, indexed, batch)
+			}
+			if err != nil {
+				yield(repo.Commit{}, err)
+				return
+			}
+			for commit, err := range r.filterSubset(ctx, rest, span, listHashes(batch), true) {
+				if !yield(commit, err) || err != nil {
+					return
+				}
 			}
 		}
-		first, later = first[:count], first[count:]
-		return index.Prefetch(ctx, first)
-	}) {
-		return nil
 	}
-	return pipeline.Concat(r.filterSubset(ctx, rest, span, listHashes(first), true), r.filterSubset(ctx, rest, span, listHashes(later), true))
 }
 
 // filterSubset yields those of hashes that Log does. Unless isInRange is set, span may lack some of them.
@@ -129,12 +172,12 @@ func (r *Resolver) filterSubset(ctx context.Context, filter LogFilter, span comm
 		}
 		subset, rest := pipeline.IterateSlice(commits), filter
 		// The times select a merge by its descendants.
-		if !isInRange || filter.hasTimes() && slices.ContainsFunc(commits, func(c repo.Commit) bool { return c.Time.IsZero() }) {
-			rest.Since, rest.Until = time.Time{}, time.Time{}
-			subset = pipeline.Filter(r.logRange(ctx, LogFilter{Since: filter.Since, Until: filter.Until}, span), func(c repo.Commit) bool {
-				_, found := slices.BinarySearchFunc(commits, c, func(a, b repo.Commit) int { return compareAge(b, a) })
-				return found
-			})
+		if !isInRange || filter.hasTimes() && slices.ContainsFunc(commits, func(c repo.Commit) bool { return !hasOwnTime(c) }) {
+			rest.Since, rest.Until, span.subset = time.Time{}, time.Time{}, map[Hash]bool{}
+			for _, commit := range commits {
+				span.subset[commit.Hash] = true
+			}
+			subset = r.logRange(ctx, LogFilter{Since: filter.Since, Until: filter.Until}, span)
 		}
 		r.applyFilter(ctx, rest, subset)(yield)
 	}
@@ -146,7 +189,10 @@ func (r *Resolver) readIndexedVersions(ctx context.Context, key string, heads []
 		return nil
 	}
 	r.Objects.QueryKeys(ctx, func(ctx context.Context, index *keyindex.Index) error {
-		writers, ancestors, err := r.findIndexed(ctx, index, LogFilter{Key: &key}, commitRange{heads: heads})
+		writers, ancestors, err := index.Find(ctx, heads, keyindex.Key+keyindex.Term(key))
+		if err == nil {
+			writers, err = r.removeUnselected(ctx, LogFilter{Key: &key}, writers)
+		}
 		var starts []ancestry.RunStart
 		if err == nil && len(writers) > 0 {
 			var group errgroup.Group
@@ -157,20 +203,7 @@ func (r *Resolver) readIndexedVersions(ctx context.Context, key string, heads []
 		if err != nil {
 			return err
 		}
-		finder := newEventFinder()
-		for len(starts)+len(writers) > 0 {
-			if len(writers) > 0 && (len(starts) == 0 || writers[0].Position < starts[0].Position) {
-				ref := writers[0].Ref
-				finder.addCommit(ancestry.RunStart{Ref: ref, Parents: []ancestry.Ref{ref}}, true)
-				writers = writers[1:]
-				continue
-			}
-			isWriter := len(writers) > 0 && writers[0].Position == starts[0].Position
-			if finder.addCommit(starts[0], isWriter); isWriter {
-				writers = writers[1:]
-			}
-			starts = starts[1:]
-		}
+		finder := findEvents(starts, writers, math.MaxInt)
 		if versions, err = finder.readVersions(ctx, r, key, ancestors.Heads, index.ReadCommits); errors.Is(err, errUnexpectedValue) {
 			return nil // The other index would give the same.
 		}

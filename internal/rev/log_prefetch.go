@@ -19,6 +19,21 @@ const (
 	visitFactor      = 4
 )
 
+type wholeHistoryKey struct{}
+
+// forbidWholeHistory returns a context under which ensureHistory fails with errNeedsNextSource, instead of downloading.
+func forbidWholeHistory(ctx context.Context) context.Context {
+	return context.WithValue(ctx, wholeHistoryKey{}, true)
+}
+
+// ensureHistory downloads the ancestors of heads if one of needed is absent.
+func ensureHistory(ctx context.Context, objects *lazy.Store, needed, heads []Hash) error {
+	if ctx.Value(wholeHistoryKey{}) != nil && slices.ContainsFunc(needed, objects.NeedsDownload) {
+		return errNeedsNextSource
+	}
+	return objects.EnsureHistoryIfAbsent(ctx, needed, heads)
+}
+
 // logPrefetcher downloads the deferred history of a lazy clone as a walk reaches it, so that a short log costs what it shows.
 type logPrefetcher struct {
 	objects       *lazy.Store
@@ -36,7 +51,7 @@ func (p *logPrefetcher) prefetch(ctx context.Context, needed []Hash, frontier []
 		p.visitCount++
 	}
 	if p.expectedCount <= 0 || p.expectedCount > maxExpectedCount || p.visitCount > visitFactor*p.expectedCount {
-		return p.objects.EnsureHistoryIfAbsent(ctx, needed, p.heads)
+		return ensureHistory(ctx, p.objects, needed, p.heads)
 	} else if !slices.ContainsFunc(needed, p.objects.NeedsDownload) {
 		return nil
 	}

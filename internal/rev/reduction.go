@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/ancestry"
+	"github.com/cuvela/bkv/internal/keyindex"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
@@ -25,16 +26,22 @@ var errUnexpectedValue = errors.New("a commit lacks the value of its latest writ
 type event struct {
 	number   int
 	position uint32
-	// ancestors has a bit for the number of this event and of each that precedes it.
-	ancestors big.Int
+	// concurrent has a bit for each lower number whose event is no ancestor, so it is empty if one branch makes all writes.
+	concurrent big.Int
 	// latest has the latest events among the ancestors, or one nil. parentIndexes has a parent of the commit with each of them.
 	latest        []*event
 	parentIndexes []int
 }
 
+func (e *event) descendsFrom(other *event) bool {
+	return e.number >= other.number && e.concurrent.Bit(other.number) == 0
+}
+
 // eventFinder receives, by position, each writer and each commit whose only parent is not its predecessor on its chain.
 type eventFinder struct {
 	events []*event
+	// wordCount is the total size of event.concurrent.
+	wordCount int
 	// chains has the positions of each chain from which it has another latest event.
 	chains map[uint32][]chainEvent
 }
@@ -45,6 +52,26 @@ type chainEvent struct {
 }
 
 func newEventFinder() *eventFinder { return &eventFinder{chains: map[uint32][]chainEvent{}} }
+
+// findEvents returns the finder that has received starts and writers, which are by position, or nil if it needs more than maxWordCount.
+func findEvents(starts []ancestry.RunStart, writers []keyindex.Candidate, maxWordCount int) *eventFinder {
+	f := newEventFinder()
+	for len(starts)+len(writers) > 0 {
+		if f.wordCount > maxWordCount {
+			return nil
+		} else if len(writers) > 0 && (len(starts) == 0 || writers[0].Position < starts[0].Position) {
+			f.addCommit(ancestry.RunStart{Ref: writers[0].Ref, Parents: []ancestry.Ref{writers[0].Ref}}, true)
+			writers = writers[1:]
+			continue
+		}
+		isWriter := len(writers) > 0 && writers[0].Position == starts[0].Position
+		if f.addCommit(starts[0], isWriter); isWriter {
+			writers = writers[1:]
+		}
+		starts = starts[1:]
+	}
+	return f
+}
 
 // findLatest returns the latest event among commit and its ancestors, or nil.
 func (f *eventFinder) findLatest(commit ancestry.Ref) *event {
@@ -59,7 +86,7 @@ func (f *eventFinder) addCommit(commit ancestry.RunStart, isWriter bool) {
 	next, inherited := &event{number: len(f.events), position: commit.Position}, sliceutil.Map(commit.Parents, f.findLatest)
 	for index, candidate := range inherited {
 		if candidate != nil && !slices.Contains(next.latest, candidate) && !slices.ContainsFunc(inherited, func(other *event) bool {
-			return other != nil && other != candidate && other.ancestors.Bit(candidate.number) == 1
+			return other != nil && other != candidate && other.descendsFrom(candidate)
 		}) {
 			next.latest, next.parentIndexes = append(next.latest, candidate), append(next.parentIndexes, index)
 		}
@@ -72,18 +99,28 @@ func (f *eventFinder) addCommit(commit ancestry.RunStart, isWriter bool) {
 	slices.SortFunc(ordered, func(a, b *event) int { return a.number - b.number })
 	isEvent := isWriter
 	for index := 1; index < len(ordered); index++ {
-		isEvent = isEvent || ordered[index].ancestors.Bit(ordered[index-1].number) == 0
+		isEvent = isEvent || !ordered[index].descendsFrom(ordered[index-1])
 	}
 	if !isEvent {
 		next = next.latest[0]
 	} else {
-		next.ancestors.SetBit(&next.ancestors, next.number, 1)
-		for _, earlier := range next.latest {
+		for index, earlier := range next.latest {
+			var lacked big.Int
+			start := 0
 			if earlier != nil {
-				next.ancestors.Or(&next.ancestors, &earlier.ancestors)
+				start = earlier.number + 1
+				lacked.Set(&earlier.concurrent)
 			}
+			if start < next.number {
+				ones := new(big.Int).SetBit(new(big.Int), next.number-start, 1)
+				lacked.Or(&lacked, ones.Lsh(ones.Sub(ones, big.NewInt(1)), uint(start)))
+			}
+			if index > 0 {
+				lacked.And(&lacked, &next.concurrent)
+			}
+			next.concurrent.SetBits(slices.Clone(lacked.Bits()))
 		}
-		f.events = append(f.events, next)
+		f.events, f.wordCount = append(f.events, next), f.wordCount+len(next.concurrent.Bits())
 	}
 	if next != f.findLatest(commit.Ref) {
 		f.chains[commit.Chain] = append(f.chains[commit.Chain], chainEvent{commit.Position, next})

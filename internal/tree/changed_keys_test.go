@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 // The tree takes each parent's edits in turn, and has some of its own.
@@ -34,6 +35,22 @@ func TestListChangedKeysAgreesWithTheModel(t *testing.T) {
 		keys, isWithinLimit, err := ListChangedKeys(t.Context(), objects, mustBuildReference(t, objects, merged), roots, math.MaxInt)
 		if err != nil || !isWithinLimit || !slices.Equal(keys, expected) {
 			t.Fatalf("%d keys differ from %d parents, expected %d: %v, %v", len(keys), len(parents), len(expected), isWithinLimit, err)
+		}
+	})
+}
+
+func TestHasChangeAgreesWithDiff(t *testing.T) {
+	runSeeds(t, 200, func(t *testing.T, g generator) {
+		objects, base := &object.Memory{}, g.generateContents()
+		oldRoot, newRoot := mustBuildReference(t, objects, base), mustBuildReference(t, objects, base.applyEdits(g.generateEdits()))
+		keys := append(slices.Sorted(maps.Keys(base)), "")
+		for range 10 {
+			key := keys[g.IntN(len(keys))]
+			prefix := []byte(key[:g.IntN(len(key)+1)])
+			_, expected, _ := pipeline.FindFirst(Diff(t.Context(), objects, oldRoot, newRoot, prefix))
+			if actual, err := HasChange(t.Context(), objects, oldRoot, newRoot, prefix); err != nil || actual != expected {
+				t.Fatalf("HasChange of the prefix %q is %t, %v; expected %t", prefix, actual, err, expected)
+			}
 		}
 	})
 }

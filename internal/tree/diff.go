@@ -73,6 +73,33 @@ func diffRoots(ctx context.Context, reader object.Reader, prefix []byte, hashes 
 	}
 }
 
+// HasChange reports whether Diff yields a change. It descends into one differing subtree at a time, where Diff would read a batch of them.
+func HasChange(ctx context.Context, reader object.Reader, oldRoot, newRoot object.Hash, prefix []byte) (bool, error) {
+	if oldRoot == newRoot {
+		return false, nil
+	}
+	roots, err := readRoots(ctx, reader, oldRoot, newRoot)
+	if err != nil {
+		return false, err
+	}
+	expander := spanExpander{reader: reader, classify: hasDifference, joinEntries: func(s *span, entries *itemLists) error { return collectChanges(s, entries, 0) }}
+	for pending := expander.newRootSpans(newPrefixRange(prefix), roots); len(pending) > 0; {
+		next := pending[0]
+		if pending = pending[1:]; len(next.changes) > 0 {
+			return true, nil
+		} else if next.isComplete() {
+			continue
+		} else if err := prefetchNodes(ctx, reader, next.appendReads(nil)); err != nil {
+			return false, err
+		}
+		children, err := expander.expandSpan(ctx, next)
+		if pending = append(children, pending...); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
 func hasDifference(s *span) bool { return !areEqual(s.items[0], s.items[1]) }
 
 func collectChanges(s *span, entries *itemLists, otherIndex int) error {
