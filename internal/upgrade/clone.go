@@ -119,12 +119,9 @@ func readOldState(config backend.Config) (oldformat.CloneState, error) {
 
 // ConvertClone precedes an operation. In the first exclusive session of format 3, it carries over which heads are saved, which pushes
 // are undecided, and which history is deferred. It also finds the new slices of the seen heads, without which a push would send
-// their history again.
+// their history again. Any other session gets the state only in memory, so that it notices the loss of a saved head.
 func ConvertClone(ctx context.Context, s *replica.Session) error {
 	config := s.Config
-	if !config.IsExclusive {
-		return nil
-	}
 	old, err := readOldState(config)
 	if old == nil {
 		return err
@@ -133,6 +130,10 @@ func ConvertClone(ctx context.Context, s *replica.Session) error {
 	saved, err := old.GetSavedState(ctx, config.Local, config.URLs)
 	if err != nil {
 		return err
+	}
+	if !config.IsExclusive {
+		copyOldState(s, old, saved)
+		return nil
 	}
 	if err := s.RunOperation(ctx, func(ctx context.Context) error {
 		if err := s.Refresh(ctx, nil); err != nil {
@@ -146,6 +147,16 @@ func ConvertClone(ctx context.Context, s *replica.Session) error {
 	}); err != nil {
 		return err
 	}
+	copyOldState(s, old, saved)
+	if err := s.SaveState(true); err != nil {
+		return err
+	}
+	return writeMarker(config, cloneMarker{IsConverted: true})
+}
+
+// copyOldState sets s.State from old, whose result of GetSavedState is saved.
+func copyOldState(s *replica.Session, old oldformat.CloneState, saved backend.SavedState) {
+	seen := old.GetSeenState()
 	for branch, head := range saved.Heads {
 		s.State.SavedHeads[backend.BranchPrefix+branch] = head
 	}
@@ -169,10 +180,6 @@ func ConvertClone(ctx context.Context, s *replica.Session) error {
 	}
 	maps.Copy(s.State.DeferredAncestors, saved.DeferredAncestors)
 	s.State.SavedAt, s.State.SentCommits = saved.SavedAt, seen.SentCommits
-	if err := s.SaveState(true); err != nil {
-		return err
-	}
-	return writeMarker(config, cloneMarker{IsConverted: true})
 }
 
 // findSeenMoves records as seen the move on m to each of heads that the clone has.

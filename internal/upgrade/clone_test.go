@@ -128,6 +128,21 @@ func TestOldClonePushesBackASavedHeadThatTheUpgradeLacks(t *testing.T) {
 	}
 }
 
+// These commands do not convert the clone's state.
+func TestUnconvertedCloneReportsASavedHeadThatTheUpgradeLacks(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, "rolled-back")
+	f.completeUpgrade()
+	lab := f.openClone("lab")
+	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs...))
+	if _, err := lab.CollectGarbage(t.Context(), bkv.GCOptions{MaxSize: 1}); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Errorf("gc ended with %v, expected ErrCorrupt", err)
+	}
+	if status := MustReturn(lab.GetRemoteStatus(t.Context(), bkv.DefaultRemote))[0]; !strings.Contains(status.Reason, "no longer has commit") {
+		t.Errorf("the status is %+v, expected the lost commit as its reason", status)
+	}
+}
+
 func TestOldCloneRefusesAnotherRepositoryAtNewURLs(t *testing.T) {
 	t.Parallel()
 	ctx, f, other := t.Context(), openFixture(t, "small-0.4"), openFixture(t, "small-0.3")
