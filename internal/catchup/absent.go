@@ -15,12 +15,6 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-const (
-	// AbsentPath is that of the list in the store directory.
-	AbsentPath    = "absent"
-	maxAbsentSize = 256 << 20
-)
-
 // Listing says why a slice is in the list. It is the first word of the line.
 type Listing string
 
@@ -54,16 +48,10 @@ type lossKey struct {
 
 // ReadAbsent returns the list of m.
 func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
-	extent, err := m.Files.ReadExtent(ctx, m.Files.GetPath(AbsentPath), 0, maxAbsentSize)
-	// A zero is in a torn append, or only in the reply.
-	if err == nil && slices.Contains(extent.Data, 0) {
-		first := extent.Data
-		extent, err = m.Files.ReadExtent(ctx, m.Files.GetPath(AbsentPath), 0, maxAbsentSize)
-		extent.Data = slices.Concat(extent.Data, []byte("\n"), first)
-	}
+	lines, err := m.Files.ReadAbsentLines(ctx)
 	a := &Absent{isListed: map[any]bool{}}
-	a.add(loss.DecodeEntries(extent.Data), "", nil)
-	for line := range bytes.SplitSeq(extent.Data, []byte("\n")) {
+	a.add(loss.DecodeEntries(lines), "", nil)
+	for line := range bytes.SplitSeq(lines, []byte("\n")) {
 		listing, encoded, _ := bytes.Cut(line, []byte(" "))
 		marker, _ := hex.DecodeString(string(encoded))
 		if address, isValid := slice.DecodeMarker(marker); isValid {
@@ -77,7 +65,7 @@ func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
 func (a *Absent) Append(ctx context.Context, m *replica.Member, entries []loss.Entry, listing Listing, addresses []slice.Address) error {
 	data := a.add(entries, listing, addresses)
 	for retry := m.StartRetry(); len(data) > 0; {
-		request := transport.Request{Operation: transport.OperationAppend, Path: m.Files.GetPath(AbsentPath), Data: data}
+		request := transport.Request{Operation: transport.OperationAppend, Path: m.Files.GetPath(replica.AbsentPath), Data: data}
 		if _, err := m.Client.RunBatch(ctx, 0, request); err == nil {
 			break
 		} else if err = retry.WaitAfterFailure(ctx, err); err != nil {

@@ -95,7 +95,7 @@ func (t *task) checkSubstitutes(ctx context.Context, members []*replica.Member) 
 		} else if t.duration == 0 {
 			_, err = t.runSalvage(ctx, m, nil, nil)
 		} else {
-			t.addProblem(m, m.Files.GetPath(catchup.AbsentPath), object.Hash{}, "the substitute of a replaced slice may be lost; run `bkv repair`")
+			t.addProblem(m, m.Files.GetPath(replica.AbsentPath), object.Hash{}, "the substitute of a replaced slice may be lost; run `bkv repair`")
 		}
 		return err
 	})

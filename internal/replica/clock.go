@@ -236,7 +236,12 @@ func (m *Member) FindLatestTime(ctx context.Context, record Record) (_ int64, er
 // NarrowTime appends the result of FindLatestTime in a receipt, if that narrows the time of the last move of record.
 func (m *Member) NarrowTime(ctx context.Context, record Record) error {
 	latest, err := m.FindLatestTime(ctx, record)
-	if err == nil && latest != record.GetMove().LatestTime {
+	if err != nil || latest == record.GetMove().LatestTime {
+		return err
+	} else if !m.isChecked(record) {
+		err = m.checkUpload(ctx, record.GetMove().Slice)
+	}
+	if err == nil {
 		_, err = m.appendReceipt(ctx, record, latest)
 	}
 	return err

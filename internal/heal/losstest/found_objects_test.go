@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectwalk"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -209,7 +209,7 @@ func TestAcceptLossInACloneThatAloneHasTheLostNodeOfAParent(t *testing.T) {
 	corruptObject(servers, MustReturn(object.ReadCommit(ctx, GetStore(lab), commit)).Tree, 0)
 	acceptLoss(servers)
 	// The child is then like one that an earlier release has pushed since.
-	EditFile(getStorePath(servers, 0, catchup.AbsentPath), func(data []byte) []byte {
+	EditFile(getStorePath(servers, 0, replica.AbsentPath), func(data []byte) []byte {
 		return bytes.Join(slices.DeleteFunc(bytes.Split(data, []byte("\n")), func(line []byte) bool { return bytes.Contains(line, []byte(child.String())) }), []byte("\n"))
 	})
 

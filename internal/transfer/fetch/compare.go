@@ -25,7 +25,7 @@ type comparison struct {
 // compareHeads checks the servers for losses, and then compares their heads with each other, with expected and with the seen ones.
 // A server whose history is needed for that, and has no intact copy, becomes unusable.
 func (r *reading) compareHeads(ctx context.Context, expected []backend.Head) (result comparison, err error) {
-	if err := r.CheckLosses(ctx); err != nil {
+	if err := r.CheckHeads(ctx, r.refs, r.ownHeads...); err != nil {
 		return result, err
 	}
 	for usable := r.ListUsable(); len(usable) > 0; usable = r.ListUsable() {

@@ -39,6 +39,8 @@ type reading struct {
 	history *History
 	// skipsServerComparison makes compareHeads find only the missing heads.
 	skipsServerComparison bool
+	// ownHeads need no check of their slices. This clone has sent them, and its next push sends again what a server lacks.
+	ownHeads []object.Hash
 }
 
 // readRefs runs an operation that reads the selected refs, and then calls use.
@@ -88,6 +90,7 @@ func (c Client) Fetch(ctx context.Context, patterns backend.Patterns, expected [
 			return err
 		}
 		r.downloadRestored(ctx)
+		r.ownHeads = r.State.SentCommits
 		compared, err := r.compareHeads(ctx, expected)
 		if err != nil {
 			return err

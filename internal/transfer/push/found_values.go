@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectwalk"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 	"github.com/cuvela/bkv/internal/transport"
@@ -20,7 +21,7 @@ import (
 
 // readLosses is part of round trip 1. It reads the accepted losses of s if those have grown.
 func (a *attempt) readLosses(ctx context.Context, s *server) error {
-	replies, err := s.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: s.Files.GetPath(catchup.AbsentPath), IsOptional: true})
+	replies, err := s.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: s.Files.GetPath(replica.AbsentPath), IsOptional: true})
 	losses := a.local.Graph.GetLosses()
 	if err != nil || losses == nil || replies[0].Info.Size == a.state.AbsentSizes[s.index] {
 		return err

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cuvela/bkv/internal/catchup"
-	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
@@ -52,20 +50,4 @@ func (a *attempt) newProbes(s *server) (probes []*replica.Probe, finish func()) 
 }
 
 // checkSlices follows the entries on s. It reports a loss unless s has each of its unchecked slices.
-func checkSlices(ctx context.Context, s *server) error {
-	return replica.RunParallel(ctx, s.unchecked, func(ctx context.Context, address slice.Address) error {
-		if found, err := s.Files.GetPacks().HasTrailer(ctx, address); found || err != nil {
-			return err
-		}
-		// `remote gc` may have deleted an upload that no move reaches.
-		if err := s.CheckSnapshot(ctx); err != nil {
-			return err
-		}
-		// A repair that has accepted a loss leaves such slices.
-		if absent, err := catchup.ReadAbsent(ctx, s.Member); err != nil || absent.HasSlice(address) {
-			return err
-		}
-		return s.ReportLoss(commitlog.StaleLoss, "%s is missing or incomplete in %s, and has no other file", address,
-			s.Files.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
-	})
-}
+func checkSlices(ctx context.Context, s *server) error { return s.CheckSlices(ctx, s.unchecked) }

@@ -127,6 +127,7 @@ func (r Reader) readRecentMoves(ctx context.Context, maxCount int) (map[*replica
 	}
 	var mutex sync.Mutex
 	servers, offsets, saved := map[*replica.Member]refMoves{}, map[*replica.Member]map[commitlog.RefID]int64{}, map[*replica.Member][]entryEnd{}
+	lastRecords := replica.Refs{}
 	// The witness of a repeat stands for no move, so the count of witnesses grows until maxCount of them do.
 	for witnessCount, missingCount := 0, maxCount; missingCount > 0; {
 		witnessCount += max(missingCount, witnessCount/2)
@@ -141,7 +142,7 @@ func (r Reader) readRecentMoves(ctx context.Context, maxCount int) (map[*replica
 			for ref := range own {
 				refs[ref] = true
 			}
-			offsets[m], saved[m], servers[m] = own, ends, refMoves{}
+			offsets[m], saved[m], servers[m], lastRecords[m] = own, ends, refMoves{}, map[string]replica.Record{}
 			return err
 		}); err != nil || needsListing {
 			return nil, err
@@ -154,7 +155,7 @@ func (r Reader) readRecentMoves(ctx context.Context, maxCount int) (map[*replica
 					return isOld || count >= maxCount
 				})
 				if mutex.Lock(); len(moves) > 0 && moves[0].Kind != commitlog.MoveRemoval {
-					servers[m][moves[0].name] = moves
+					servers[m][moves[0].name], lastRecords[m][moves[0].name] = moves, replica.Record{Ref: ref, Entry: moves[0].lastEntry}
 				}
 				mutex.Unlock()
 				return err
@@ -175,5 +176,5 @@ func (r Reader) readRecentMoves(ctx context.Context, maxCount int) (map[*replica
 			}
 		}
 	}
-	return servers, nil
+	return servers, r.session.CheckHeads(ctx, lastRecords)
 }

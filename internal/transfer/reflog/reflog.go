@@ -33,6 +33,8 @@ type move struct {
 	commitlog.Move
 	name string
 	urls []string
+	// lastEntry is the newest one that has this move.
+	lastEntry replica.Entry
 	// previous is the head before it, or zero. followsGap is set if the ref has had other heads between the two.
 	previous   object.Hash
 	followsGap bool
@@ -64,7 +66,7 @@ func collectMoves(m *replica.Member, ref commitlog.RefID, entries iter.Seq2[repl
 		}
 		for _, stored := range slices.Backward(entry.Moves) {
 			if len(moves) == 0 || moves[len(moves)-1].Head != stored.Head {
-				moves = append(moves, &move{Move: stored, name: entry.Name, urls: []string{m.URL}})
+				moves = append(moves, &move{Move: stored, name: entry.Name, urls: []string{m.URL}, lastEntry: entry})
 			}
 			// A repeat follows the original, whose bounds are at least as narrow.
 			current := moves[len(moves)-1]
@@ -83,7 +85,7 @@ func collectMoves(m *replica.Member, ref commitlog.RefID, entries iter.Seq2[repl
 func (r Reader) readRefs(ctx context.Context, patterns backend.Patterns) (replica.Refs, error) {
 	refs, err := r.session.ReadRefs(ctx, patterns)
 	if err == nil {
-		err = r.session.CheckLosses(ctx)
+		err = r.session.CheckHeads(ctx, refs)
 	}
 	return refs, err
 }

@@ -58,7 +58,7 @@ func (r Reporter) ListBranchStatuses(ctx context.Context) (statuses []backend.Br
 		reader := &branchReader{refs: replica.Refs{}, files: map[*replica.Member][]transport.FileInfo{}, heartbeats: map[string]backend.BranchStatus{}}
 		err := s.Refresh(ctx, reader.readShare)
 		if err == nil {
-			err = s.CheckLosses(ctx)
+			err = s.CheckHeads(ctx, reader.refs)
 		}
 		// Both servers get each heartbeat, so this pass reads only those that one has missed, or has not delivered.
 		for _, m := range s.ListUsable() {
