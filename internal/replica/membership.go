@@ -263,6 +263,12 @@ func (s *Session) evaluate() error {
 			answeredCount++
 		}
 	}
+	// A member that an admission has reached only with its barrier shows that nothing was saved under that snapshot.
+	if answeredCount == 1 && slices.ContainsFunc(s.Members, func(m *Member) bool {
+		return m.isRefreshed && !m.hasCountingSnapshot() && !m.stateModTime.IsZero() && m.getMembership().StaleReasons&commitlog.StaleAdmission != 0
+	}) {
+		answeredCount++
+	}
 	newest := s.snapshot
 	if answeredCount >= len(newest.Members) || isReplaced {
 		newest = commitlog.Snapshot{}

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"path"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 // The record keeps its size and its confirmation, and the only witness of the ref is zeroed too.
@@ -34,14 +32,11 @@ func TestScrubRestoresAZeroedLastEntry(t *testing.T) {
 	})
 }
 
-// The clone cannot tell a snapshot that was never durable from one that a restore has removed.
-func TestKnownIssueVanishedAdmissionFlagsTheIntactServer(t *testing.T) {
-	violation := runWorld(t, 0, nil, func(w *world) {
-		w.createRemote(2)
+// The other server has only the barrier of the admission, so the clone's snapshot was never durable. The auditor checks the flags.
+func TestVanishedAdmissionLeavesTheIntactServerInService(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
-		s, lab := w.servers[0], w.addClient()
-		w.runCommand(lab, "first push", w.commitKeys(2), pushBranch)
-		operator := w.addClone(false)
+		s, operator := w.servers[0], w.addClone(false)
 		w.loseSlices(w.servers[1])
 		p := w.startCommand(operator, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
 		admission := w.holdRequest(p, func(r *request) bool { return r.server == s && isServiceAppend(r) && len(r.data) > windowSize })
@@ -50,12 +45,8 @@ func TestKnownIssueVanishedAdmissionFlagsTheIntactServer(t *testing.T) {
 		w.waitForExit(w.startCommand(lab, "fetch", fetchEverything))
 		s.losePower(nil, 0)
 		w.waitForExit(w.startCommand(lab, "step", runUpkeepStep))
-	}).Violation
-	var failure error
-	if violation != "" {
-		failure = errors.New(violation)
-	}
-	knownissue.ExpectFailure(t, "of a vanished admission", "marks the intact server0 as stale", failure)
+		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+	})
 }
 
 // The first repair dies between the rename of a side file and the fsync of its directory. The auditor checks the return to service.
