@@ -13,15 +13,15 @@ import (
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
-// No push to OpenSSH probes an admitted directory, so the admission must, although its clone has probed the previous disk at that URL.
+// The clone has probed only the previous disk at that URL.
 func TestAdmissionProbesANewDiskAtAProbedURL(t *testing.T) {
 	t.Parallel()
 	for _, isEmpty := range []bool{false, true} {
 		t.Run(fmt.Sprint("isEmpty=", isEmpty), func(t *testing.T) {
 			remote, isDefective := replicatest.New(t, 2), false
 			remote.Environment.GetProbe = func(url string) backend.Probe {
-				return func(ctx context.Context, _ *reliable.Client) error {
-					if isDefective && url == remote.URLs[1] && !transport.HasProbedStorage(ctx) {
+				return func(context.Context, *reliable.Client) error {
+					if isDefective && url == remote.URLs[1] {
 						return transport.ErrRejected
 					}
 					return nil

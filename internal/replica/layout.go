@@ -210,11 +210,6 @@ func (m *ServerFiles) runProbe(ctx context.Context, isNewDisk bool) error {
 	if (m.isProbed && !isNewDisk) || getProbe == nil || getProbe(m.URL) == nil {
 		return nil
 	}
-	unlock := m.lock()
-	if m.hasCountingSnapshot() && !isNewDisk { // The creation, upgrade or admission that has named the directory has probed it.
-		ctx = transport.WithProbedStorage(ctx)
-	}
-	unlock()
 	err := getProbe(m.URL)(ctx, m.Client)
 	defer m.lock()()
 	m.isProbed = err == nil

@@ -151,12 +151,6 @@ func TestProbeRefusesServerThatOverwrites(t *testing.T) {
 	MustSucceed(t, err)
 	server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: executable + " " + subsystemArgument + " fsync@openssh.com"}), t.TempDir()
 	ExpectError(t, probeLocation(t, server.GetURL(directory), server.GetOptions()), transport.ErrRejected, "would lose data", "AAAABCDE", "OpenSSH")
-	retrying, err := reliable.New(reliable.Config{RetryTimeout: time.Minute, IsSerial: true, Dial: func(func(int)) (transport.Transport, error) {
-		return mustOpen(t, server.GetURL(directory), server.GetOptions()), nil
-	}})
-	MustSucceed(t, err)
-	ExpectError(t, Probe(transport.WithProbedStorage(t.Context()), retrying), transport.ErrRejected, "would lose data")
-	MustSucceed(t, retrying.Close())
 	expectEmptyDirectory(t, directory)
 
 	// Without the false extension it is refused even before the probe, and can still be read.

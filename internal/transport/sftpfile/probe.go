@@ -6,18 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/cuvela/bkv/internal/transport"
 )
 
 // FindStorageDefect tests the server's append, truncate, rename, mkdir and directory sync in one batch, and returns
 // a description of the first defect, or "". The batch creates the three named paths and deletes them
 // again. onStart is called before it is sent: after an error, the paths may remain only if it was.
-// If the storage has passed before, only the server program is in question, and OpenSSH's needs no request.
 func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile, directory string, onStart func()) (defect string, err error) {
 	err = t.runOperation(ctx, "probe", ".", func(s *session) error {
 		// This comes first because some servers without the extensions never answer the batch.
-		if err := s.checkWriteSafety(); err != nil || (s.hasPredictableHandles && transport.HasProbedStorage(ctx)) {
+		if err := s.checkWriteSafety(); err != nil {
 			return err
 		}
 		firstPath, secondPath, directoryPath := t.getServerPath(firstFile), t.getServerPath(secondFile), t.getServerPath(directory)
