@@ -728,7 +728,7 @@ With that one check disabled, the seed passes every other. Directed runs held th
 
 No push was reported as saved, since it reads the slice's trailer after its entry. A `repair` in another clone healed the pair, and named the missing commit on a single server.
 A reader can see the incomplete head, so the row is under wrong results. An append cannot depend on another file, so a fix needs readers to check the slice of each unconfirmed head, or a barrier
-after the upload, which costs a round trip. The rename of the restore procedure prevents the case.
+after the upload, which costs a round trip. The rename of the restore procedure prevents the case. [Readers now check](unconfirmed-heads.md).
 
 ### An offer after an outage
 
@@ -739,4 +739,4 @@ Since that commit a sync pulls first during an outage, but the first sync after 
 
 `TestRestoredServerAcceptsNoTagBesideAnUnreadableServer` failed once in that run, and in 3 of 60 runs both with and without the changes above. The test is right: the first server had the new value, and the second the saved one.
 The second server usually fails as a directory without a store. In 11 attempts of 80 runs it was instead stale, with an older `state`. `IsEveryServerCompared` counts a stale member as compared, so `compareTags` allowed
-the tag without reading that member's record. Why only 3 of those runs failed was not examined. The fault is open: a read of the stale record must not let an unsaved tag there block the name.
+the tag without reading that member's record. Why only 3 of those runs failed was not examined. It has [since been fixed](unconfirmed-heads.md#a-tag-beside-a-stale-second-server).

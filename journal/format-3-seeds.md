@@ -104,8 +104,8 @@ New seeds of every kind ran on the newest commit, rebuilt about every 12 minutes
 | 9700000000065 | 6a1d1609 | The same | Only the second server had lost such an entry | replay. A directed test passed without the fix |
 | 7000020022049 | 1e345381 | No step restored a ref on one server | Zeros covered its entries, and left its size and confirmation | directed test, replay |
 | 9700000000023 | 7bad97bd | A member returned to service with an unsynced side file | A hash had found the file of a killed writer | directed test |
-| 8000020021071 | 1e345381 | An intact server was flagged | A clone had read an admission that a power loss removed. Open | expected failure |
-| 9700020020124 | 1e345381 | An entry reached a collected slice | A restore in place brought back the base of an entry, and not its slice. [Open](fault-test-review.md#an-entry-without-its-slice) | expected failure |
+| 8000020021071 | 1e345381 | An intact server was flagged | A clone had read an admission that a power loss removed. [Fixed](unconfirmed-heads.md#a-vanished-admission) | directed test |
+| 9700020020124 | 1e345381 | An entry reached a collected slice | A restore in place brought back the base of an entry, and not its slice. [Readers now notice it](unconfirmed-heads.md#an-entry-without-its-slice) | directed test |
 | 8000020001051; 5000000803013 | 13e83d30; d406409b | A sync ended with "context canceled" | A cancelled step was recorded as a failure of a server | replay. A directed test of the second passed without the fix |
 
 For the first, the list cannot simply follow the moves: a catch-up needs it to copy the older moves that reach the replaced slice. Not copying it from a stale server would block an empty disk for good.

@@ -202,7 +202,7 @@ A model that wrote none of the product repeated the check, with new seeds, on an
 
 | other failure | cause |
 |---|---|
-| `up2.sh`, in all 8 runs | **Open.** Both servers are restored from before the upgrade, and a clone of 0.4 has not pushed or fetched since. Its `gc --max-size` exits 3 instead of 8. It frees nothing and advises `sync`, which pushes the commit back. By the code, 221e2531 gives 8 only for a head that is known to have been durable, and the session of `gc` does not convert the clone's old state |
+| `up2.sh`, in all 8 runs | **Fixed since:** such a session now reads the old state without storing it. Both servers are restored from before the upgrade, and a clone of 0.4 has not pushed or fetched since. Its `gc --max-size` exits 3 instead of 8. It frees nothing and advises `sync`, which pushes the commit back. By the code, 221e2531 gives 8 only for a head that is known to have been durable, and the session of `gc` does not convert the clone's old state |
 | `repro_watcher_restore_in_place`, on 2be34ca2 | Its own `cp -a` failed before the check: the running clone's lock file `agent-0` vanished between its copy and its `chmod`. It passed on dc12bbdd, and was not repeated |
 | `t6.sh`, on 2be34ca2 | `remote copy` refused to go below `min-free-space` on the machine's shared disk, and the dates were then refused, not answered wrongly. It passed on dc12bbdd, and was not repeated |
 

@@ -51,7 +51,8 @@ For 40 standard first pushes of sensor data, the figures are 0.50, 0.46 and 0.47
   This showed a bug: such a read had an error of its own, which was retried until the timeout. It now counts as a bad sector.
 - **One check of each position.** The specification needs the check after the entry. The one before it ran concurrently, and so stopped no entry reliably. A push without an early upload keeps it, as it may send no entry.
 - **The probe** tests the storage and the server program. Whoever named the directory in a snapshot has probed the storage, and a restore or a seeding needs an admission. The login shows OpenSSH's SFTP server by its handles.
-  A directory that is moved to unsafe storage behind OpenSSH without a new identity is no longer probed by new clones. Existing clones never probed again at the same URL.
+  A directory that is moved to unsafe storage behind OpenSSH without a new identity was then not probed by new clones, which was weaker than release 0.4. **The probe is therefore back:** a clone's first push takes 110 requests and 9 fsyncs of a server
+  instead of 87 and 8, and one more round trip. Later pushes are unchanged, and the first ones were not timed again. A probe during `clone` would make a read write, and a stored identity of the file system would cost the same round trip and a new file.
 - **Directories.** The store directory is durable before its first snapshot. A backup may omit an empty `heads/`, `tags/` or `packs/`, and another client may be between its mkdir and its fsync. So the store directory is still synced,
   unless an entry of a branch shows that an earlier push has done so. The simulation now syncs only the directories that a request asks for.
 
