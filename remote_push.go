@@ -79,7 +79,7 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})
 			}
 		}
-		pushed, err := t.tracker.Push(ctx, backend.PushRequest{Heads: heads, AllowsLarge: options.AllowLarge, IsAtomic: options.Atomic})
+		pushed, err := t.tracker.Push(r.objects.WithSession(ctx, t.Session), backend.PushRequest{Heads: heads, AllowsLarge: options.AllowLarge, IsAtomic: options.Atomic})
 		result.Status, result.Refs = pushed.Status, nil
 		for index, head := range heads {
 			if err == nil && pushed.GetStatus(index) == PushUpToDate && slices.Contains(mapped, store.Ref{Name: head.Name, Hash: head.Commit}) {

@@ -154,7 +154,7 @@ func (m *ServerFiles) ListRecords(ctx context.Context, isTag bool) (map[commitlo
 	var mutex sync.Mutex
 	records := map[commitlog.RefID]transport.FileInfo{}
 	directories = slices.DeleteFunc(directories, func(info transport.FileInfo) bool { return !info.IsDir || len(info.Name) != 2 })
-	return records, RunParallel(ctx, directories, func(ctx context.Context, directory transport.FileInfo) error {
+	return records, runLimited(ctx, m.getReadLimit(), directories, func(ctx context.Context, directory transport.FileInfo) error {
 		files, err := m.Client.List(ctx, path.Join(root, directory.Name))
 		if errors.Is(err, fs.ErrNotExist) {
 			err = m.CheckDirectory(ctx) // a power loss can remove an unsynced directory
@@ -170,10 +170,22 @@ func (m *ServerFiles) ListRecords(ctx context.Context, isTag bool) (map[commitlo
 	})
 }
 
+// getReadLimit returns the number of short reads to keep in flight. In a pipeline they need no connection each, and fill 100 Mbit/s at 40 ms.
+func (m *ServerFiles) getReadLimit() int {
+	if m.Client.CanPipeline() {
+		return 4 * MaxParallelCount
+	}
+	return MaxParallelCount
+}
+
 // RunParallel calls run for each of items, MaxParallelCount at a time, until one fails.
 func RunParallel[T any](ctx context.Context, items []T, run func(context.Context, T) error) error {
+	return runLimited(ctx, MaxParallelCount, items, run)
+}
+
+func runLimited[T any](ctx context.Context, limit int, items []T, run func(context.Context, T) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(MaxParallelCount)
+	group.SetLimit(limit)
 	for _, item := range items {
 		group.Go(func() error {
 			if err := context.Cause(ctx); err != nil {

@@ -59,6 +59,29 @@ func TestGlobReadsOnlyTheRecordsThatHaveMoved(t *testing.T) {
 	})
 }
 
+func TestGlobReadsARecordOnceAfterManyPushes(t *testing.T) {
+	runSimulated(t, 2, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+		reader := remote.NewClone()
+		for _, numbers := range [][2]int{{1, 10}, {11, 20}} { // The first read follows a listing, and the second a note.
+			for number := numbers[0]; number <= numbers[1]; number++ {
+				MustSucceed(t, push(lab, "heads/lab/1", number))
+			}
+			var readCount atomic.Int64
+			remote.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+				if request.Operation == transport.OperationRead && request.Length > commitlog.AnchorSize &&
+					strings.HasSuffix(request.Path, commitlog.GetRefID("heads/lab/1").Digest.String()) {
+					readCount.Add(1)
+				}
+				return apply(request)
+			})
+			expectHeads(t, reader, "heads/lab/*", map[string]int{"heads/lab/1": numbers[1]})
+			if remote.Servers[0].SetHook(nil); readCount.Load() != 1 {
+				t.Errorf("%d reads of the record after push %d, expected 1", readCount.Load(), numbers[1])
+			}
+		}
+	})
+}
+
 // Each case damages the feed, whose last note is that of a saved push, which follows the reader's cursor at offset.
 func TestGlobSeesAPushWhoseNoteIsDamaged(t *testing.T) {
 	for name, damage := range map[string]func(feed []byte, offset int) []byte{

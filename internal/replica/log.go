@@ -19,8 +19,8 @@ import (
 
 // This file reads and extends any record: that of a ref, or "state".
 
-// tailReadSize holds three ordinary entries.
-const tailReadSize = 1536
+// tailReadSize holds three ordinary entries, and listedTailSize the last push with its barrier and its receipt.
+const tailReadSize, listedTailSize = 1536, 896
 
 // tail is what a clone remembers of a record.
 type tail struct {
@@ -144,8 +144,8 @@ func (m *ServerFiles) IterateLastEntries(ctx context.Context, ref commitlog.RefI
 type logRead struct {
 	path  string
 	known tail
-	// listedSize is the size of the record in a listing, or 0. Without a known entry, it saves a read from the start.
-	listedSize int64
+	// tailOffset probably precedes the last entry, by a listing or a note. It saves a read from the known entry that would end before that.
+	tailOffset int64
 	// appended is an append that precedes the read in the batch, and nonce is its nonce.
 	appended []byte
 	nonce    codec.ID
@@ -153,8 +153,8 @@ type logRead struct {
 
 func (r logRead) listRequests() []transport.Request {
 	offset := r.known.getReadOffset()
-	if r.known.entry.End == 0 && r.known.own.IsZero() && r.appended == nil && r.listedSize > tailReadSize {
-		offset = r.listedSize - tailReadSize + 1 // A short reply shows the end.
+	if r.known.own.IsZero() && r.appended == nil && r.tailOffset > offset+tailReadSize-listedTailSize {
+		offset = r.tailOffset
 	}
 	return []transport.Request{newLogRead(r.path, offset, tailReadSize+int64(len(r.appended))), newOptionalStat(r.path)}
 }

@@ -85,7 +85,7 @@ func newRecord(ref commitlog.RefID, view logView) (Record, error) {
 func (m *Member) newRecordRead(ref commitlog.RefID) logRead {
 	path := m.Files.GetRecordPath(ref)
 	defer m.Files.lock()()
-	return logRead{path: path, known: m.records[ref].tail, listedSize: m.records[ref].listedSize}
+	return logRead{path: path, known: m.records[ref].tail, tailOffset: m.records[ref].tailOffset}
 }
 
 // finishRecordRead is finishRead for a ref. It reports the losses that the record shows, and caches the result.

@@ -29,8 +29,8 @@ type cachedRecord struct {
 	isShared bool
 	// isContended is the result of Member.IsContended. It is not stored.
 	isContended bool
-	// listedSize is that of logRead. It is not stored.
-	listedSize int64
+	// tailOffset is that of logRead. It is not stored.
+	tailOffset int64
 	// checkedTail is the digest of invalid bytes after the entry, which are known to hide no saved one.
 	checkedTail codec.ID
 }
@@ -113,7 +113,7 @@ func (m *Member) ReadRefs(ctx context.Context, patterns backend.Patterns) (map[s
 			}
 		}
 		slices.SortFunc(outdated, commitlog.RefID.Compare)
-		return RunParallel(ctx, outdated, func(ctx context.Context, ref commitlog.RefID) error {
+		return runLimited(ctx, m.Files.getReadLimit(), outdated, func(ctx context.Context, ref commitlog.RefID) error {
 			record, err := readRecord(ctx, ref)
 			// Only a read that follows the notes is current.
 			isSettled := m.isSettled(record)
@@ -173,27 +173,27 @@ func (m *Member) markOutdated(ctx context.Context, kinds []bool) error {
 		return err
 	}
 	defer m.Files.lock()()
-	markRef := func(ref commitlog.RefID) {
+	markRef := func(ref commitlog.RefID, baseOffset int64) {
 		cached := m.records[ref]
-		cached.isOutdated = true
+		cached.isOutdated, cached.tailOffset = true, baseOffset-commitlog.AnchorSize
 		m.records[ref] = cached
 	}
 	for _, note := range changes.notes {
 		if !note.Ref.Digest.IsZero() && slices.Contains(listedKinds, note.Ref.IsTag) {
-			markRef(note.Ref)
+			markRef(note.Ref, note.BaseOffset)
 		}
 	}
 	for ref := range m.records {
 		// After a rollback of the disk, another entry can have the size of a durable one.
 		index := slices.Index(unlisted, ref.IsTag)
 		if changes.hasLostCursor || (index >= 0 && listings[index][ref].Name == "") {
-			markRef(ref)
+			markRef(ref, 0)
 		}
 	}
 	for _, listing := range listings {
 		for ref, info := range listing {
 			if cached := m.records[ref]; cached.entry.End == 0 || info.Size < cached.entry.End || info.Size >= cached.entry.End+commitlog.WindowSize {
-				cached.isOutdated, cached.listedSize = true, info.Size
+				cached.isOutdated, cached.tailOffset = true, info.Size-listedTailSize
 				m.records[ref] = cached
 			}
 		}

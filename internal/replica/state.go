@@ -233,7 +233,7 @@ func (s *Session) SaveState(isDurable bool) error {
 		}
 		stored.servers = append(stored.servers, m.serverState)
 	}
-	encoded := stored.encode()
+	encoded := stored.encode(len(s.stored))
 	s.mutex.Unlock()
 	if isDurable = isDurable || tagCount != s.storedTagCount; !isDurable && bytes.Equal(encoded, s.stored) {
 		return nil
@@ -366,7 +366,7 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 		}
 	}
 	if s.stored != nil {
-		if err := writeState(config, stored.encode(), true); err != nil {
+		if err := writeState(config, stored.encode(0), true); err != nil {
 			return change, err
 		}
 	}

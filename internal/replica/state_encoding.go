@@ -63,8 +63,8 @@ func readTail(decoder *codec.Decoder) (t tail) {
 	return t
 }
 
-func (s storedState) encode() []byte {
-	buffer := codec.AppendBytes([]byte{storedStateVersion}, s.snapshot.Encode())
+func (s storedState) encode(expectedSize int) []byte {
+	buffer := codec.AppendBytes(append(make([]byte, 0, expectedSize+4096), storedStateVersion), s.snapshot.Encode())
 	for _, heads := range []map[string]object.Hash{s.SavedHeads, s.CommonHeads, s.MissingHeads, s.LostHeads} {
 		buffer = appendList(buffer, slices.Sorted(maps.Keys(heads)), func(buffer []byte, name string) []byte {
 			return appendHash(codec.AppendBytes(buffer, name), heads[name])

@@ -80,13 +80,14 @@ func getHashes(heads []download.Target) []object.Hash {
 // Fetch implements backend.Fetcher. It records the moves that it returns as seen, so that a push can link to their slices.
 func (c Client) Fetch(ctx context.Context, patterns backend.Patterns, expected []backend.Head) (result backend.FetchResult, err error) {
 	err = c.readRefs(ctx, patterns, func(ctx context.Context, r *reading) error {
-		if local := r.Config.Local; local.IsLazy {
-			r.history.cache = local.Store // it needs the commits that only one server has anyway
-		}
 		if err := r.syncProvisionalTags(ctx); err != nil {
 			return err
 		}
-		if err := r.storeUsableHeads(ctx); err != nil {
+		d := r.newDownloader()
+		if r.Config.Local.IsLazy { // It needs the commits that only one server has anyway, and d has the links to their parents.
+			r.history.getDownloader = func() *download.Downloader { return d }
+		}
+		if err := r.storeUsableHeads(ctx, d); err != nil {
 			return err
 		}
 		r.downloadRestored(ctx)
@@ -105,8 +106,8 @@ func (c Client) Fetch(ctx context.Context, patterns backend.Patterns, expected [
 }
 
 // storeUsableHeads stores the heads of each usable server. One whose heads cannot be stored becomes unusable.
-func (r *reading) storeUsableHeads(ctx context.Context) error {
-	names, d := r.refs.ListNames(), r.newDownloader()
+func (r *reading) storeUsableHeads(ctx context.Context, d *download.Downloader) error {
+	names := r.refs.ListNames()
 	var err error
 	for count := 0; count != len(r.ListUsable()); { // The heads of a server that has failed meanwhile are not needed.
 		usable := r.ListUsable()

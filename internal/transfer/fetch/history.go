@@ -24,10 +24,9 @@ const maxBlindMoveCount = 64
 // stores none. It is safe for concurrent use.
 type History struct {
 	overlay *objectcache.Overlay
-	// cache gets the downloads. It is the overlay, unless a lazy fetch keeps them.
-	cache backend.Cache
 	// getGraphs returns a graph that never downloads, and one that does.
-	getGraphs     func() (local, remote *graph.Graph)
+	getGraphs func() (local, remote *graph.Graph)
+	// getDownloader returns one that fills the overlay, unless a lazy fetch keeps the commits.
 	getDownloader func() *download.Downloader
 	// isFastForward has the pairs of a commit and a descendant that findFastForwards has found.
 	isFastForward map[[2]object.Hash]bool
@@ -36,9 +35,8 @@ type History struct {
 // NewHistory returns a History that the caller must close. heads are moves that the operation has read. It performs no I/O.
 func NewHistory(session *replica.Session, heads []download.Target) *History {
 	h := &History{overlay: objectcache.NewOverlay(session.Config.Local.Store)}
-	h.cache = h.overlay
 	h.getDownloader = sync.OnceValue(func() *download.Downloader {
-		return download.NewDownloader(session, h.cache, download.Options{Heads: heads, IsOperation: true})
+		return download.NewDownloader(session, h.overlay, download.Options{Heads: heads, IsOperation: true})
 	})
 	h.getGraphs = sync.OnceValues(func() (*graph.Graph, *graph.Graph) {
 		d := h.getDownloader()

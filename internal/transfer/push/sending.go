@@ -85,7 +85,9 @@ func (a *attempt) startEarlyUpload(ctx context.Context) error {
 		return nil
 	}
 	limit := min(int64(a.uploader.Sizes.Part), a.getMaxSize())
-	if byteCount, err := plan.CountBytes(ctx, a.local, limit); err == nil && byteCount <= limit {
+	offline := a.local
+	offline.Reader = offline.Store // A download would log in to one server before round trip 1 logs in to the other.
+	if byteCount, err := plan.CountBytes(ctx, offline, limit); err == nil && byteCount <= limit {
 		a.startSending(plan, byteCount)
 		a.early, a.earlyByteCount = a.sending, byteCount
 	}
