@@ -197,7 +197,7 @@ func (x *Index) joinClocks(ctx context.Context, nodes []*node, omittedChain int)
 // searchSegments puts the nodes of those of hashes that the files have into x.nodesByHash. candidates has the segments that may have
 // each, the most probable first.
 func (x *Index) searchSegments(ctx context.Context, hashes []object.Hash, candidates [][]*segment) error {
-	for start, end := 0, 2; ; start, end = end, 8*end {
+	for start, end := 0, min(max(maxRequestCount/len(hashes), 2), 16); ; start, end = end, 8*end {
 		var extents []extent
 		var keys []object.Hash
 		for index, hash := range hashes {

@@ -66,6 +66,9 @@ func (x *Index) findMergeBases(ctx context.Context, lefts, rights []object.Hash)
 	// The candidate with the highest position is a base, and its clock usually removes most others. So few are read at first.
 	slices.SortFunc(candidates, func(a, b *node) int { return cmp.Compare(b.position, a.position) })
 	for count := 2; len(candidates) > 0; count *= 6 {
+		if count > 2 && len(candidates) <= 6*count { // So few survivors are probably all bases.
+			count = len(candidates)
+		}
 		positions := make([]uint32, min(count, len(candidates)))
 		for index := range positions {
 			positions[index] = candidates[index].position

@@ -18,7 +18,7 @@ const (
 	// maxWholeRunSize is the size up to which a run is read in one request, whatever the keys.
 	maxWholeRunSize = 4 << 10
 	// maxConcurrentReads bounds the requests in flight for one run.
-	maxConcurrentReads = 32
+	maxConcurrentReads = 256
 )
 
 // ReadFunc reads up to length bytes at offset from the start of a run. Fewer bytes mean that the

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -13,7 +14,7 @@ import (
 const (
 	// memoryLimit makes the garbage collector keep the heap below 512 MiB.
 	memoryLimit = 400 << 20
-	// stepMemoryLimit keeps a push, and a command that runs repair steps, below 256 MiB.
+	// stepMemoryLimit keeps a push, a merge, and a command that runs repair steps, below 256 MiB.
 	stepMemoryLimit = 200 << 20
 	// serviceMemoryLimit keeps a watcher that imports or exports below 64 MiB.
 	serviceMemoryLimit = 32 << 20
@@ -79,7 +80,7 @@ func limitServiceMemory() {
 // the live heap is close to it, as the collector would then run without a pause. An idle agent thus needs no timer.
 func applyMemoryLimit(commandName string) {
 	limit := int64(memoryLimit)
-	if commandName == "repair" || commandName == "copy" || commandName == "maintain" || commandName == "sync" || commandName == "push" {
+	if slices.Contains([]string{"repair", "copy", "maintain", "sync", "push", "merge", "pull"}, commandName) {
 		limit = stepMemoryLimit
 	}
 	limit = min(limit, debug.SetMemoryLimit(-1)) // see limitServiceMemory

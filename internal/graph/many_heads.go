@@ -17,17 +17,21 @@ const (
 )
 
 // Opponents selects the heads against which FindBasesOfEach searches.
-type Opponents bool
+type Opponents int
 
-// The values of Opponents.
+// The values of Opponents. The first head has none, except for AllOthers.
 const (
-	AllOthers    Opponents = false
-	EarlierHeads Opponents = true
+	AllOthers Opponents = iota
+	EarlierHeads
+	FirstHead
 )
 
 func (o Opponents) selectHeads(heads []object.Hash, index int) []object.Hash {
-	if o == EarlierHeads {
+	switch o {
+	case EarlierHeads:
 		return heads[:index]
+	case FirstHead:
+		return heads[:min(index, 1)]
 	}
 	return slices.Concat(heads[:index], heads[index+1:])
 }
@@ -99,6 +103,8 @@ func (s *sweepState) getNext(opponents Opponents) *sweepState {
 		first := slices.IndexFunc(shared, func(word uint64) bool { return word != 0 })
 		if shared[first] &= shared[first] - 1; opponents == AllOthers && slices.Max(shared) != 0 {
 			shared = s.reached
+		} else if opponents == FirstHead && s.reached[0]&1 == 0 {
+			clear(shared)
 		}
 		if s.next = s; !s.covered.containsSet(shared) {
 			s.next = &sweepState{reached: s.reached, covered: shared}
@@ -174,6 +180,8 @@ func mayHaveBase(pages []*[pageLength]*sweepState, wordCount int, opponents Oppo
 					others := ^word | shared[index]
 					if opponents == EarlierHeads && isFirst {
 						others, isFirst = ^(word ^ (word - 1)), word == 0
+					} else if opponents == FirstHead && state.reached[0]&1 == 0 {
+						others = 0
 					}
 					own[index], opposed[index] = own[index]|word&^state.covered[index], opposed[index]|others&^state.covered[index]
 				}

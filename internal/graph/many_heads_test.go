@@ -37,12 +37,12 @@ func TestSweepEqualsASearchForEachHead(t *testing.T) {
 			for index := range heads {
 				heads[index] = commits[len(commits)-1-random.IntN(1+len(commits)>>(1+random.IntN(12)))]
 			}
-			for _, opponents := range []Opponents{AllOthers, EarlierHeads} {
+			for _, opponents := range []Opponents{AllOthers, EarlierHeads, FirstHead} {
 				expected, err := findEach(heads, opponents, func(head, others []object.Hash) ([]object.Hash, error) {
 					return g.FindMergeBasesOfSets(t.Context(), head, others)
 				})
 				if bases := g.getSnapshot().sweepBases(heads, opponents); err != nil || !slices.EqualFunc(bases, expected, slices.Equal) {
-					t.Fatalf("seed %d, only earlier heads %v: the bases are %.6s, expected %.6s, %v", seed, opponents, bases, expected, err)
+					t.Fatalf("seed %d, opponents %v: the bases are %.6s, expected %.6s, %v", seed, opponents, bases, expected, err)
 				}
 			}
 		}

@@ -45,18 +45,11 @@ func runCheapest[T any](ctx context.Context, g *Graph, walk func(context.Context
 	return walk(ctx)
 }
 
-// PrefetchMergeBases reads from the remote's indexes, in few round trips, what the searches of a merge of heads need. It reports whether
+// PrefetchMergeBases reads from the remote's indexes, in few round trips, the bases of each of heads against the others. It reports whether
 // the indexes have answered, so that the merge needs no deferred history.
 func (g *Graph) PrefetchMergeBases(ctx context.Context, heads []object.Hash) bool {
 	return g.queryRemote(ctx, func(pair ancestry.Pair) error {
-		findBases := func(head, others []object.Hash) ([]object.Hash, error) { return pair.FindMergeBases(ctx, head, others) }
-		_, err := findEach(heads, AllOthers, func(head, others []object.Hash) ([]object.Hash, error) {
-			bases, err := findBases(head, others)
-			if err == nil { // The bases of several bases select the version of the merge.
-				_, err = findEach(bases, AllOthers, findBases)
-			}
-			return nil, err
-		})
+		_, err := findEach(heads, AllOthers, func(head, others []object.Hash) ([]object.Hash, error) { return pair.FindMergeBases(ctx, head, others) })
 		return err
 	})
 }

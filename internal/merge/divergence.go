@@ -52,15 +52,21 @@ func newNestedState(conflict value.Ref) nestedState {
 	}
 }
 
-// selectVersion sets m.isVersion2 if the bases of one of steps are nested. Few bases are quicker to examine than many.
-func (m *merger) selectVersion(ctx context.Context, steps []step) (err error) {
-	m.heads = listHeads(steps)
-	for _, outer := range slices.SortedStableFunc(slices.Values(steps), func(a, b step) int { return cmp.Compare(len(a.bases), len(b.bases)) }) {
-		if m.isVersion2, err = m.usesVersion2(ctx, outer.bases); m.isVersion2 || err != nil {
-			break
+// hasNestedStep reports whether the bases of one of steps are nested. Few bases are quicker to examine than many, and usually decide it.
+func (m *merger) hasNestedStep(ctx context.Context, steps []step) (_ bool, err error) {
+	steps = slices.DeleteFunc(slices.Clone(steps), func(outer step) bool { return len(outer.bases) < 2 })
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(len(a.bases), len(b.bases)) })
+	for count := 1; len(steps) > 0 && err == nil; count *= 8 {
+		isNested := make([]bool, min(count, len(steps)))
+		err = m.runReads(ctx, len(isNested), func(_ context.Context, index int) (err error) {
+			isNested[index], err = m.usesVersion2(ctx, steps[index].bases)
+			return err
+		})
+		if steps = steps[len(isNested):]; slices.Contains(isNested, true) {
+			return true, nil
 		}
 	}
-	return err
+	return false, err
 }
 
 // getIndexedGraph returns m.indexedGraph, which it creates at the first call.

@@ -196,6 +196,9 @@ func (c *contentMerger) mergeKey(ctx context.Context, d *divergence, values []va
 // foldKey merges values in the steps of version 1. The recursion ends at the first level of bases that needs no fold.
 func (c *contentMerger) foldKey(ctx context.Context, d *divergence, values []value.Ref) (merged value.Ref, err error) {
 	steps, err := c.merger.planBaseSteps(ctx, d.members)
+	if err == nil {
+		err = c.merger.cache.readSteps(ctx, steps)
+	}
 	if err != nil {
 		return merged, err
 	}

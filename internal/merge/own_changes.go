@@ -223,6 +223,44 @@ func (m *merger) buildNestedBase(ctx context.Context, current step, earlierHeads
 	return root, objects.storeTree(ctx, root)
 }
 
+// computeNestedBaseValue is buildNestedBase for one key and one earlier head. It fails to compute it if an own merge does not list its writes.
+func (m *merger) computeNestedBaseValue(ctx context.Context, current step, otherHead object.Hash, key []byte) (_ value.Ref, isComputed bool, _ error) {
+	own, err := m.findOwnChanges(ctx, current, []object.Hash{otherHead})
+	if err == nil {
+		err = m.readWriteSets(ctx, own.merges)
+	}
+	if err != nil || slices.ContainsFunc(own.merges, func(commit object.Hash) bool { return m.writeSets[commit].hasAllKeys }) {
+		return value.Ref{}, false, err
+	} else if own.head != current.head {
+		otherHead = current.head
+	}
+	roots := []object.Hash{m.cache.getTree(otherHead), m.cache.getTree(own.head)}
+	for _, run := range own.runs {
+		roots = append(roots, run.Base, run.Side)
+	}
+	refs, err := tree.GetInTrees(ctx, m.cache.objects, roots, key)
+	if err != nil {
+		return value.Ref{}, false, err
+	}
+	isRegular := !slices.ContainsFunc(own.merges, func(commit object.Hash) bool { return !m.writeSets[commit].writes[string(key)].commit.IsZero() })
+	replayed, isChanged := refs[0], false
+	for run := range slices.Chunk(refs[2:], 2) {
+		if run[0] != run[1] {
+			isRegular, replayed, isChanged = isRegular && run[0] == replayed, run[1], true
+		}
+	}
+	if isRegular && !isChanged {
+		return refs[1], true, nil
+	} else if isRegular && replayed == refs[1] {
+		return refs[0], true, nil
+	}
+	entries, err := m.mergeBaseKeys(ctx, current.bases, []string{string(key)})
+	if err == nil {
+		err = m.exposeWrites(ctx, entries, own, roots[0])
+	}
+	return entries[0].Value, true, err
+}
+
 // exposeWrites replaces a value of entries by a conflict if the own side has it from its last run that changes the key, and the
 // other side has another. That write would otherwise look like no change.
 func (m *merger) exposeWrites(ctx context.Context, entries []tree.Entry, own *ownChanges, otherTree object.Hash) error {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
@@ -18,8 +20,7 @@ type step struct {
 	bases []object.Hash
 }
 
-// planSteps drops the heads that are ancestors of others, orders the rest canonically, and reads
-// every commit that the steps name.
+// planSteps drops the heads that are ancestors of others, and orders the rest canonically. It is safe for concurrent use.
 //
 // The head with the most bases against the others comes first. That is the branch into which the
 // others were merged before, and starting there leaves each of them with a single base.
@@ -56,11 +57,7 @@ func (m *merger) findIndependentHeads(ctx context.Context, heads []object.Hash) 
 // planNestedSteps is orderSteps for three or more heads of a merge of version 2, in which a step costs what its head adds to the earlier ones.
 // The head with the newest base usually has most of the others' history. After a stale lab, it would add a day of the whole fleet.
 func (m *merger) planNestedSteps(ctx context.Context, pending []step) ([]step, error) {
-	var commits []object.Hash
-	for _, candidate := range pending {
-		commits = append(commits, candidate.bases...)
-	}
-	if err := m.cache.readCommits(ctx, commits); err != nil {
+	if err := m.cache.readSteps(ctx, pending); err != nil {
 		return nil, err
 	}
 	getRank := func(candidate step) []int64 {
@@ -78,7 +75,7 @@ func (m *merger) planNestedSteps(ctx context.Context, pending []step) ([]step, e
 func (m *merger) orderSteps(ctx context.Context, pending []step) (_ []step, err error) {
 	pending = slices.Clone(pending)
 	var steps []step
-	var merged, commits []object.Hash
+	var merged []object.Hash
 	// expected has the bases of the next steps, for as long as those take the heads in their order.
 	var expected [][]object.Hash
 	if len(pending) > 2 {
@@ -96,10 +93,41 @@ func (m *merger) orderSteps(ctx context.Context, pending []step) (_ []step, err 
 			expected = nil
 		}
 		steps, merged = append(steps, step{pending[index].head, bases}), append(merged, pending[index].head)
-		commits = append(commits, bases...)
 		pending = slices.Delete(pending, index, index+1)
 	}
-	return steps, m.cache.readCommits(ctx, append(commits, merged...))
+	return steps, nil
+}
+
+// readSteps reads every commit that steps name.
+func (m *commitCache) readSteps(ctx context.Context, steps []step) error {
+	commits := listHeads(steps)
+	for _, current := range steps {
+		commits = append(commits, current.bases...)
+	}
+	return m.readCommits(ctx, commits)
+}
+
+// planMerge returns the steps of a merge of heads, of which it reads the commits, and selects the version.
+func (m *merger) planMerge(ctx context.Context, heads []object.Hash) (steps []step, _ error) {
+	pending, err := m.findIndependentHeads(ctx, heads)
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group // A lazy clone downloads the bases beside the queries that follow. It may not need a corrupt one.
+	group.Go(func() error { return failure.Ignore(m.cache.readSteps(ctx, pending), failure.ErrCorrupt) })
+	if steps, err = m.orderSteps(ctx, pending); err == nil && len(steps) > 1 {
+		if err = m.checkRelated(steps); err == nil {
+			m.isVersion2, err = m.hasNestedStep(ctx, steps)
+		}
+	}
+	if err = cmp.Or(err, group.Wait()); err == nil && m.isVersion2 && len(steps) > 2 {
+		steps, err = m.planNestedSteps(ctx, pending)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.heads = listHeads(steps)
+	return steps, m.cache.readSteps(ctx, steps)
 }
 
 // findBasesAgainstOthers pairs each head with its bases against all the other heads.
@@ -115,9 +143,6 @@ func (m *merger) findBasesAgainstOthers(ctx context.Context, heads []object.Hash
 		bases, err := m.graph.FindMergeBases(ctx, heads[0], heads[1])
 		steps[0].bases, steps[1].bases = bases, bases
 		return steps, err
-	}
-	if err := m.cache.readCommits(ctx, heads); err != nil {
-		return nil, err
 	}
 	bases, err := m.graph.FindBasesOfEach(ctx, heads, graph.AllOthers)
 	for index := range bases {

@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -100,27 +101,21 @@ func (m *merger) findCandidates(ctx context.Context, checks []*stepCheck, set ru
 	var mutex sync.Mutex
 	var searches []func(ctx context.Context) error
 	for _, check := range checks {
-		// addSearch takes a function that returns the base tree with the writes that follow the tree before.
-		addSearch := func(before object.Hash, applyWrites func(context.Context, *scratch) (object.Hash, error)) {
+		// changes has at least the keys to which the tree written gives a new value after the tree before.
+		addSearch := func(changes iter.Seq2[tree.Change, error], before, written object.Hash) {
 			searches = append(searches, func(ctx context.Context) error {
-				objects := newScratch(m.cache.objects)
-				written, err := applyWrites(ctx, objects)
-				if err != nil || written == check.base {
-					return err
-				}
-				return check.addCandidates(ctx, objects, &mutex, set, before, written)
+				return check.addCandidates(ctx, m.cache.objects, &mutex, set, changes, before, written)
 			})
 		}
-		addSearch(check.base, func(context.Context, *scratch) (object.Hash, error) { return m.cache.getTree(check.reference), nil })
+		reference := m.cache.getTree(check.reference)
+		addSearch(tree.DiffFromBoth(ctx, m.cache.objects, reference, check.result, check.base), check.base, reference)
 		for _, run := range check.runs {
-			addSearch(run.Base, func(ctx context.Context, objects *scratch) (object.Hash, error) {
-				return tree.Merge(ctx, objects, run.Base, check.base, run.Side, keepTheirs)
-			})
+			addSearch(tree.DiffFromBoth(ctx, m.cache.objects, run.Base, check.base, run.Side), run.Base, run.Side)
 		}
 		for _, commit := range check.merges {
-			addSearch(check.base, func(ctx context.Context, objects *scratch) (object.Hash, error) {
-				return m.applyWritesOfMerge(ctx, objects, check.base, commit)
-			})
+			for _, changes := range m.listChangesOfMerges(ctx, []object.Hash{commit}) {
+				addSearch(changes, check.base, m.cache.getTree(commit))
+			}
 		}
 	}
 	if err := m.runReads(ctx, len(searches), func(ctx context.Context, index int) error { return searches[index](ctx) }); err != nil {
@@ -161,53 +156,42 @@ func (m *merger) selectReference(ctx context.Context, bases []object.Hash) (grap
 	return graph.Range{Heads: bases, Others: sample}, nil
 }
 
-// applyWritesOfMerge returns the tree root with the values that commit writes or resolves. m.writeSets must have commit.
-func (m *merger) applyWritesOfMerge(ctx context.Context, objects *scratch, root, commit object.Hash) (object.Hash, error) {
-	for _, changes := range m.listChangesOfMerges(ctx, []object.Hash{commit}) {
-		for batch, err := range pipeline.Group(changes, lookupBatchSize, pipeline.CountOne) {
-			var values map[string]value.Ref
-			if err == nil {
-				values, err = tree.GetMany(ctx, objects, m.cache.getTree(commit), listChangedKeys(batch))
+// addCandidates adds the keys of changes in which both the tree written and the result differ from the base tree: equally, unless the key has
+// a rule. A manifest decides its segments, so those are no candidates. mutex guards c.candidates.
+func (c *stepCheck) addCandidates(
+	ctx context.Context, objects object.Reader, mutex *sync.Mutex, set rules.Set, changes iter.Seq2[tree.Change, error], before, written object.Hash,
+) error {
+	for batch, err := range pipeline.Group(changes, lookupBatchSize, pipeline.CountOne) {
+		keys := listChangedKeys(batch)
+		readValues := func(root object.Hash) (values map[string]value.Ref) {
+			if err == nil && len(keys) > 0 {
+				values, err = tree.GetMany(ctx, objects, root, keys)
 			}
-			if err == nil {
-				root, err = applyEntries(ctx, objects, root, sliceutil.Map(batch, func(change tree.Change) tree.Entry {
-					return tree.Entry{Key: change.Key, Value: values[string(change.Key)]}
-				}))
+			return values
+		}
+		bases, results := readValues(c.base), readValues(c.result)
+		keys = slices.DeleteFunc(keys, func(key string) bool {
+			_, isSegment := segment.CutKey(key)
+			return isSegment || isSentinel(bases[key]) || results[key] == bases[key]
+		})
+		values := readValues(written)
+		keys = slices.DeleteFunc(keys, func(key string) bool {
+			return values[key] == bases[key] || values[key] != results[key] && set.Find(key) == nil
+		})
+		previous := readValues(before)
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		for _, key := range keys {
+			if c.candidates[key] == nil {
+				c.candidates[key] = &candidateKey{base: bases[key]}
 			}
-			if err != nil {
-				return object.Hash{}, err
-			}
+			c.candidates[key].writes = append(c.candidates[key].writes, [2]value.Ref{previous[key], values[key]})
 		}
+		mutex.Unlock()
 	}
-	return root, nil
-}
-
-// addCandidates adds the keys in which both the tree written and the result differ from the base tree: equally, unless the key has a rule.
-// A manifest decides its segments, so those are no candidates. mutex guards c.candidates.
-func (c *stepCheck) addCandidates(ctx context.Context, objects *scratch, mutex *sync.Mutex, set rules.Set, before, written object.Hash) error {
-	var changes []tree.Change
-	_, err := tree.Patch(ctx, objects, c.base, c.result, written, func(key []byte, base, result, ref value.Ref) (value.Ref, error) {
-		if _, isSegment := segment.CutKey(string(key)); !isSegment && !isSentinel(base) && (result == ref || set.Find(string(key)) != nil) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			changes = append(changes, tree.Change{Key: key, Old: base, New: ref})
-		}
-		return result, nil
-	})
-	if err != nil || len(changes) == 0 {
-		return err
-	}
-	previous, err := tree.GetMany(ctx, objects, before, listChangedKeys(changes))
-	mutex.Lock()
-	defer mutex.Unlock()
-	for _, change := range changes {
-		key := string(change.Key)
-		if c.candidates[key] == nil {
-			c.candidates[key] = &candidateKey{base: change.Old}
-		}
-		c.candidates[key].writes = append(c.candidates[key].writes, [2]value.Ref{previous[key], change.New})
-	}
-	return err
+	return nil
 }
 
 // readCandidates sets the sides of the candidates of check, deletes those that need no further check, and downloads the values that

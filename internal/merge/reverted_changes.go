@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
@@ -18,10 +19,22 @@ const lookupBatchSize = 16384
 
 // checkCoincidentalBases finds the keys in which a later step replaces the value of step earlier without having seen it.
 func (c *foldChecker) checkCoincidentalBases(ctx context.Context, earlier int) error {
+	firstIndex := max(earlier, 1) + 1
+	if firstIndex >= len(c.folded.steps) {
+		return nil
+	}
+	heads := append([]object.Hash{c.folded.steps[earlier].head}, listHeads(c.folded.steps[firstIndex:])...)
+	bases, err := c.merger.graph.FindBasesOfEach(ctx, heads, graph.FirstHead)
+	if err != nil {
+		return err
+	}
+	for index, head := range heads[1:] {
+		c.folded.sharedBases[[2]object.Hash{head, heads[0]}] = bases[index+1]
+	}
 	// Few steps have such a key, so all are first searched concurrently.
 	hasKey := make([]bool, len(c.folded.steps))
-	err := c.merger.runReads(ctx, len(hasKey), func(ctx context.Context, index int) error {
-		if index <= max(earlier, 1) {
+	err = c.merger.runReads(ctx, len(hasKey), func(ctx context.Context, index int) error {
+		if index < firstIndex {
 			return nil
 		}
 		return c.merger.visitCoincidentalBases(ctx, c.folded, earlier, index, func([]byte, value.Ref) error { hasKey[index] = true; return nil })
@@ -46,26 +59,21 @@ func (m *merger) visitCoincidentalBases(
 		return err
 	}
 	pair := folded.trees[index-1]
-	objects := newScratch(m.cache.objects)
-	restored, err := tree.Merge(ctx, objects, sharedRoots[0], pair.Side, pair.Base, keepTheirs)
-	if err != nil {
-		return err
-	}
 	if earlier > 0 {
 		sharedRoots = append(sharedRoots, folded.trees[earlier-1].Base)
 	}
-	// restored differs from the head in the keys that it changes from a value which the first of sharedRoots lacks.
-	for changes, err := range pipeline.Group(tree.Diff(ctx, objects, restored, pair.Side, nil), lookupBatchSize, pipeline.CountOne) {
+	// These changes undo the step in the keys whose base value the first of sharedRoots lacks.
+	for changes, err := range pipeline.Group(tree.DiffFromBoth(ctx, m.cache.objects, pair.Side, sharedRoots[0], pair.Base), lookupBatchSize, pipeline.CountOne) {
 		for index, root := range append([]object.Hash{m.cache.getTree(folded.steps[earlier].head)}, sharedRoots[1:]...) {
 			var values map[string]value.Ref
 			if err == nil && len(changes) > 0 {
 				values, err = tree.GetMany(ctx, m.cache.objects, root, listChangedKeys(changes))
 			}
-			changes = slices.DeleteFunc(changes, func(change tree.Change) bool { return (values[string(change.Key)] == change.Old) != (index == 0) })
+			changes = slices.DeleteFunc(changes, func(change tree.Change) bool { return (values[string(change.Key)] == change.New) != (index == 0) })
 		}
 		for _, change := range changes {
 			if err == nil {
-				err = visit(change.Key, change.Old)
+				err = visit(change.Key, change.New)
 			}
 		}
 		if err != nil {
@@ -89,13 +97,16 @@ func (c *foldChecker) checkCoincidentalBase(ctx context.Context, earlier, index 
 	return c.contendReplacedKey(ctx, index, key, base)
 }
 
-// findSharedTrees returns the trees of the bases of head against earlierHead, or none if those are the bases of its step. It is safe for concurrent use.
-func (m *merger) findSharedTrees(ctx context.Context, folded *fold, head, earlierHead object.Hash) (roots []object.Hash, _ error) {
+// findSharedTrees returns the trees of the bases of head against earlierHead, or none if those are the bases of its step. Calls may be concurrent.
+func (m *merger) findSharedTrees(ctx context.Context, folded *fold, head, earlierHead object.Hash) (roots []object.Hash, err error) {
 	heads := [2]object.Hash{head, earlierHead}
 	if found, isFound := folded.sharedTrees.Load(heads); isFound {
 		return found.([]object.Hash), nil
 	}
-	bases, err := m.graph.FindMergeBases(ctx, head, earlierHead)
+	bases, isFound := folded.sharedBases[heads]
+	if !isFound {
+		bases, err = m.graph.FindMergeBases(ctx, head, earlierHead)
+	}
 	stepBases := folded.steps[slices.IndexFunc(folded.steps, func(s step) bool { return s.head == head })].bases
 	if err != nil {
 		return nil, err
@@ -106,14 +117,18 @@ func (m *merger) findSharedTrees(ctx context.Context, folded *fold, head, earlie
 	} else if err := m.cache.objects.Prefetch(ctx, bases); err != nil {
 		return nil, err
 	}
+	stepBaseCount := 0
 	for _, base := range bases {
-		commit, err := object.ReadCommit(ctx, m.cache.objects, base)
-		if err != nil {
-			return nil, err
+		commit := m.cache.commits[base]
+		if commit == nil {
+			if commit, err = object.ReadCommit(ctx, m.cache.objects, base); err != nil {
+				return nil, err
+			}
 		}
 		// A base of the step most probably has the value that the step replaces, which ends a search.
 		if roots = append(roots, commit.Tree); slices.Contains(stepBases, base) {
-			roots[0], roots[len(roots)-1] = roots[len(roots)-1], roots[0]
+			roots[stepBaseCount], roots[len(roots)-1] = roots[len(roots)-1], roots[stepBaseCount]
+			stepBaseCount++
 		}
 	}
 	folded.sharedTrees.Store(heads, slices.Clip(roots))

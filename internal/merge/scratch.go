@@ -25,6 +25,7 @@ type scratch struct {
 	store     object.Writer
 	limit     int64
 	byteCount atomic.Int64
+	decoded   *tree.NodeCache
 
 	mutex sync.Mutex
 	// nodes has the held tree nodes, and the stored ones that may lead to a held one.
@@ -40,8 +41,15 @@ type scratchNode struct {
 }
 
 func newScratch(store object.ReadWriter) *scratch {
-	return &scratch{Memory: object.Memory{Base: store}, store: store, limit: scratchLimit, nodes: map[object.Hash]scratchNode{}}
+	s := &scratch{Memory: object.Memory{Base: store}, store: store, limit: scratchLimit, nodes: map[object.Hash]scratchNode{}}
+	if outer, isNested := store.(*scratch); isNested {
+		s.decoded = outer.decoded
+	}
+	return s
 }
+
+// GetNodeCache implements tree.CachingReader.
+func (s *scratch) GetNodeCache() *tree.NodeCache { return s.decoded }
 
 // Write implements object.Writer.
 func (s *scratch) Write(kind object.Kind, body []byte) (hash object.Hash, err error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
 
@@ -420,6 +421,44 @@ func TestVersion2MatchesItsModel(t *testing.T) {
 	if t.Log(counts); counts["not nested"] < 500 || counts["same tree"] < 200 || counts["conflict"] < 200 || counts["no longer a conflict"] < 20 ||
 		counts["not modelled"] > counts["same tree"]/1000 {
 		t.Errorf("the histories cover too little: %v", counts)
+	}
+}
+
+func TestBaseValueOfOneKeyEqualsThatOfTheBaseTree(t *testing.T) {
+	comparedCount := 0
+	for seed := range uint64(40) {
+		random, f := rand.New(rand.NewPCG(seed, 4)), newFixture(t)
+		options := Options{Rules: rules.Set{{Pattern: "json*", Strategy: rules.JSON}}, DiscardCleanEdits: true}
+		labs := slices.Repeat([]object.Hash{f.addRandomCommit(random, nil)}, 4)
+		for range 24 {
+			index := random.IntN(len(labs))
+			head, other := f.addRandomCommit(random, nil, labs[index]), f.addRandomCommit(random, nil, labs[random.IntN(len(labs))])
+			m := newMerger(f.objects, head, nil, options)
+			m.graph, m.heads, m.isVersion2 = f.graph, []object.Hash{head, other}, true
+			pair, err := m.findPairBase(t.Context(), head, other)
+			f.check(err)
+			root, err := m.findBaseTree(t.Context(), head, other)
+			f.check(err)
+			for key := range f.contents[head] {
+				expected, _, err := tree.Get(t.Context(), m.cache.objects, root, []byte(key))
+				f.check(err)
+				if actual, isComputed, err := m.computeNestedBaseValue(t.Context(), pair.step, other, []byte(key)); actual != expected || !isComputed || err != nil {
+					t.Fatalf("seed %d: the base value of %s is %v, %v, %v; expected %v", seed, key, actual, isComputed, err, expected)
+				}
+				comparedCount++
+			}
+			result, err := f.runMerge(options, head, other)
+			f.check(err)
+			resolved := options
+			resolved.Resolutions = map[string]Resolution{}
+			for _, conflict := range result.Conflicts {
+				resolved.Resolutions[conflict.Key] = Resolution{Value: f.writeValue(f.contents[[]object.Hash{head, other}[random.IntN(2)]][conflict.Key])}
+			}
+			labs[index] = f.mustMerge(resolved, head, other)
+		}
+	}
+	if comparedCount < 1000 {
+		t.Errorf("the histories have %d keys to compare, expected at least 1,000", comparedCount)
 	}
 }
 

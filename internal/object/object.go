@@ -126,3 +126,14 @@ type Hasher struct{}
 func (Hasher) Write(kind Kind, body []byte) (Hash, error) {
 	return ComputeHash(kind, body), nil
 }
+
+type scatteredKey struct{}
+
+// WithScatteredReads returns a context under which a Reader expects the objects of a Prefetch to come from the pushes of many clones.
+// That affects only the speed.
+func WithScatteredReads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, scatteredKey{}, true)
+}
+
+// HasScatteredReads reports whether ctx descends from a result of WithScatteredReads.
+func HasScatteredReads(ctx context.Context) bool { return ctx.Value(scatteredKey{}) != nil }

@@ -11,11 +11,8 @@ import (
 const (
 	// maxCachedBytes bounds the runs that an Index holds in memory.
 	maxCachedBytes = 64 << 20
-	// lookupRequestCost is the number of bytes that take as long as one more request, with
-	// maxConcurrentRequests in flight at 100 Mbit/s and a round trip of 40 ms.
-	lookupRequestCost = 2 << 10
-	// searchCost is the cost in bytes of searching a run for one key: two requests and a bucket.
-	searchCost = 2*lookupRequestCost + 1<<10
+	// roundTripSize is the number of bytes that take as long as a round trip of 40 ms at 100 Mbit/s.
+	roundTripSize = 512 << 10
 	// minCachedKeyCount is the number of keys below which a search does not count towards caching its
 	// run. Such a search is limited by round trips, not by requests.
 	minCachedKeyCount = 4
@@ -43,8 +40,11 @@ type cachedRun struct {
 
 func (r *run) getSize() int64 { return entryLayout.GetRunSize(r.entryCount) }
 
+// getRequestCost returns the number of bytes that take as long as one more request.
+func (x *Index) getRequestCost() int64 { return roundTripSize / int64(cap(x.requestSlots)) }
+
 // reserve records a search of r for keyCount of batchSize keys. It returns nil unless r is to be held in memory.
-func (c *runCache) reserve(r *run, keyCount, batchSize int) *cachedRun {
+func (c *runCache) reserve(r *run, keyCount, batchSize int, requestCost int64) *cachedRun {
 	if batchSize >= largeBatchSize && r.getDensity()*entrySize <= maxGuessedBytes {
 		keyCount *= largeBatchFactor
 	}
@@ -59,7 +59,7 @@ func (c *runCache) reserve(r *run, keyCount, batchSize int) *cachedRun {
 		c.runs[*r] = cached
 	}
 	if keyCount >= minCachedKeyCount {
-		cached.spentBytes += int64(keyCount) * searchCost
+		cached.spentBytes += int64(keyCount) * requestCost * 5 / 2 // two requests and a bucket
 	}
 	if size := r.getSize(); !cached.isReserved && cached.spentBytes >= size && c.reservedBytes+size <= pipeline.SelectBufferSize[int64](maxCachedBytes, maxCachedBytes/32) {
 		cached.isReserved, c.reservedBytes = true, c.reservedBytes+size

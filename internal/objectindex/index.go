@@ -96,12 +96,16 @@ type Index struct {
 // Open reads the manifest, or lists the directory if the manifest is missing, corrupt or rejected by
 // verifyCursor. A server without an index gives an empty one.
 func Open(ctx context.Context, server transport.Transport, directory string, verifyCursor VerifyFunc) (*Index, error) {
+	slotCount := maxConcurrentRequests
+	if client, isClient := server.(interface{ CanPipeline() bool }); isClient && client.CanPipeline() {
+		slotCount *= 4 // Those requests need no connection each.
+	}
 	x := &Index{
 		transport:    server,
 		directory:    directory,
 		verifyCursor: verifyCursor,
 		policy:       getDefaultPolicy(),
-		requestSlots: make(chan struct{}, maxConcurrentRequests),
+		requestSlots: make(chan struct{}, slotCount),
 	}
 	current, err := x.loadManifest(ctx)
 	if err == nil && current == nil {

@@ -83,10 +83,10 @@ func (b *lookupBatch) search(ctx context.Context, current *view) (gap Gap, hasUn
 		var stage []*run
 		readers := map[*run]*bucket.RangeReader{}
 		for _, r := range runs {
-			if cached := b.index.cache.reserve(r, weight*len(hashIndexes[r]), len(b.hashes)); cached != nil {
+			if cached := b.index.cache.reserve(r, weight*len(hashIndexes[r]), len(b.hashes), b.index.getRequestCost()); cached != nil {
 				stage, readers[r] = append(stage, r), b.index.newCachedReader(r, cached)
 			} else if stageIndex == 2 {
-				stage, readers[r] = append(stage, r), b.index.newReader(r, lookupRequestCost)
+				stage, readers[r] = append(stage, r), b.index.newReader(r, b.index.getRequestCost())
 			}
 		}
 		if err := b.searchRuns(ctx, stage, readers, hashIndexes, isUnusable); err != nil {

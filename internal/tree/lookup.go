@@ -25,6 +25,13 @@ func ReducePrefixes(prefixes []string) []string {
 // GetMany returns the value of each of keys that the tree holds. keys may be in any order. The nodes
 // of each level are prefetched together.
 func GetMany(ctx context.Context, reader object.Reader, root object.Hash, keys []string) (map[string]value.Ref, error) {
+	if len(keys) == 1 {
+		ref, found, err := Get(ctx, reader, root, []byte(keys[0]))
+		if !found {
+			return map[string]value.Ref{}, err
+		}
+		return map[string]value.Ref{keys[0]: ref}, nil
+	}
 	// As in Apply, each span carries the requested keys within its range as edits.
 	lookups := &span{keyRange: newPrefixRange(nil)}
 	for _, key := range slices.Sorted(slices.Values(keys)) {

@@ -178,11 +178,17 @@ func checkChildren(parent *item, children []item) error {
 	return nil
 }
 
-// readChildren returns the items of the subtree parent. They are stored in buffer, unless it is nil.
+// readChildren returns the items of the subtree parent. They are read-only, and may be stored in buffer unless that is nil.
 func readChildren(ctx context.Context, reader object.Reader, parent *item, buffer *nodeBuffer) ([]item, error) {
-	if buffer == nil {
+	if caching, isCaching := reader.(CachingReader); isCaching && caching.GetNodeCache() != nil {
+		return caching.GetNodeCache().readChildren(ctx, reader, parent)
+	} else if buffer == nil {
 		buffer = new(nodeBuffer)
 	}
+	return decodeChildren(ctx, reader, parent, buffer)
+}
+
+func decodeChildren(ctx context.Context, reader object.Reader, parent *item, buffer *nodeBuffer) ([]item, error) {
 	body, err := object.ReadBody(ctx, reader, parent.hash, object.KindNode)
 	if err != nil {
 		return nil, err

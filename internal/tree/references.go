@@ -71,14 +71,14 @@ func VisitReadableLeaves(ctx context.Context, reader object.Reader, root, base o
 			return err
 		}
 	}
-	return task.visitLeaves(ctx, &nodeCache{reader: reader}, nil, visit)
+	return task.visitLeaves(ctx, reader, &NodeCache{}, nil, visit)
 }
 
 // visitLeaves is VisitReadableLeaves for the subtree of t, whose ancestors are nodes.
-func (t *walkTask) visitLeaves(ctx context.Context, cache *nodeCache, nodes []object.Hash, visit LeafVisitor) error {
-	tasks, err := t.expandTask(ctx, cache)
+func (t *walkTask) visitLeaves(ctx context.Context, reader object.Reader, cache *NodeCache, nodes []object.Hash, visit LeafVisitor) error {
+	tasks, err := t.expandTask(ctx, reader, cache)
 	if errors.Is(err, failure.ErrCorrupt) && len(t.bases) > 0 {
-		tasks, err = (&walkTask{subtree: t.subtree}).expandTask(ctx, cache)
+		tasks, err = (&walkTask{subtree: t.subtree}).expandTask(ctx, reader, cache)
 	}
 	if err != nil {
 		return ignoreCorruption(err)
@@ -89,7 +89,7 @@ func (t *walkTask) visitLeaves(ctx context.Context, cache *nodeCache, nodes []ob
 			if task.addedNode.level == 0 {
 				return visit(nodes, task.addedValues)
 			}
-		} else if err := task.visitLeaves(ctx, cache, nodes, visit); err != nil {
+		} else if err := task.visitLeaves(ctx, reader, cache, nodes, visit); err != nil {
 			return err
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/value"
@@ -44,12 +42,12 @@ func walkAdded(ctx context.Context, reader object.Reader, root object.Hash, base
 		return err
 	}
 	hasBaseValues := false
-	cache := nodeCache{reader: reader}
+	cache := &NodeCache{} // A base node can intersect many added nodes.
 	values := value.NewWalker(reader, visit)
 	err = traversal[*walkTask]{
 		reader: reader,
 		expand: func(parent *walkTask) ([]*walkTask, error) {
-			return parent.expandTask(ctx, &cache)
+			return parent.expandTask(ctx, reader, cache)
 		},
 		emit: func(result *walkTask) error {
 			for _, replaced := range result.replacedValues {
@@ -117,7 +115,7 @@ func (t *walkTask) appendReads(hashes []object.Hash) []object.Hash {
 	return hashes
 }
 
-func (t *walkTask) expandTask(ctx context.Context, cache *nodeCache) ([]*walkTask, error) {
+func (t *walkTask) expandTask(ctx context.Context, reader object.Reader, cache *NodeCache) ([]*walkTask, error) {
 	level := t.findReadLevel()
 	var bases []*item
 	for _, base := range t.bases {
@@ -125,7 +123,7 @@ func (t *walkTask) expandTask(ctx context.Context, cache *nodeCache) ([]*walkTas
 			bases = append(bases, base)
 			continue
 		}
-		children, err := cache.readChildren(ctx, base)
+		children, err := cache.readChildren(ctx, reader, base)
 		if err != nil {
 			return nil, err
 		}
@@ -143,7 +141,7 @@ func (t *walkTask) expandTask(ctx context.Context, cache *nodeCache) ([]*walkTas
 		buffer = acquireBuffer()
 		defer bufferPool.Put(buffer)
 	}
-	children, err := readChildren(ctx, cache.reader, t.subtree, buffer)
+	children, err := readChildren(ctx, reader, t.subtree, buffer)
 	if err != nil {
 		return nil, err
 	}
@@ -227,31 +225,4 @@ func assignBases(items []item, bases []*item) iter.Seq2[int, []*item] {
 			}
 		}
 	}
-}
-
-// maxCachedNodeCount bounds a nodeCache.
-const maxCachedNodeCount = 2048
-
-// nodeCache holds recently decoded base nodes, since one of them can intersect many added nodes. It is
-// safe for concurrent use.
-type nodeCache struct {
-	reader      object.Reader
-	nodes       sync.Map // object.Hash to []item
-	insertCount atomic.Int64
-}
-
-func (c *nodeCache) readChildren(ctx context.Context, parent *item) ([]item, error) {
-	if cached, found := c.nodes.Load(parent.hash); found {
-		children := cached.([]item)
-		return children, checkChildren(parent, children)
-	}
-	children, err := readChildren(ctx, c.reader, parent, nil)
-	if err != nil {
-		return nil, err
-	}
-	if c.insertCount.Add(1)%maxCachedNodeCount == 0 {
-		c.nodes.Clear()
-	}
-	c.nodes.Store(parent.hash, children)
-	return children, nil
 }

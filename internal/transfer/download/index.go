@@ -98,7 +98,7 @@ func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary,
 		slices.SortStableFunc(pending[2:], func(a, b object.Hash) int { return bytes.Compare(a[4:], b[4:]) })
 	}
 	for sampleCount := firstSampleCount; len(pending) > 0; sampleCount *= 4 {
-		if len(pending) <= 2*sampleCount || l.isScattered.Load() && len(pending) <= maxScatteredCount || l.isStrict || l.needsEveryCopy {
+		if len(pending) <= 2*sampleCount || l.expectsScattered(ctx, len(pending)) || l.isStrict || l.needsEveryCopy {
 			sampleCount = len(pending)
 		}
 		sample := pending[:sampleCount]
@@ -126,6 +126,11 @@ func (l *lookup) searchIndex(ctx context.Context, s *server) (searched boundary,
 		})
 	}
 	return searched, nil
+}
+
+// expectsScattered reports whether count objects are to be looked up together, and without pack indexes.
+func (l *lookup) expectsScattered(ctx context.Context, count int) bool {
+	return count <= maxScatteredCount && (l.isScattered.Load() || object.HasScatteredReads(ctx))
 }
 
 // readNeighbors reads the records between the members of sample that are close together in one slice, and stores those that l needs. A slice
@@ -199,18 +204,22 @@ func (l *lookup) readPackIndexes(ctx context.Context, s *server, index *objectin
 	if len(sample) >= minScatteredPackCount {
 		l.isScattered.Store(len(packs) >= minScatteredPackCount)
 	}
-	if l.isScattered.Load() && len(sample)+pendingCount <= maxScatteredCount {
+	if l.expectsScattered(ctx, len(sample)+pendingCount) {
 		return nil
 	}
 	lookupCost := min(int64(index.GetStats().MaxRunsPerHash)*runSearchCost, index.GetUncachedBytes()/int64(max(pendingCount, 1)))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxPackIndexCount)
+	// Among many packs, most requests only learn that a file is too large. So more run at once, and share the same memory.
+	count := min(max(len(packs)/4, maxPackIndexCount), maxRequestCount)
+	group.SetLimit(count)
 	for _, packID := range packs {
 		usage := l.updateUsage(packID, func(usage *packUsage) { usage.hitCount += hitCounts[packID] })
 		// A single hit may be chance.
 		savedBytes := lookupCost * (usage.hitCount + (hitCounts[packID]-1)*int64(pendingCount)/int64(len(sample)))
 		if usage.loaded != nil || (usage.hitCount >= minHitCount && savedBytes > max(usage.indexSize, firstSampleCount*runSearchCost)) {
-			group.Go(func() error { return l.readPackIndex(ctx, s, packID, min(savedBytes, maxPackIndexSize)) })
+			group.Go(func() error {
+				return l.readPackIndex(ctx, s, packID, min(savedBytes, int64(maxPackIndexSize*maxPackIndexCount/count)))
+			})
 		}
 	}
 	return group.Wait()

@@ -1,10 +1,13 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catalog"
@@ -55,8 +58,46 @@ type lookup struct {
 
 // run passes copies of each of hashes to l.store until that accepts one, and leaves the others in l.missing.
 func (l *lookup) run(ctx context.Context, hashes []object.Hash) error {
+	if l.cache == nil || !object.HasScatteredReads(ctx) {
+		return l.setMissing(hashes).searchAll(ctx)
+	}
+	// The slices that are known for some of the objects have few of the others, which therefore do not wait for them.
+	hinted, unhinted := l.splitByHints(ctx, hashes)
+	other := (&lookup{finder: l.finder, reader: l.reader, cache: l.cache, store: l.store}).setMissing(unhinted)
+	var group errgroup.Group
+	group.Go(func() error { return other.searchServers(ctx) })
+	err := cmp.Or(l.setMissing(hinted).searchAll(ctx), group.Wait())
+	l.missing, l.hasCorruptCopy = append(l.missing, other.missing...), l.hasCorruptCopy || other.hasCorruptCopy
+	return err
+}
+
+func (l *lookup) setMissing(hashes []object.Hash) *lookup {
 	l.missing, l.candidates, l.isTried = slices.Clone(hashes), map[object.Hash][]objectindex.Location{}, map[objectindex.Entry]bool{}
 	l.totalCount = len(hashes)
+	return l
+}
+
+// splitByHints returns those of hashes for which step 1 or 2 knows a slice, and the others.
+func (l *lookup) splitByHints(ctx context.Context, hashes []object.Hash) (hinted, unhinted []object.Hash) {
+	if !l.searchSlot.TryAcquire(1) {
+		return hashes, nil
+	}
+	defer l.searchSlot.Release(1)
+	l.addReferences(ctx, l.listHeads())
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, hash := range hashes {
+		_, isLinked := l.commitLinks[slice.Abbreviate(hash)]
+		if _, isSuggested := l.headsByReference[hash]; isLinked || isSuggested || l.childLocations[hash].Length > 0 || l.locations[slice.Abbreviate(hash)] != nil {
+			hinted = append(hinted, hash)
+		} else {
+			unhinted = append(unhinted, hash)
+		}
+	}
+	return hinted, unhinted
+}
+
+func (l *lookup) searchAll(ctx context.Context) error {
 	if err := l.readChildSlices(ctx); err != nil {
 		return err
 	}
@@ -69,6 +110,10 @@ func (l *lookup) run(ctx context.Context, hashes []object.Hash) error {
 	if err := l.searchSuggestedHeads(ctx); err != nil {
 		return err
 	}
+	return l.searchServers(ctx)
+}
+
+func (l *lookup) searchServers(ctx context.Context) error {
 	for _, s := range l.reader.servers {
 		if err := l.searchServer(ctx, s); err != nil {
 			return err

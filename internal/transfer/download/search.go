@@ -273,7 +273,11 @@ func (l *lookup) runWalk(ctx context.Context, searched boundary, heads []Target)
 		for limit := len(l.walk.pending) + headCount; len(heads) > 0 && len(l.walk.pending) < limit; heads = heads[1:] {
 			l.walk.Add(heads[0])
 		}
-		round := slices.DeleteFunc(l.walk.TakeRound(count), func(t Target) bool { return l.isVisited[getSliceID(t.Address)] })
+		takenCount, moveCount := count, 4*count
+		if count == firstRoundCount && object.HasScatteredReads(ctx) { // The links of all visited heads are equally near, and few lead far.
+			takenCount, moveCount = maxRequestCount, 0
+		}
+		round := slices.DeleteFunc(l.walk.TakeRound(takenCount), func(t Target) bool { return l.isVisited[getSliceID(t.Address)] })
 		isIndexed := make([]bool, len(round))
 		var err error
 		if searched.index != nil && len(round) > 0 {
@@ -297,7 +301,7 @@ func (l *lookup) runWalk(ctx context.Context, searched boundary, heads []Target)
 			return err
 		}
 		pendingCount := len(l.walk.pending)
-		if err := l.walk.AddEarlierMoves(ctx, l.reader, round, 4*count); err != nil {
+		if err := l.walk.AddEarlierMoves(ctx, l.reader, round, moveCount); err != nil {
 			return err
 		}
 		l.addCommitLinks(l.walk.pending[pendingCount:])
