@@ -90,7 +90,7 @@ func (c comparison) expandLevel(ctx context.Context, reader object.Reader, level
 		if len(list) > 0 && list[0].level == level {
 			c[index] = nil
 			for _, parent := range list {
-				children, err := readChildren(ctx, reader, &parent, nil)
+				children, err := decodeChildren(ctx, reader, &parent, new(nodeBuffer)) // removeUnchanged modifies them
 				if err != nil {
 					return err
 				} else if c[index] != nil {

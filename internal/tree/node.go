@@ -188,6 +188,7 @@ func readChildren(ctx context.Context, reader object.Reader, parent *item, buffe
 	return decodeChildren(ctx, reader, parent, buffer)
 }
 
+// decodeChildren is readChildren for a caller that owns buffer, and so may modify the items.
 func decodeChildren(ctx context.Context, reader object.Reader, parent *item, buffer *nodeBuffer) ([]item, error) {
 	body, err := object.ReadBody(ctx, reader, parent.hash, object.KindNode)
 	if err != nil {
