@@ -3,6 +3,8 @@ package offers_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -176,5 +178,23 @@ func TestSyncSavesAPartialHeadThatFollowsItsReceipt(t *testing.T) {
 		reader := f.newEmptyLab()
 		_, _ = reader.Fetch(t.Context(), bkv.FetchOptions{}) // It reports the first server.
 		ExpectValue(t, reader, "origin/main", "partial", "1")
+	})
+}
+
+// The leader's own offer is a fast-forward, so it makes no merge that would link to the head.
+func TestLeaderWithoutAMergeNoticesTheMissingSliceOfTheHead(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		lab, other := f.newLabOfACrowd(false), f.newLab("other", "1")
+		ExpectPush(t, other, bkv.PushSaved, nil)
+		MustReturn(lab.Pull(t.Context(), bkv.PullOptions{}))
+		CommitKey(t, lab, "offered", "1")
+		digest := commitlog.GetRefID(mainRef).Digest.String()
+		entries := commitlog.Extent{Data: MustReturn(os.ReadFile(f.Servers[0].GetPath(path.Join("heads", digest[:2], digest))))}.Decode().Accepted
+		packName := MustReturn(commitlog.DecodeUpdate(entries[len(entries)-1].Payload)).GetLastMove().Slice.Pack.String()
+		MustSucceed(os.Remove(f.Servers[0].GetPath(path.Join("packs", packName[:3], packName+".data"))))
+		offerCounts := f.countRequests(transport.OperationAppend, "/offers/")
+		if f.sync(lab, bkv.PushPartial); offerCounts[0].Load() == 0 {
+			t.Error("the sync has made no offer")
+		}
 	})
 }

@@ -23,6 +23,10 @@ func (a *attempt) ensureClosures(ctx context.Context, s *server) error {
 	for _, r := range a.refs {
 		if current := s.refs[r.index]; current.relation == isBehind {
 			roots = append(roots, a.sending.plan.GetSource(r.Name))
+			// An offer's author checks only its own slices, and a leader may reach the head through an offer alone.
+			if move := current.record.GetMove(); len(a.Offers) > 0 && move.Kind != commitlog.MoveRemoval && !move.Head.IsZero() && a.listEvidence(s)[move.Slice] {
+				s.unchecked = append(s.unchecked, move.Slice)
+			}
 		} else if !r.isFinal {
 			roots = append(roots, upload.Source{Head: r.Commit, Link: catchup.NewLink(current.record.Ref, current.record.GetMove())})
 		}
