@@ -207,6 +207,10 @@ func (s *Session) GetArrivalTime(move commitlog.Move, isOwnMove bool) int64 {
 		return commitlog.UnknownTime
 	}
 	_, latest := s.GetTimeBounds()
+	// The two clocks may be equally slow, and a short dispute costs only the dates within it.
+	if !isOwnMove && latest+MaxClockSkew < move.EarliestTime+move.ClockLead && time.Duration(move.ClockLead)*time.Second < minSettledDispute {
+		return commitlog.UnknownTime
+	}
 	// Move.BoundTime may subtract the lead from such a time, and must not get less than a server's.
 	if move.ClockLead > MaxClockSkew && latest >= move.EarliestTime+move.ClockLead {
 		for _, clock := range s.listServerClocks() {

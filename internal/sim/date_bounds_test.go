@@ -130,3 +130,20 @@ func TestDateAtALostUnsavedHeadIsRefused(t *testing.T) {
 		w.checkDatesSince(w.addClone(false), start)
 	})
 }
+
+// The author's clock is right. The server's and that of the client which maintains it are equally slow.
+func TestAgreeingSlowClocksDoNotNarrowAShortDispute(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		const offset = -40 * time.Second
+		w.killsBackgroundSteps = true
+		slow := w.addClone(false)
+		w.runFor(2 * time.Minute)
+		slow.clockOffset, w.servers[0].clockOffset = offset, offset
+		start := time.Now().Add(offset)
+		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+		w.runCommand(slow, "maintain", runCompleteUpkeep)
+		slow.clockOffset, w.servers[0].clockOffset = 0, 0
+		w.runFor(time.Minute)
+		w.checkDatesSince(lab, start)
+	})
+}

@@ -130,8 +130,9 @@ func (m acceptedMove) mayBeMisdated(date time.Time) bool {
 		})
 		hasRightClock = hasRightClock || len(serverOffsets) == 0 && hasCopy && p.missedStatCounts[s.index] == 0
 	}
+	// A slow time also refutes the author of a previous move within that error, which then gets the server's time.
 	return p.client.clockOffset != 0 && len(offsets) > 2 && (hasAgreeingClock || !hasRightClock) &&
-		date.After(p.startTime.Add(slices.Min(offsets)-dateTolerance)) && date.Before(m.time.Add(slices.Max(offsets)+dateTolerance))
+		date.After(p.startTime.Add(2*slices.Min(offsets)-dateTolerance)) && date.Before(m.time.Add(slices.Max(offsets)+dateTolerance))
 }
 
 // listClockOffsets returns the errors that the clock of s has had while p ran.
