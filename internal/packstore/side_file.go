@@ -19,7 +19,7 @@ import (
 // A slice that no connection outlasts is stored as fragments: range files that each have a part of it. Every fragment is a
 // replace whose name determines its content, so a lost reply or a late request costs only that fragment.
 
-const minFragmentSize = 4 << 10
+const minFragmentSize, maxAttemptCount = 4 << 10, 4
 
 var errTooLarge = failure.Errorf(failure.ErrInvalid, "the file is too large for the link")
 
@@ -28,12 +28,14 @@ func (s Store) WriteSideFile(ctx context.Context, address slice.Address, data []
 	return s.WriteSideFileWithSizer(ctx, address, data, &WriteSizer{})
 }
 
-// WriteSideFileWithSizer is WriteSideFile with what earlier writes have shown of the link. It writes fragments once data exceeds twice the
-// limit of sizer, which takes three interruptions in a row: one or two say little about the link.
+// WriteSideFileWithSizer is WriteSideFile with what earlier writes have shown of the link. A file that exceeds the limit of
+// sizer, or is interrupted maxAttemptCount times, is divided into fragments of at most half its size.
 func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address, data []byte, sizer *WriteSizer) error {
+	maxSize := len(data)
 	writeFile := func(filePath string, data []byte) error {
+		var failureCount atomic.Int32
 		checkSize := func() error {
-			if len(data) > 2*sizer.GetLimit() {
+			if len(data) > minFragmentSize && (len(data) > sizer.getMaxFileSize() || failureCount.Load() >= maxAttemptCount) {
 				return errTooLarge
 			}
 			return nil
@@ -43,13 +45,16 @@ func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address
 		err := checkSize()
 		if err == nil {
 			err = s.replaceFileWhile(ctx, filePath, data, func() error {
-				sizer.RecordInterruption(len(data), *attemptStart.Load())
+				sizer.recordInterruption(len(data), *attemptStart.Load())
 				attemptStart.Store(new(time.Now()))
+				failureCount.Add(1)
 				return checkSize()
 			})
 		}
 		if err == nil {
-			sizer.RecordSuccess(len(data), *attemptStart.Load())
+			s.recordSuccess(sizer, len(data), *attemptStart.Load())
+		} else {
+			maxSize = len(data) / 2
 		}
 		return err
 	}
@@ -58,7 +63,7 @@ func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address
 	}
 	var fragments []RangeFile
 	for next := NewRangeFile([]slice.Address{address}); next.From < address.GetEnd(); {
-		next.To = min(next.From+int64(sizer.GetLimit()), address.GetEnd())
+		next.To = min(next.From+int64(max(min(maxSize, sizer.getMaxFileSize()/windowDivisor), minFragmentSize)), address.GetEnd())
 		if err := writeFile(s.GetRangePath(next), data[next.From-address.Offset:next.To-address.Offset]); err == nil {
 			fragments, next.From = append(fragments, next), next.To
 		} else if !errors.Is(err, errTooLarge) {

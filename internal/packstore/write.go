@@ -22,10 +22,17 @@ import (
 // ErrDisplaced means that an acknowledged append does not count: the slice is not at its address, or the pack has or may have had a seal.
 var ErrDisplaced = errors.New("the pack has been sealed or changed by another writer")
 
+const concurrentStallShift = 3
+
 // AppendOptions tune the transfer of a slice, as the fields of transport.Request do.
 type AppendOptions struct {
 	BytesPerSecond int64
 	WindowSize     int
+	// IsConcurrent is set if the append shares the link with others of its upload. Its file then grows at longer intervals, so the
+	// time after which it counts as stalled is multiplied by 2 to the power of concurrentStallShift.
+	IsConcurrent bool
+	// Sizer, if not nil, receives the result of the transfer.
+	Sizer *WriteSizer
 	// OnAppend, if not nil, receives the modification time of the pack after an acknowledged append.
 	OnAppend func(modTime time.Time)
 }
@@ -59,8 +66,20 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 			return s.Client.RunWrite(ctx, transport.Request{Operation: transport.OperationCreateFile, Path: s.GetLockPath(address.Pack)})
 		})
 	}
-	start := time.Now()
-	replies, err := s.Client.RunBatch(ctx, 0, requests...)
+	if isNew && !s.Client.CanPipeline() { // Unlike the append, the mkdir can be repeated. The append reports its failure.
+		_ = s.Client.Mkdir(ctx, path.Dir(dataPath))
+		requests[0].CreatesParent = false
+	}
+	start, stallShift := time.Now(), 0
+	if options.IsConcurrent {
+		stallShift = concurrentStallShift
+	}
+	replies, err := s.Client.RunBatch(ctx, stallShift, requests...)
+	if options.Sizer != nil && len(replies) > 0 {
+		s.recordSuccess(options.Sizer, len(next.Data), start)
+	} else if options.Sizer != nil && reliable.IsInterruption(err) && ctx.Err() == nil {
+		options.Sizer.recordInterruption(len(next.Data), start)
+	}
 	if isNew && len(replies) == 0 && len(requests) > 1 && len(next.Data) >= minCheckedCopySize && reliable.IsInterruption(err) {
 		// The batch may not have begun, and the side file would be sent before its directory is found to be missing.
 		if mkdirErr := s.Client.Mkdir(ctx, path.Dir(dataPath)); errors.Is(mkdirErr, failure.ErrUnreachable) {
@@ -88,6 +107,14 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 		return fmt.Errorf("append %s: %w", address, ErrDisplaced)
 	}
 	return nil
+}
+
+// recordSuccess counts no pipelined write as a survivor of an interruption: those share a connection, so only its checks were in flight.
+func (s Store) recordSuccess(sizer *WriteSizer, size int, startTime time.Time) {
+	if s.Client.CanPipeline() {
+		startTime = time.Now()
+	}
+	sizer.recordSuccess(size, startTime)
 }
 
 // replaceFile replaces a file of a pack, and creates its directory if necessary.

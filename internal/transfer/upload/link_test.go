@@ -221,3 +221,41 @@ func TestKilledPushResumes(t *testing.T) {
 		})
 	}
 }
+
+func TestPartsThatShareASlowLinkAreNotAbandoned(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		const size = 5_000_000
+		link := &Link{BytesPerSecond: 30_000, RoundTripTime: 40 * time.Millisecond}
+		lab := r.CloneThrough(link)
+		CommitBytes(t, lab, size)
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+		if seals := r.GlobFiles(0, "packs/*.sealed"); len(seals) > 0 {
+			t.Errorf("the push has rolled back %d packs on a link without faults", len(seals))
+		}
+	})
+}
+
+// mkdirAbortingTransport fails the first mkdir of a pack's directory.
+type mkdirAbortingTransport struct {
+	transport.Transport
+	hasAborted *atomic.Bool
+}
+
+func (m mkdirAbortingTransport) Mkdir(ctx context.Context, path string) error {
+	if strings.Contains(path, "packs/") && !m.hasAborted.Swap(true) {
+		return errReset
+	}
+	return m.Transport.Mkdir(ctx, path)
+}
+
+func TestAbortedMkdirDoesNotFailAnAppend(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		var hasAborted atomic.Bool
+		MustSucceed(pushLargeValue(t, r, NewFastLink(), 1, func(server transport.Transport) transport.Transport {
+			return mkdirAbortingTransport{server, &hasAborted}
+		}))
+		if seals := r.GlobFiles(0, "packs/*.sealed"); len(seals) > 0 || !hasAborted.Load() {
+			t.Errorf("the push has rolled back %d packs; a mkdir was aborted: %t", len(seals), hasAborted.Load())
+		}
+	})
+}

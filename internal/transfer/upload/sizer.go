@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -20,10 +19,8 @@ const (
 	// While an interruption fails all writes in flight, the window has resetWindowPartCount parts. A server may be queuedWindowCount
 	// such windows ahead, or maxTimedWindowCount ordinary ones, and so use the link while the other one logs in. See journal/bad-links.md.
 	resetWindowPartCount, queuedWindowCount, maxTimedWindowCount = 4, 16, 6
-	minResetDivisor, maxResetDivisor                             = 4.2, 10
 	// maxWriteCount bounds the writes in flight to a server if older parts are small.
 	maxWriteCount = windowPartCount + 1
-	unlimitedSize = math.MaxInt32
 )
 
 // partSizer chooses the size of slices from the rate of the link, and from how often transfers are interrupted. It is safe
@@ -37,8 +34,6 @@ type partSizer struct {
 	timedSize atomic.Int64
 	// latency is the time.Duration of an empty part, or 0 until a part has been timed.
 	latency atomic.Int64
-	// durations has the smoothed time.Duration of an append to each server.
-	durations [maxServerCount]atomic.Int64
 }
 
 func newPartSizer(maxSize int, bytesPerSecond int64) *partSizer {
@@ -54,23 +49,9 @@ func (p *partSizer) clampSize(size int64) int {
 	return int(min(max(size, minPartSize), int64(p.maxSize)))
 }
 
-// getResetWindow returns the bytes that may be in flight to the server at index, which an interruption wastes. Their share
-// of what a long connection carries is largest while round trips leave the link idle, and falls as writes queue behind each other.
-func (p *partSizer) getResetWindow(index int) int {
-	if byteCount, isShared := p.servers[index].GetIntervalSize(); isShared {
-		queueFactor := float64(p.durations[index].Load()) / float64(max(p.latency.Load(), 1))
-		return int(float64(byteCount) / min(max(2*queueFactor, minResetDivisor), maxResetDivisor))
-	}
-	return unlimitedSize
-}
-
+// getSmallestResetWindow applies to both servers, since they get the same parts.
 func (p *partSizer) getSmallestResetWindow() int {
-	return min(p.getResetWindow(0), p.getResetWindow(1))
-}
-
-// getSmallestLimit applies to both servers, since the writes to one can take a shared link from those to the other.
-func (p *partSizer) getSmallestLimit() int {
-	return min(p.servers[0].GetLimit(), p.servers[1].GetLimit())
+	return min(p.servers[0].GetWindow(), p.servers[1].GetWindow())
 }
 
 func (p *partSizer) isInterrupted() bool {
@@ -83,11 +64,7 @@ func (p *partSizer) getPartSize(hasCommits bool) int {
 	if hasCommits {
 		timedSize = max(timedSize, initialPartSize)
 	}
-	limit := p.getSmallestResetWindow() / resetWindowPartCount
-	if p.getSmallestResetWindow() == unlimitedSize {
-		limit = p.getSmallestLimit()
-	}
-	return p.clampSize(min(timedSize, int64(limit)))
+	return p.clampSize(min(timedSize, int64(p.getSmallestResetWindow()/resetWindowPartCount)))
 }
 
 // getQueueSize returns the bytes that may be in flight or waiting.
@@ -112,13 +89,6 @@ func (p *partSizer) getInterval() time.Duration {
 		return 0
 	}
 	return time.Duration(p.latency.Load()) / 2
-}
-
-// recordAppend records that the server at index has taken size bytes since startTime, which may precede a login.
-func (p *partSizer) recordAppend(index, size int, startTime time.Time) {
-	p.servers[index].RecordSuccess(size, startTime)
-	mean := p.durations[index].Load()
-	p.durations[index].Add((min(int64(time.Since(startTime)), 2*max(mean, p.latency.Load())) - mean) / 8)
 }
 
 // recordDuration records that every server has taken a part of size bytes within elapsed. An empty part would have taken latency.

@@ -11,7 +11,6 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
-	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // GetWindowSize returns the transport.Request.WindowSize of an upload of byteCount bytes in one slice. A kept connection may
@@ -79,7 +78,7 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 	w.written = &WrittenSlice{Address: w.slice.Address}
 	for _, t := range u.targets {
 		// A stalled server must not make slices pile up in memory. Complete later copies what it has missed, at twice the cost.
-		if err := t.getError(); err != nil || t.isStalled && countBytes(t.queue) >= u.Sizes.Part && u.getPeer(t).getError() == nil {
+		if err := t.getError(); err != nil || t.isStalled && countBytes(t.queue) >= 2*u.Sizes.Part && u.getPeer(t).getError() == nil {
 			w.results <- writeResult{target: t, err: cmp.Or(err, ErrSkipped)}
 			continue
 		}
@@ -121,8 +120,8 @@ func (u *Uploader) acquireWindow(t *target, w *write, size int) {
 		for _, activeSize := range t.activeSizes {
 			activeBytes += activeSize
 		}
-		return activeBytes == 0 || len(t.activeSizes) < maxWriteCount && size <= u.sizer.getSmallestLimit()*3/2 &&
-			activeBytes+size/2 <= u.sizer.getResetWindow(t.index) && (w.pack != nil || activeBytes+size <= u.sizer.getWindowSize())
+		return activeBytes == 0 || len(t.activeSizes) < maxWriteCount && activeBytes+size/2 <= t.sizer.GetWindow() &&
+			(w.pack != nil || activeBytes+size <= u.sizer.getWindowSize())
 	}
 	for t.queue[0] != w || !hasRoom() {
 		u.writeEnded.Wait()
@@ -145,16 +144,14 @@ func (u *Uploader) writeOn(t *target, w *write) (isAppended bool, _ error) {
 		u.mutex.Unlock()
 	}
 	err := t.Prepare(t.ctx)
-	startTime := time.Now()
 	if err != nil {
 		return false, err
 	} else if validLength == address.Offset {
-		options := packstore.AppendOptions{BytesPerSecond: u.initialRate, OnAppend: t.StartClockReading()}
-		if w.pack != nil && !w.hasParts {
+		options := packstore.AppendOptions{BytesPerSecond: u.initialRate, Sizer: t.sizer, OnAppend: t.StartClockReading()}
+		if options.IsConcurrent = w.pack == nil || w.hasParts; !options.IsConcurrent {
 			options.WindowSize = GetWindowSize(len(w.slice.Data))
 		}
 		if err = t.Packs.Append(t.ctx, w.slice, options); err == nil {
-			u.sizer.recordAppend(t.index, len(w.slice.Data), startTime)
 			u.finishAppend(t, w)
 			return true, nil
 		}
@@ -162,8 +159,6 @@ func (u *Uploader) writeOn(t *target, w *write) (isAppended bool, _ error) {
 	u.startRollback(t, address.Pack, validLength)
 	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected) || t.ctx.Err() != nil {
 		return false, cmp.Or(context.Cause(t.ctx), err)
-	} else if reliable.IsInterruption(err) && !errors.Is(err, packstore.ErrDisplaced) {
-		t.sizer.RecordInterruption(len(w.slice.Data), startTime)
 	}
 	u.acquireWindow(t, w, len(w.slice.Data)/2) // A replace sends nothing in the second of its two round trips.
 	err = t.Packs.WriteSideFileWithSizer(t.ctx, address, w.slice.Data, t.sizer)
