@@ -14,10 +14,13 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // minOvertakeFactor allows for the slow start of a new connection.
 const minOvertakeFactor = 8
+
+const rateCheckInterval = 50 * time.Millisecond
 
 // errOvertaken cancels the requests to a server that the other can answer sooner.
 var errOvertaken = errors.New("the other server is faster")
@@ -45,12 +48,19 @@ func (r *Reader) readFromBoth(ctx context.Context, batches []batch) (slowIndex i
 		cancel(first.err)
 	} else if windowSize := idle.windowSize.Load(); windowSize > 0 && r.getFailure(idle) == nil {
 		delay := 2*windowDuration*time.Duration(busy.activeBytes.Load())/time.Duration(windowSize) + idle.member.Client.GetHedgeDelay(false)/4
-		received := busy.member.Client.GetCounters().ReceivedBytes - startBytes[1-first.index]
-		transferTime := transport.GetTransferTime(time.Since(startTime), busy.member.Client.GetTiming().GetRoundTripTime())
-		if received > 0 && transferTime.Seconds()*float64(busy.activeBytes.Load()-received)/float64(received) > minOvertakeFactor*delay.Seconds() {
-			delay = 0
-		}
-		defer time.AfterFunc(delay, func() { cancel(errOvertaken) }).Stop()
+		go func() {
+			// SSH delivers 32 KiB at a time, so the rate of a slow server may be unknown at first.
+			roundTripTime := busy.member.Client.GetTiming().GetRoundTripTime()
+			for deadline := time.Now().Add(delay); time.Now().Before(deadline); {
+				received := busy.member.Client.GetCounters().ReceivedBytes - startBytes[1-first.index]
+				transferTime := transport.GetTransferTime(time.Since(startTime), roundTripTime)
+				isFarSlower := received > 0 && transferTime.Seconds()*float64(busy.activeBytes.Load()-received)/float64(received) > minOvertakeFactor*delay.Seconds()
+				if isFarSlower || reliable.Sleep(bothContext, min(rateCheckInterval, time.Until(deadline))) != nil {
+					break
+				}
+			}
+			cancel(errOvertaken)
+		}()
 	}
 	second := <-results
 	if first.err == nil && errors.Is(second.err, errOvertaken) {
