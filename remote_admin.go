@@ -93,7 +93,7 @@ func (r *Repository) SendHeartbeat(ctx context.Context, remoteName, branch strin
 	if syncErr != nil {
 		heartbeat.Error = syncErr.Error()
 	}
-	return r.remotes.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, session backend.Session) error {
+	return r.remotes.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) error {
 		return session.SendHeartbeat(ctx, branchNamespace+branch, heartbeat)
 	})
 }

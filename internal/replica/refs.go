@@ -157,11 +157,15 @@ func (m *Member) markOutdated(ctx context.Context, kinds []bool) error {
 	unlock := m.Files.lock()
 	cursors, listedKinds, knownCount := m.cursors, m.listedKinds, len(m.records)
 	unlock()
-	// An entry of a listing is as long as four notes, and each of 256 directories costs as much as three entries.
-	changes, err := m.readFeeds(ctx, cursors, 4*knownCount+12*min(knownCount, 256)+1024)
-	if err != nil {
-		return err
-	} else if !changes.isComplete {
+	changes := feedChanges{hasLostCursor: true}
+	if m.session.Config.Files != nil { // Otherwise the cursors would not be stored.
+		var err error
+		// An entry of a listing is as long as four notes, and each of 256 directories costs as much as three entries.
+		if changes, err = m.readFeeds(ctx, cursors, 4*knownCount+12*min(knownCount, 256)+1024); err != nil {
+			return err
+		}
+	}
+	if !changes.isComplete {
 		listedKinds = nil
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(kinds), func(isTag bool) bool { return slices.Contains(listedKinds, isTag) })

@@ -29,7 +29,8 @@ const (
 	// A connection whose first segment stays unacknowledged for minAdmissionTime is outside the server's accept queue.
 	minAdmissionTime = 500 * time.Millisecond
 
-	keepaliveRequest = "keepalive@openssh.com"
+	// keepaliveRequest fits into the smallest packet. A server answers any unknown request with a failure (RFC 4254, section 4).
+	keepaliveRequest = "k@bkv"
 )
 
 // Connection is an SSH connection that reports its state as transport.Signal values. It never closes
