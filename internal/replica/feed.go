@@ -86,7 +86,12 @@ func (m *Member) readFeeds(ctx context.Context, cursors Cursors, maxNoteCount in
 		group.Go(func() (err error) {
 			var extent commitlog.Extent
 			if cursor.End >= commitlog.NoteSize {
-				extent, err = m.Files.ReadExtent(ctx, m.Files.GetFeedPath(index), cursor.End-commitlog.NoteSize, maxLength)
+				// SFTP sends a request for each packet of the length, whatever the size of the file.
+				const firstLength = 32 << 10
+				extent, err = m.Files.ReadExtent(ctx, m.Files.GetFeedPath(index), cursor.End-commitlog.NoteSize, min(maxLength, firstLength))
+				if len(extent.Data) == firstLength && maxLength > firstLength {
+					extent, err = m.Files.ReadExtent(ctx, m.Files.GetFeedPath(index), extent.Offset, maxLength)
+				}
 			}
 			next, isAtEnd := extent.FindCursor(), int64(len(extent.Data)) < maxLength
 			if err == nil && (!isAtEnd || next.End == 0) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
 	"github.com/cuvela/bkv/internal/transport"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
@@ -204,6 +205,36 @@ func TestListingAfterARollbackTrustsNoSize(t *testing.T) {
 			remote.Servers[0].RollBack(backup)
 			MustSucceed(t, push(remote.NewClone(), "tags/v1", number))
 			expectHeads(t, reader, "tags/*", map[string]int{"tags/v1": number})
+		}
+	})
+}
+
+func TestFeedIsReadWithALongRequestOnlyIfItHasGrown(t *testing.T) {
+	runSimulated(t, 1, func(t *testing.T, remote *replicatest.Remote, _ *replicatest.Clone) {
+		server, s := remote.Servers[0], remote.NewClone().Open()
+		_, err := readInSession(t.Context(), s, "*")
+		MustSucceed(t, err)
+		_, cursors, _, err := s.Members[0].ReadNotes(t.Context(), replica.Cursors{}, 1<<20)
+		MustSucceed(t, err)
+		for noteCount, expectedCount := range []int64{0, 1} {
+			noteCount *= 2000
+			editFile(t, getFeedPath(server, mainName), func(feed []byte) []byte {
+				for offset := range int64(noteCount) {
+					feed = append(feed, commitlog.Note{BaseOffset: offset}.Encode()...)
+				}
+				return feed
+			})
+			var longCount atomic.Int64
+			server.SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+				if request.Length > 32<<10 {
+					longCount.Add(1)
+				}
+				return apply(request)
+			})
+			notes, _, isComplete, err := s.Members[0].ReadNotes(t.Context(), cursors, 1<<20)
+			if err != nil || !isComplete || len(notes) != noteCount || longCount.Load() != expectedCount {
+				t.Errorf("%d of %d notes after %d long reads; complete: %t; error: %v", len(notes), noteCount, longCount.Load(), isComplete, err)
+			}
 		}
 	})
 }

@@ -157,7 +157,7 @@ func TestAnswersSurviveLossOfDerivedFilesAndUpkeepRestoresThem(t *testing.T) {
 			if runs := globOnEachServer(servers, "buckets/objects/*-*"); len(runs) != 2 {
 				t.Errorf("after upkeep, the two servers have the runs %v", runs)
 			}
-			if _, byteCount := servers.CountReads(func() { MustReturn(bkv.ListRemote(t.Context(), servers.Roots, servers.Options.Remote)) }); byteCount > 10<<10 {
+			if _, byteCount := servers.CountReads(func() { MustReturn(bkv.ListRemote(t.Context(), servers.Roots, servers.Options.Remote)) }); byteCount > 6<<10 {
 				t.Errorf("after upkeep, listing the branches reads %d bytes", byteCount)
 			}
 		})
