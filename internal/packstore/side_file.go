@@ -29,13 +29,15 @@ func (s Store) WriteSideFile(ctx context.Context, address slice.Address, data []
 }
 
 // WriteSideFileWithSizer is WriteSideFile with what earlier writes have shown of the link. A file that exceeds the limit of
-// sizer, or is interrupted maxAttemptCount times, is divided into fragments of at most half its size.
+// sizer, or is interrupted maxAttemptCount times, is divided into fragments of at most half its size. The limit is 0 until a write
+// has succeeded, and one attempt then decides.
 func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address, data []byte, sizer *WriteSizer) error {
 	maxSize := len(data)
 	writeFile := func(filePath string, data []byte) error {
 		var failureCount atomic.Int32
 		checkSize := func() error {
-			if len(data) > minFragmentSize && (len(data) > sizer.getMaxFileSize() || failureCount.Load() >= maxAttemptCount) {
+			limit, count := sizer.getMaxFileSize(), failureCount.Load()
+			if len(data) > 2*minFragmentSize && (len(data) > limit && (limit > 0 || count > 0) || count >= maxAttemptCount) {
 				return errTooLarge
 			}
 			return nil
@@ -63,7 +65,8 @@ func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address
 	}
 	var fragments []RangeFile
 	for next := NewRangeFile([]slice.Address{address}); next.From < address.GetEnd(); {
-		next.To = min(next.From+int64(max(min(maxSize, sizer.getMaxFileSize()/windowDivisor), minFragmentSize)), address.GetEnd())
+		size := min(cmp.Or(sizer.getMaxFileSize()/windowDivisor, maxSize/2), maxSize)
+		next.To = min(next.From+int64(max(size, minFragmentSize)), address.GetEnd())
 		if err := writeFile(s.GetRangePath(next), data[next.From-address.Offset:next.To-address.Offset]); err == nil {
 			fragments, next.From = append(fragments, next), next.To
 		} else if !errors.Is(err, errTooLarge) {

@@ -66,8 +66,10 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 			return s.Client.RunWrite(ctx, transport.Request{Operation: transport.OperationCreateFile, Path: s.GetLockPath(address.Pack)})
 		})
 	}
-	if isNew && !s.Client.CanPipeline() { // Unlike the append, the mkdir can be repeated. The append reports its failure.
-		_ = s.Client.Mkdir(ctx, path.Dir(dataPath))
+	if isNew && !s.Client.CanPipeline() { // Unlike the append, the mkdir can be repeated. The append reports a refusal.
+		if err := s.Client.Mkdir(ctx, path.Dir(dataPath)); errors.Is(err, failure.ErrUnreachable) {
+			return fmt.Errorf("append %s: %w", address, cmp.Or(err, group.Wait()))
+		}
 		requests[0].CreatesParent = false
 	}
 	start, stallShift := time.Now(), 0
