@@ -31,6 +31,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 ### The remote protocol: formats 1 and 2
 
 - [format-2-architecture.md](format-2-architecture.md): The whole protocol of formats 1 and 2
+- [local-figures.md](local-figures.md): Local work, logins and the tests on two cores, measured again
 - [figures-of-formats-1-and-2.md](figures-of-formats-1-and-2.md): Figures of releases 0.1 to 0.4
 - [protocol.md](protocol.md): The remote protocol: choices made before the first measurement
 - [three-round-push.md](three-round-push.md): A push in three round trips

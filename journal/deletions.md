@@ -143,3 +143,34 @@ documentation, and `protocol` has 150 lines. Only the removal of a feature would
 No type declared over 95 methods, but 23 had up to 209 through embedding. Their parts became named fields, by a rewrite of each selector from the type checker's path, so no call changed its target.
 That makes each call say which part it uses, but removes no method. Before a field of `lazy.Store` got a name, each type assertion to an interface was listed, since a lost method would make one fail silently.
 Only that of `Flush` concerned the type, which therefore still embeds `backend.Store`.
+
+## A second search for the 9,600 lines
+
+The count is `git ls-files '*.go' | grep -v _test.go | xargs cat | wc -l`, which gives 116,196 for release 0.4 and 125,814 for 736e0da6. **This search removed 392 lines, so the aim stays missed.**
+Fixes and features of the same day added more than that.
+
+| trial | result | lines |
+|---|---|---|
+| Shapes of `bkv-bench merge` without a figure | `prefixed`, `criss-cross` and `labs` are deleted, and with them the replay of arbitrary histories in two programs. A last run showed [no regression](local-figures.md). `BenchmarkDailyMerge` and `bkv-bench daily` measure such merges. | -199 |
+| Columns of `bkv-bench codec` without a figure | The pieces, the zstd columns and the medians are deleted. It pushes to a directory, so `StartRemote` went too. With 0.4 it gives the published 0.45. Its decoding speed now includes the blobs that are not columnar. | -160 |
+| Helpers that exist twice; loops that are `sliceutil.Map` | The command line had its own classified error and sleep. A loop saves three lines, and its import costs one. | -33 |
+| `rules.mapSlice`, which equals `sliceutil.Map` | Reverted: the imports took more lines than the function. The same change in `tree` saved 9 lines on its hot paths, and was reverted too. | 0 |
+| `deadcode ./cmd/...` | Four functions: two for macOS and BSD, and two for fixtures. | 0 |
+| Functions, types and interface methods that no product code uses, by the type checker | The others are the fault injection of `vfs.Memory`, and a few accessors, all for tests in other packages. | 0 |
+| Fields that are never set or never read | 226. By their names and declarations, nearly all are decoded from JSON, converted from a public struct, or parts of map keys. The rest are thresholds that tests lower, and padding of a stored record. | 0 |
+| `duplicates`; `dupl` at 60 tokens; functions with equal tokens apart from names | Found no repeated logic above 8 lines. `duplicates` reports the public structs beside their internal copies, and imports. | 0 |
+| Statement coverage of `rules` | Its own tests and the root's leave out only limits, messages, and what `blame`, `diff` and `merge` call. No mechanism is unused. | 0 |
+| Formats 1 and 2 outside `upgrade` | What is left opens the clones and directory records of earlier releases, or refuses their remotes. The upgrade promises both. | 0 |
+| Reading `backend`, the shared code of `bench`, the fixtures, `tree`, most of the root and `cli`, and half of `upgrade` | No layer without a job, and no plumbing that a dependency has. | 0 |
+
+What remains beyond 0.4, at 736e0da6:
+
+| part | lines | why it stays |
+|---|---|---|
+| `upgrade`, with its decoders | 3,987 | It can go with the first release that no longer converts format 2. That is the only large deletion without the loss of a feature. |
+| `ancestry`, `keyindex` | 1,754 | A lazy merge or `log --key` would download the whole history. |
+| the growth of `cli`; `labservice`, `gc`, `segment` | 1,577; 1,489 | New commands, the watcher's jobs, `gc` and append-only files. |
+| the growth of `merge` and `filetree` | 1,276; 744 | Fixes of wrong merges and of lost writes, and markers. |
+
+These add up to about 10,800 lines, which is more than the gap. About 17,300 of the lines serve only tests and measurements: the workloads, the history checker, the fixtures and the test runner.
+Moving those to test files or another module would meet the figure, and remove nothing.
