@@ -9,6 +9,8 @@ import (
 
 // SSHPairOptions configure StartSSHPair.
 type SSHPairOptions struct {
+	// OmitsCPUTime leaves SSHPair.GetCPUTime nil. Otherwise this process adopts orphans, which stay zombies until that is called.
+	OmitsCPUTime bool
 	// Roots are the directories to serve. The default is two new ones.
 	Roots []string
 	// PacketLink is the link to each server. If it is nil, a proxy with the settings of Proxy is.
@@ -36,8 +38,10 @@ func (e *Environment) StartSSHPair(options SSHPairOptions) (*SSHPair, error) {
 		return nil, err
 	}
 	pair := &SSHPair{environment: e}
-	if pair.GetCPUTime, err = startSSHDAccounting(); err != nil {
-		return nil, err
+	if !options.OmitsCPUTime {
+		if pair.GetCPUTime, err = startSSHDAccounting(); err != nil {
+			return nil, err
+		}
 	}
 	if options.PacketLink != nil {
 		return pair, pair.startOnPacketLink(roots, *options.PacketLink)

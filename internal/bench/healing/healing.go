@@ -100,7 +100,7 @@ func (w *workload) prepare(ctx context.Context) (err error) {
 	if w.roots, err = w.CreateServerRoots(nil); err != nil {
 		return err
 	}
-	pair, err := w.StartSSHPair(bench.SSHPairOptions{Roots: w.roots, Proxy: w.Link})
+	pair, err := w.StartSSHPair(bench.SSHPairOptions{Roots: w.roots, Proxy: w.Link, OmitsCPUTime: true})
 	if err != nil {
 		return err
 	}
