@@ -351,6 +351,15 @@ func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.
 	if last.Kind == commitlog.MoveRemoval && ref.head == last.Head {
 		move.Kind = last.Kind
 	}
+	// The other member's salvage may have lacked an object that this one has found since. Only a higher sequence is copied there.
+	if peer := getSource(m); peer != nil && isSettled {
+		record, err := peer.ReadRecord(ctx, commitlog.GetRefID(ref.name))
+		if other := record.GetMove(); err != nil {
+			return catchup.WrapSourceError(err)
+		} else if other.Kind == commitlog.MoveHealing && other.Head == move.Head {
+			move.Sequence = max(move.Sequence, other.Sequence+1)
+		}
+	}
 	if s.salvageMoveCount++; ref.isMovedBack {
 		move.Author, s.healer.needsNewEpochs = backend.LossAuthor, true
 		m.Files.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", ref.name, last.Head, ref.head)
