@@ -3,10 +3,13 @@ package heal
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectcache"
@@ -21,17 +24,22 @@ import (
 // member in service. That is their merge under the stored rules, as a sync makes it, or else the move of other.
 func (t *task) mergeDiverged(ctx context.Context, m *replica.Member, c *catchup.Copier, own, other replica.Record) (commitlog.Move, error) {
 	ownMove, otherMove := own.GetMove(), other.GetMove()
-	// An accepted loss may have discarded the unsaved head, or may hide the merge base.
-	if own.Ref.IsTag || c.Absent.HasSlice(ownMove.Slice) || len(c.Absent.ListEntries()) > 0 || otherMove.Kind == commitlog.MoveRemoval {
+	// A lost commit may hide the merge base.
+	losses := c.Absent.ListEntries()
+	if own.Ref.IsTag || c.Absent.HasSlice(ownMove.Slice) || slices.ContainsFunc(losses, loss.Entry.IsGap) || otherMove.Kind == commitlog.MoveRemoval {
 		return otherMove, nil
 	}
 	cache := objectcache.NewOverlay(t.session.Config.Local.Store)
 	defer cache.Close()
 	d := download.NewDownloader(t.session, cache, download.Options{Members: t.listMembers(), Heads: listTargets([]replica.Record{own, other}), IsQuiet: true})
-	result, err := merge.Merge(ctx, treeEditor{d, cache}, d.NewGraph(), otherMove.Head, []merge.Head{{Commit: ownMove.Head}}, merge.Options{IsLazy: true})
-	if err == nil && result.Status == merge.StatusFastForward {
+	history, result := d.NewGraph(), merge.Result{}
+	isDiscarded, err := addsDiscardedCommit(ctx, history, losses, ownMove.Head, otherMove.Head)
+	if err == nil && !isDiscarded {
+		result, err = merge.Merge(ctx, treeEditor{d, cache}, history, otherMove.Head, []merge.Head{{Commit: ownMove.Head}}, merge.Options{IsLazy: true})
+	}
+	if err == nil && !isDiscarded && result.Status == merge.StatusFastForward {
 		return ownMove, nil // Another healer has merged the heads since they were compared.
-	} else if err == nil && result.Status != merge.StatusMerged {
+	} else if err == nil && (isDiscarded || result.Status != merge.StatusMerged) {
 		return otherMove, nil
 	}
 	var records []slice.Record
@@ -58,4 +66,22 @@ func (t *task) mergeDiverged(ctx context.Context, m *replica.Member, c *catchup.
 		return otherMove, err
 	}
 	return t.newHealingMove(other, result.Commit, commit.Generation, address), nil
+}
+
+// addsDiscardedCommit reports whether head has a commit that base lacks, and that is in the history of a head which losses have discarded.
+func addsDiscardedCommit(ctx context.Context, history *graph.Graph, losses []loss.Entry, head, base object.Hash) (bool, error) {
+	for _, entry := range losses {
+		if entry.Ref == "" {
+			continue
+		}
+		shared, err := history.FindMergeBases(ctx, head, entry.Commit)
+		isContained := true
+		for index := 0; err == nil && isContained && index < len(shared); index++ {
+			isContained, err = history.IsAncestor(ctx, shared[index], base)
+		}
+		if err != nil || !isContained {
+			return true, err
+		}
+	}
+	return false, nil
 }

@@ -31,3 +31,6 @@ that branch. The test now also shows that the author's next `sync` merges a merg
 move drops a commit, and the other member follows by a fast-forward. A conflict, unrelated histories, a lost object or any accepted loss gives the old result. The `recovered/` branch is written first in
 either case, and listings omit it once it is merged. `TestHealingMergesAMergeableUnsavedHead` compares the hash with a clone's own merge.
 In my first version a second healer replaced the first one's merge by the saved head, since it relied on its earlier comparison (seed 7000000801381).
+
+**After an accepted loss.** Any line of `absent` prevented the merge for good, on every branch. Now only a lost commit does, which can hide the merge base, and an unsaved head that shares a commit with a discarded head which the
+saved one lacks. Without that check, the merge publishes a commit whose lost objects no line excuses (`TestHealingMergesNoUnsavedHeadThatHasADiscardedCommit`). A merge above 64 MiB still needs a `sync`.

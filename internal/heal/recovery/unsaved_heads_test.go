@@ -95,7 +95,7 @@ func TestAcceptedLossKeepsTheIntactValuesOfAReplacedUnsavedHead(t *testing.T) {
 	MustReturn(servers.CloneFrom().VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}))
 }
 
-func TestKnownIssueHealingMergesNoUnsavedHeadAfterAnAcceptedLoss(t *testing.T) {
+func TestHealingMergesAnUnsavedHeadAfterAnAcceptedLoss(t *testing.T) {
 	servers := startRemote(t, 2)
 	author, operator := servers.CloneFrom(), servers.CloneFrom()
 	MustSucceed(SwitchTo(t.Context(), author, "other"))
@@ -106,6 +106,54 @@ func TestKnownIssueHealingMergesNoUnsavedHeadAfterAnAcceptedLoss(t *testing.T) {
 	}
 	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 	healDivergedHeads(t, servers, "offset")
+	ExpectValue(t, servers.CloneFrom(), "main", "offset", "unsaved")
+	ExpectValue(t, servers.CloneFrom(), "main", "gain", "saved")
+}
+
+// Whether the unsaved head includes a discarded commit is unknown once that is unreadable, which must not keep the server out of service.
+func TestKnownIssueHealingMergesNoUnsavedHeadAfterTheLossOfACommit(t *testing.T) {
+	servers := startRemote(t, 2)
+	SaveNewCommit(t, servers.CloneFrom(), "first")
+	author, operator := servers.CloneFrom(), servers.CloneFrom()
+	oldPaths := slices.Concat(servers.GlobFiles(0, "packs/*"), servers.GlobFiles(1, "packs/*"))
+	MustSucceed(SwitchTo(t.Context(), author, "other"))
+	SaveNewCommit(t, author, "result")
+	for _, path := range slices.Concat(servers.GlobFiles(0, "packs/*"), servers.GlobFiles(1, "packs/*")) {
+		if !slices.Contains(oldPaths, path) {
+			MustSucceed(os.Remove(path))
+		}
+	}
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	healDivergedHeads(t, servers, "offset")
 	_, err := MustReturn(servers.CloneFrom().OpenSnapshot(t.Context(), "main")).Stat(t.Context(), "offset")
 	knownissue.ExpectFailure(t, "LIM12", "not found", err)
+}
+
+func TestHealingMergesNoUnsavedHeadThatHasADiscardedCommit(t *testing.T) {
+	servers := startRemote(t, 2)
+	SaveNewCommit(t, servers.CloneFrom(), "first")
+	author, operator := servers.CloneFrom(), servers.CloneFrom()
+	MustSucceed(SwitchTo(t.Context(), author, "other"))
+	discarded := CommitKey(t, author, "result", "a value without a copy")
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	before := servers.BackUp(0)
+	servers.Servers[1].IsDown.Store(true)
+	CommitKey(t, author, "offset", "unsaved")
+	_, _ = author.Push(t.Context(), bkv.PushOptions{Branches: []string{"other:main"}})
+	servers.Servers[1].IsDown.Store(false)
+	withUnsavedHead := servers.BackUp(0)
+	servers.ReplaceDisk(0, before)
+	for index := range 2 {
+		CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), "a value without a copy")
+	}
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	saved := CommitKey(t, operator, "gain", "saved")
+	ExpectPush(t, operator, bkv.PushSaved, nil)
+	servers.ReplaceDisk(0, withUnsavedHead)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
+	for index := range 2 {
+		if head := servers.ReadHeads(index)["heads/main"]; head != saved {
+			t.Errorf("main is %.8s on server %d, expected %.8s, which lacks the discarded commit %.8s", head, index, saved, discarded)
+		}
+	}
 }
