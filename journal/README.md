@@ -18,6 +18,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [healing-speed.md](healing-speed.md): The speed of healing at 2 and 20 GB, and each change to it
 - [scrub-period.md](scrub-period.md): How soon maintenance finds damage, and the scrub of a copy
 - [format-3-recovery.md](format-3-recovery.md): Admission, return to service and the copy lease of format 3
+- [inventory-and-gaps.md](inventory-and-gaps.md): Lost entries, vanished packs, simultaneous salvages, and the healing that stays weaker than 0.4
 - [return-to-service.md](return-to-service.md): What a return to service hashes, and other faults of the membership
 - [format-3-salvage.md](format-3-salvage.md): Losses on every server in format 3
 - [format-3-dates.md](format-3-dates.md): Dates, the reflog and exclusions on format 3

@@ -52,4 +52,5 @@ The earlier scrub also shifted the seeds, which showed three more cases:
 - **A torn append still waits for the next step.** In 0.4 an uncontended push listed the locks. That read grows with the fleet, since each clone now keeps its pack open.
   Starting a step whenever the last push is older than the lock timeout would start one in every client of a storm, as all read the same witness file.
 - **A complete upload in a pack with saved slices is never freed.** Invariant I2 permits only the truncation of an incomplete slice.
-- **Two salvages of one head at the same time on different servers** can still leave each server without what the other has restored. `verify` then asks for a `repair`.
+
+[inventory-and-gaps.md](inventory-and-gaps.md) has the later changes to the listings and the status, and the fix of two simultaneous salvages.

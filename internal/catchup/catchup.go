@@ -6,6 +6,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -54,6 +57,8 @@ type Copier struct {
 	IgnoresLease bool
 	// HashesFound also hashes the slices that the target has already, without an accepted move that reaches them.
 	HashesFound bool
+	// HasReadRecords is set if this operation has read the records of the refs on both servers. The next CatchUp begins with those.
+	HasReadRecords bool
 	// IsForeign is set if the source is a member of another remote. The Copier then writes nothing there.
 	IsForeign bool
 	// SyncsCopies also syncs an equal head that another healer has copied, or that only a killed push may have sent.
@@ -113,10 +118,10 @@ type backlog struct {
 	head       object.Hash
 	generation int64
 	last       commitlog.Move
-	// moves have been read from the source, up to readSequence. The next read extends them to about readCount.
-	moves        []commitlog.Move
-	readSequence int64
-	readCount    int
+	// moves have been read from the source, up to readSequence. The last one read has moveSequence. The next read extends them to about readCount.
+	moves                      []commitlog.Move
+	readSequence, moveSequence int64
+	readCount                  int
 	// takenCount of moves are in the current window. isOvertaken is set if another client has moved the ref on the target.
 	takenCount  int
 	isOvertaken bool
@@ -143,17 +148,20 @@ func (c *Copier) CatchUp(ctx context.Context, refs []commitlog.RefID) error {
 	}
 	for unplanned := slices.DeleteFunc(slices.Clone(refs), func(ref commitlog.RefID) bool { return isPlanned[ref] }); ; {
 		// 1. Find the last common move of each ref.
-		if err := replica.RunParallel(ctx, unplanned, c.planRef); err != nil {
+		err := replica.RunParallel(ctx, unplanned, c.planRef)
+		if c.HasReadRecords = false; err != nil {
 			return err
 		} else if c.reportProgress(ctx); len(c.backlogs) == 0 {
 			break
 		}
 		// 2. Take the oldest missed moves of all refs together, since their slices link to each other.
+		var absentRead errgroup.Group
+		absentRead.Go(func() error { return c.loadAbsent(ctx) })
 		roots, isLast, err := c.takeWindow(ctx)
 		for err == nil && !isLast && 2*len(roots) < c.WindowSize { // The links are idle between two windows.
 			roots, isLast, err = c.takeWindow(ctx)
 		}
-		if err != nil {
+		if err = cmp.Or(absentRead.Wait(), err); err != nil {
 			return err
 		}
 		// 3. Copy their slices and what those reach, up to the moves that the target has.
@@ -203,18 +211,20 @@ func WrapSourceError(err error) error {
 }
 
 // planRef adds the backlog of ref if the target is behind, and notes if it has diverged.
-func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) error {
-	record, err := c.source.ReadRecord(ctx, ref)
-	if err != nil {
-		return WrapSourceError(err)
+func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
+	record, own := c.source.GetCachedRecord(ref), c.target.GetCachedRecord(ref)
+	if !c.HasReadRecords || record.GetMove().Head == own.GetMove().Head {
+		if record, err = c.source.ReadRecord(ctx, ref); err != nil {
+			return WrapSourceError(err)
+		}
+		own, err = c.target.ReadRecord(ctx, ref)
 	}
-	own, err := c.target.ReadRecord(ctx, ref)
 	head, last := own.GetMove(), record.GetMove()
 	if err != nil || last.Head.IsZero() || last.Kind == commitlog.MoveRemoval {
 		return err
 	}
 	last.IsMirrored = last.IsMirrored && !c.IsForeign
-	b := &backlog{ref: ref, name: record.Name, head: head.Head, generation: head.Generation, last: last, readSequence: head.Sequence}
+	b := &backlog{ref: ref, name: record.Name, head: head.Head, generation: head.Generation, last: last, readSequence: head.Sequence, moveSequence: head.Sequence}
 	var isBehind, isAhead bool
 	switch {
 	case last.Head == head.Head && last.Kind == commitlog.MoveHealing && last.Slice != head.Slice && last.Sequence > head.Sequence:
@@ -344,13 +354,21 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 			} else if move.Sequence <= b.readSequence {
 				break
 			}
-			move.IsMirrored = move.IsMirrored && !c.IsForeign
 			if read = append(read, move); move.Sequence == b.readSequence+1 {
 				break
 			}
 		}
-		slices.Reverse(read)
-		if b.moves, b.readSequence = append(b.moves, read...), end; len(b.moves) > 0 {
+		for _, stored := range slices.Backward(read) {
+			gap, err := ReadGap(ctx, c.source, b.ref, b.moveSequence, stored)
+			if err != nil {
+				return err
+			}
+			for _, move := range append(gap, stored) {
+				move.IsMirrored = move.IsMirrored && !c.IsForeign
+				b.moves, b.moveSequence, b.readSequence = append(b.moves, move), move.Sequence, move.Sequence
+			}
+		}
+		if b.readSequence = end; len(b.moves) > 0 {
 			break
 		}
 	}

@@ -30,11 +30,16 @@ func (c *Copier) CopyClosure(ctx context.Context, links []slice.Link) error {
 
 func newNoCopyError(address slice.Address) error { return fmt.Errorf("%s: %w", address, ErrNoCopy) }
 
-func (c *Copier) copyClosure(ctx context.Context, roots []slice.Link) (_ Closure, err error) {
+func (c *Copier) loadAbsent(ctx context.Context) (err error) {
 	if c.Absent == nil {
-		if c.Absent, err = ReadAbsent(ctx, c.target); err != nil {
-			return nil, err
-		}
+		c.Absent, err = ReadAbsent(ctx, c.target)
+	}
+	return err
+}
+
+func (c *Copier) copyClosure(ctx context.Context, roots []slice.Link) (Closure, error) {
+	if err := c.loadAbsent(ctx); err != nil {
+		return nil, err
 	}
 	if len(c.isComplete) > 4*c.WindowSize {
 		clear(c.isComplete) // the target's records are the evidence

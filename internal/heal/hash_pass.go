@@ -101,7 +101,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 	for continues, batchSize := true, int64(minHashBatchSize); err == nil && continues && progress.IsHashing; batchSize = min(2*batchSize, maxHashBatchSize) {
 		batchSize = min(batchSize, max(getBudget()/2, 1))
 		if len(progress.Pending) == 0 {
-			if err := progress.takeMoves(ctx, m, c.Absent, refs, sizes, batchSize); err != nil {
+			if err := progress.takeMoves(ctx, m, c, refs, sizes, batchSize); err != nil {
 				return err
 			}
 		}
@@ -173,8 +173,9 @@ func (p *hashPass) addLost(address slice.Address) {
 	}
 }
 
-// takeMoves adds the slices of the next moves to p.Pending: those of some small records, or about size bytes of a large one.
-func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, absent *catchup.Absent, refs []commitlog.RefID, sizes map[commitlog.RefID]int64, size int64) error {
+// takeMoves adds the slices of the next moves to p.Pending: those of some small records, or about size bytes of a large one. It fills the
+// gaps between them.
+func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, c *catchup.Copier, refs []commitlog.RefID, sizes map[commitlog.RefID]int64, size int64) error {
 	start, isFound := slices.BinarySearchFunc(refs, p.Ref, commitlog.RefID.Compare)
 	if start == len(refs) || p.Sequence == 0 {
 		p.Sequence = 0
@@ -193,18 +194,25 @@ func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, absent *cat
 		if ref == p.Ref {
 			sequence = p.Sequence
 		}
+		var next commitlog.Move
 		for move, err := range m.IterateMoves(ctx, ref, sequence) {
-			if err != nil {
+			if err == nil {
+				err = c.FillGap(ctx, ref, move, next)
+			}
+			if next = move; err != nil {
 				return err
 			} else if end == start+1 && size <= 0 {
 				nextSequence = move.Sequence
 				return nil
 			}
 			mutex.Lock()
-			if size -= move.Slice.Length + scrubbedMoveSize; !absent.HasSlice(move.Slice) {
+			if size -= move.Slice.Length + scrubbedMoveSize; !c.Absent.HasSlice(move.Slice) {
 				p.Pending = append(p.Pending, move.Slice)
 			}
 			mutex.Unlock()
+		}
+		if err := c.FillGap(ctx, ref, commitlog.Move{}, next); err != nil {
+			return err
 		}
 		// The bytes after the last entry may be a zeroed one. A note makes the next step compare the ref with the other server's.
 		if record := m.GetCachedRecord(ref); sizes[ref]-record.End > 2*commitlog.WindowSize && getSource(m) != nil && !isStale(m) {

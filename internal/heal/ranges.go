@@ -29,8 +29,8 @@ const directoryBatchSize = replica.MaxParallelCount
 type comparison struct {
 	// missing are the whole slices of the source that the target lacks, in order. No move may reach them.
 	missing []slice.Address
-	// digests are the target's bucket digests, by directory. fileCount is the size of both listings.
-	digests   map[string]codec.ID
+	// listings are the target's, by directory. fileCount is the size of both listings.
+	listings  map[string]packstore.Directory
 	fileCount int
 }
 
@@ -40,7 +40,7 @@ type packFilter func(source, target packstore.Pack) bool
 // compareDirectories lists the pack directories names on target and on the other member. selectPack may be nil.
 func (t *task) compareDirectories(ctx context.Context, target *replica.Member, names []string, selectPack packFilter) (comparison, error) {
 	var mutex sync.Mutex
-	result, source := comparison{digests: map[string]codec.ID{}}, target.GetPeer().Files.GetPacks()
+	result, source := comparison{listings: map[string]packstore.Directory{}}, target.GetPeer().Files.GetPacks()
 	err := replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
 		// A push writes to both servers at once, so the later listing is the target's.
 		sourcePacks, err := source.ListDirectory(ctx, name)
@@ -52,7 +52,7 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 			return err
 		}
 		mutex.Lock()
-		result.digests[name] = targetPacks.ComputeDigest()
+		result.listings[name] = targetPacks
 		for packID, other := range sourcePacks {
 			result.fileCount += len(targetPacks[packID].Paths) + len(other.Paths)
 		}
@@ -108,6 +108,23 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 			result.missing = append(result.missing, candidates[index])
 		}
 	}
+	return result, err
+}
+
+// listDirectories is compareDirectories for a target without a source.
+func listDirectories(ctx context.Context, target *replica.Member, names []string) (comparison, error) {
+	var mutex sync.Mutex
+	result := comparison{listings: map[string]packstore.Directory{}}
+	err := replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
+		directory, err := target.Files.GetPacks().ListDirectory(ctx, name)
+		mutex.Lock()
+		defer mutex.Unlock()
+		result.listings[name] = directory
+		for _, listed := range directory {
+			result.fileCount += len(listed.Paths)
+		}
+		return err
+	})
 	return result, err
 }
 

@@ -447,8 +447,11 @@ func (t *task) completeFiles(ctx context.Context, m *replica.Member, progress *r
 		return nil, err
 	}
 	start, _ := slices.BinarySearch(names, progress.NextDirectory)
-	isExpired, hasUnreadable := t.startTimer(), false
-	for batch := range slices.Chunk(names[start:], directoryBatchSize) {
+	isExpired, hasUnreadable, batchSize := t.startTimer(), false, directoryBatchSize
+	if t.duration == 0 {
+		batchSize *= 8 // The copies of each batch take about 15 round trips.
+	}
+	for batch := range slices.Chunk(names[start:], batchSize) {
 		if progress.NextDirectory = batch[0]; isExpired() && batch[0] != names[start] {
 			return nil, errors.Join(writeDerivedFile(ctx, m, returnFileName, progress), catchup.ErrStopped)
 		}

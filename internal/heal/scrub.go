@@ -33,6 +33,7 @@ const (
 	hashPassInterval, listingPassInterval    = 7 * 24 * time.Hour, 24 * time.Hour
 
 	maxTemporaryFileAge = time.Hour
+	firstDirectory      = "000"
 	// These are about the bytes that it takes to read one name of a listing, the listings of one directory, and one move with its links.
 	listedFileSize, listedDirectorySize, scrubbedMoveSize = 129, 2 << 10, 2 << 10
 
@@ -47,6 +48,8 @@ type scrubProgress struct {
 	ListingStart                        time.Time
 	NextDirectory                       string
 	ListedByteCount, HashedSinceListing int64
+	// NextRef is the position of the update of the inventory, with which that pass begins.
+	NextRef commitlog.RefID
 
 	hashPass
 	LastHashEnd time.Time
@@ -171,7 +174,8 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 	now, isExpired := t.session.Config.Environment.Now(), t.startTimer()
 	usesCost := !t.runsOnlyDuePasses // `maintain` has no byte limit, so in a large remote it keeps to the intervals.
 	if progress.NextDirectory == "" && t.runsEveryPass() || progress.isListingDue(now, usesCost) {
-		progress.ListingStart, progress.NextDirectory, progress.ListedByteCount, progress.HashedSinceListing = now, "000", 0, 0
+		progress.ListingStart, progress.NextDirectory, progress.ListedByteCount, progress.HashedSinceListing = now, firstDirectory, 0, 0
+		progress.NextRef = commitlog.RefID{}
 	}
 	if progress.isHashDue(now, usesCost) {
 		lost := progress.Lost
@@ -189,20 +193,20 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 		budget.byteCount.Add(byteCount)
 		return !isExpired() && budget.getRemaining() > 0, progress.write(ctx, m)
 	}
-	continues, wasHashing := true, progress.IsHashing
+	continues, wasHashing, lostCount := true, progress.IsHashing, progress.LostCount
 	if progress.NextDirectory != "" {
 		continues, err = t.compareListings(ctx, m, &progress, finishBatch)
 	}
 	if err == nil && continues && progress.IsHashing {
-		lostCount := progress.LostCount
 		progress.mayDefer = !retriesLost && now.Sub(progress.HashStart).Abs() < slowLinkDelay
-		if err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch); progress.LostCount > lostCount {
-			m.Files.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
-			addCorruptions(t.session, m, progress.Lost)
-		}
-		if errors.Is(err, errSlowLink) {
-			return nil
-		}
+		err = t.hashMoves(ctx, m, &progress, budget.getRemaining, finishBatch)
+	}
+	if progress.LostCount > lostCount {
+		m.Files.Warnf("%s has no intact copy; run `bkv repair` in a clone that has its commits", progress.Lost[0])
+		addCorruptions(t.session, m, progress.Lost)
+	}
+	if errors.Is(err, errSlowLink) {
+		return nil
 	}
 	if err == nil && wasHashing && !progress.IsHashing && t.session.IsEveryServerUsable() && budget.getRemaining() > 0 {
 		var byteCount int64
@@ -217,12 +221,29 @@ func (t *task) scrub(ctx context.Context, m *replica.Member, budget *scrubBudget
 
 type batchFinisher = func(byteCount int64) (continues bool, err error)
 
-// compareListings copies to m what its short or missing files lack, removes old temporary files, and stores its bucket digests.
+// compareListings compares those of m with its inventory and the other member's, and copies what its short or missing files lack. It
+// removes old temporary files, and stores its bucket digests.
 func (t *task) compareListings(ctx context.Context, m *replica.Member, progress *scrubProgress, finishBatch batchFinisher) (continues bool, _ error) {
-	names, err := m.Files.GetPacks().ListDirectoryNames(ctx)
+	c, err := t.getCopier(ctx, m)
 	if err != nil {
 		return false, err
 	}
+	packs, err := readInventory(ctx, t.session, m, c.Absent)
+	var byteCount int64
+	if err == nil && progress.NextDirectory == firstDirectory {
+		if byteCount, continues, err = packs.update(ctx, t.session, m, c.Absent, &progress.NextRef, finishBatch); !continues {
+			return false, err
+		}
+	}
+	var names []string
+	if err == nil {
+		names, err = m.Files.GetPacks().ListDirectoryNames(ctx)
+	}
+	if err != nil {
+		return false, err
+	}
+	expected := packs.groupByDirectory()
+	names = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(names, maps.Keys(expected)))))
 	digests, err := readDerivedFile[map[string]codec.ID](ctx, m, digestsFileName)
 	if digests == nil {
 		digests = map[string]codec.ID{}
@@ -239,12 +260,17 @@ func (t *task) compareListings(ctx context.Context, m *replica.Member, progress 
 		selectPack, err = newDamageFilter(ctx, t.session, m)
 	}
 	start, _ := slices.BinarySearch(names, progress.NextDirectory)
-	byteCount := int64(len(names)) * listedFileSize
+	byteCount += int64(len(names))*listedFileSize + packs.getSize()
 	for batchSize := 8; err == nil; batchSize = min(2*batchSize, directoryBatchSize) {
 		batch := names[start:min(start+batchSize, len(names))]
 		var result comparison
 		if selectPack != nil {
 			result, _, err = t.copyRanges(ctx, m, batch, selectPack)
+		} else {
+			result, err = listDirectories(ctx, m, batch)
+		}
+		if err == nil {
+			err = progress.visitUncovered(ctx, t.newRewritingVisitor(m, c), expected, result.listings)
 		}
 		if err == nil {
 			err = replica.RunParallel(ctx, batch, func(ctx context.Context, name string) error {
@@ -254,7 +280,9 @@ func (t *task) compareListings(ctx context.Context, m *replica.Member, progress 
 		if err != nil {
 			break
 		}
-		maps.Copy(digests, result.digests)
+		for name, directory := range result.listings {
+			digests[name] = directory.ComputeDigest()
+		}
 		if start, progress.NextDirectory = start+len(batch), ""; start < len(names) {
 			progress.NextDirectory = names[start]
 		}

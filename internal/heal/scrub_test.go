@@ -2,7 +2,9 @@ package heal_test
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -274,5 +276,25 @@ func TestStepsEndTheReportOfACorruptSupersededEntry(t *testing.T) {
 		time.Sleep(time.Second)
 		f.runSteps()
 		f.expectHealed()
+	})
+}
+
+func TestQuickVerificationOfManyDirectoriesCountsThePushesSinceTheDigests(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		first, second := f.newLab("main"), f.newLab("other")
+		first.save(1)
+		second.save(1)
+		for index := range f.Servers {
+			for number := range 300 {
+				MustSucceed(os.MkdirAll(fmt.Sprintf("%s/packs/%03x", filepath.Dir(f.listFiles(index, "/state")[0]), number), 0o777))
+			}
+		}
+		f.runSteps()
+		first.pushWithout(1)
+		second.pushWithout(0)
+		// Each push has a commit, a tree node and two values.
+		if comparison := f.verify(true, nil).Comparison; comparison.OnlyFirstCount != 4 || comparison.OnlySecondCount != 4 {
+			t.Errorf("the comparison is %+v, expected 4 objects only on each server", comparison)
+		}
 	})
 }

@@ -332,16 +332,15 @@ type replication struct {
 
 const replicationFileName = "replication"
 
-// replicateChanges catches up, in both directions, the refs that either server's feeds have named since the last call.
-func (t *task) replicateChanges(ctx context.Context, members []*replica.Member) error {
-	var previous, next replication
+// listChangedRefs returns the refs that may differ between members, the file on the first of them, and the cursors that follow those refs.
+func listChangedRefs(ctx context.Context, t *task, members []*replica.Member, listsAll bool) (refs []commitlog.RefID, previous, next replication, _ error) {
 	if err := t.runOn(ctx, members[:1], func(ctx context.Context, m *replica.Member) (err error) {
-		if !t.runsEveryPass() {
+		if !listsAll {
 			previous, err = readDerivedFile[replication](ctx, m, replicationFileName)
 		}
 		return err
 	}); err != nil {
-		return err
+		return nil, previous, next, err
 	}
 	var changed [2][]commitlog.RefID
 	if err := t.runOn(ctx, members, func(ctx context.Context, m *replica.Member) (err error) {
@@ -353,9 +352,18 @@ func (t *task) replicateChanges(ctx context.Context, members []*replica.Member) 
 		}
 		return err
 	}); err != nil {
+		return nil, previous, next, err
+	}
+	refs = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(changed[0], changed[1], previous.Blocked)), commitlog.RefID.Compare))
+	return refs, previous, next, nil
+}
+
+// replicateChanges catches up, in both directions, the refs that either server's feeds have named since the last call.
+func (t *task) replicateChanges(ctx context.Context, members []*replica.Member) error {
+	refs, previous, next, err := listChangedRefs(ctx, t, members, t.runsEveryPass())
+	if err != nil {
 		return err
 	}
-	refs := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(changed[0], changed[1], previous.Blocked)), commitlog.RefID.Compare))
 	if len(refs) > 0 {
 		var blocked [2][]commitlog.RefID
 		if err := t.runOn(ctx, members, func(ctx context.Context, m *replica.Member) (err error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
@@ -144,8 +145,7 @@ func newHeaderVisitor(session *replica.Session, members ...*replica.Member) visi
 }
 
 // ListRecentSlices returns the slices of about moveCount of the newest moves of records on m, and at least those of each last move,
-// with their parts. It omits what m lists as absent, and the parts of such a slice or of one whose header is lost. isComplete is set
-// if it has omitted no move.
+// with their parts. isComplete is set if it has omitted no move. Otherwise it adds the slices of the inventory, unless moveCount is 0.
 func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.Member, records []replica.Record, moveCount int64,
 ) (addresses []slice.Address, isComplete bool, _ error) {
 	var mutex sync.Mutex
@@ -173,13 +173,24 @@ func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.
 	if err == nil {
 		absent, err = catchup.ReadAbsent(ctx, m)
 	}
-	if err != nil {
-		return nil, false, err
+	if err == nil {
+		addresses, err = listUploadSlices(ctx, session, m, absent, roots, func(link slice.Link) bool { return link.Address.CommitLength == 0 })
 	}
+	if err != nil || isComplete || moveCount == 0 {
+		return addresses, isComplete, err
+	}
+	packs, err := readInventory(ctx, session, m, absent)
+	return sliceutil.RemoveDuplicates(append(addresses, packs.listSlices()...)), false, err
+}
+
+// listUploadSlices returns the slices of roots, and those that they reach through the links that isFollowed accepts. It omits what absent
+// lists, and the links of such a slice or of one whose header m has lost.
+func listUploadSlices(ctx context.Context, session *replica.Session, m *replica.Member, absent *catchup.Absent, roots []slice.Link, isFollowed func(slice.Link) bool,
+) (addresses []slice.Address, _ error) {
 	isFirstLevel := true
-	_, err = catchup.Walk{Visit: newHeaderVisitor(session, m), SelectLinks: func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
+	_, err := catchup.Walk{Visit: newHeaderVisitor(session, m), SelectLinks: func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
 		links = slices.DeleteFunc(links, func(link slice.Link) bool {
-			return (!isFirstLevel && link.Address.CommitLength > 0) || absent.HasSlice(link.Address)
+			return (!isFirstLevel && !isFollowed(link)) || absent.HasSlice(link.Address)
 		})
 		for _, link := range links {
 			addresses = append(addresses, link.Address)
@@ -187,5 +198,5 @@ func ListRecentSlices(ctx context.Context, session *replica.Session, m *replica.
 		isFirstLevel = false
 		return links, nil
 	}}.Run(ctx, roots)
-	return addresses, isComplete, err
+	return addresses, err
 }

@@ -63,7 +63,7 @@ func checkPositions(ctx context.Context, m *replica.Member, ref commitlog.RefID,
 	return err
 }
 
-// scrubEarlierEntries follows checkWitnesses. A record cannot get a lost entry back, and a later push has its commits. So m stays in
+// scrubEarlierEntries follows checkWitnesses. A later push has the commits of a lost entry, and a gap file gets its moves. So m stays in
 // service, and new epochs end the report of the loss.
 func (t *task) scrubEarlierEntries(ctx context.Context, m *replica.Member) error {
 	maxSize := int64(math.MaxInt64)

@@ -245,6 +245,7 @@ func (a *attempt) catchUp(ctx context.Context, s *server, refs []*ref) error {
 	}
 	// The clone may still be able to send what the other server cannot supply.
 	copier := catchup.New(a.session, s.GetPeer(), s.Member)
+	copier.HasReadRecords = true
 	copier.MaxBytesWithoutLease = 256 << 10 // The three round trips of a lease take longer.
 	if err := a.runCopy(ctx, s, func(ctx context.Context) error { return copier.CatchUp(ctx, ids) }); errors.Is(err, catchup.ErrSourceFailed) {
 		s.GetPeer().SetError(err)

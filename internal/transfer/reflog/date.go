@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -186,6 +187,14 @@ func searchRecord(ctx context.Context, m *replica.Member, record replica.Record,
 		}
 	}
 	if result.next.RunStart == result.current.RunStart {
+		gap, err := catchup.ReadGap(ctx, m, record.Ref, result.current.Sequence, result.next.Move)
+		if err != nil {
+			return nil, err
+		}
+		for ; len(gap) > 0 && gap[0].EarliestTime <= date; gap = gap[1:] {
+			result.record.Name, result.record.Moves, result.current.Move = record.Name, append(slices.Clip(result.record.Moves), gap[0]), gap[0]
+		}
+		result.next.Move = append(gap, result.next.Move)[0]
 		if result.current.BoundTime(result.next.LatestTime); result.current.LatestTime == result.next.LatestTime {
 			result.current.ClockLead = 0 // that time does not include the lead, so no later bound may subtract it
 		}

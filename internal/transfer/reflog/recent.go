@@ -150,7 +150,7 @@ func (r Reader) readRecentMoves(ctx context.Context, maxCount int) (map[*replica
 		if err := r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
 			return replica.RunParallel(ctx, slices.SortedFunc(maps.Keys(refs), commitlog.RefID.Compare), func(ctx context.Context, ref commitlog.RefID) error {
 				offset, isRecent := offsets[m][ref]
-				moves, err := collectMoves(m, ref, m.Files.IterateLastEntries(ctx, ref), func(count int, oldest *move) bool {
+				moves, err := collectMoves(ctx, m, ref, m.Files.IterateLastEntries(ctx, ref), func(count int, oldest *move) bool {
 					isOld := count > 0 && (!isRecent || len(oldest.entryEnds) > 0 && oldest.entryEnds[0].offset < offset)
 					return isOld || count >= maxCount
 				})

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
@@ -32,8 +33,9 @@ func NewReader(session *replica.Session) Reader { return Reader{session} }
 type move struct {
 	commitlog.Move
 	name string
-	urls []string
-	// lastEntry is the newest one that has this move.
+	// gapURLs are those of urls that have it only in a gap file, and so may never have had that head.
+	urls, gapURLs []string
+	// lastEntry is the newest one that has this move, unless it has gapURLs.
 	lastEntry replica.Entry
 	// previous is the head before it, or zero. followsGap is set if the ref has had other heads between the two.
 	previous   object.Hash
@@ -56,29 +58,45 @@ func (m *move) boundByEqualHead(other commitlog.Move) {
 // readMoves returns the moves of one record from last backwards, up to the first for which isOldest is true. That is called with
 // the number of newer moves.
 func readMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, last replica.Entry, isOldest func(int, *move) bool) ([]*move, error) {
-	return collectMoves(m, ref, m.Files.IterateEntries(ctx, ref, last), isOldest)
+	return collectMoves(ctx, m, ref, m.Files.IterateEntries(ctx, ref, last), isOldest)
 }
 
-func collectMoves(m *replica.Member, ref commitlog.RefID, entries iter.Seq2[replica.Entry, error], isOldest func(int, *move) bool) (moves []*move, _ error) {
+func collectMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, entries iter.Seq2[replica.Entry, error], isOldest func(int, *move) bool,
+) (moves []*move, _ error) {
+	var lastEntry replica.Entry
+	var oldest commitlog.Move
+	// addMove reports whether the result is complete. entryEnds is nil unless an entry ends with stored.
+	addMove := func(stored commitlog.Move, gapURLs []string, entryEnds []entryEnd) bool {
+		if oldest = stored; len(moves) == 0 || moves[len(moves)-1].Head != stored.Head {
+			moves = append(moves, &move{Move: stored, name: lastEntry.Name, urls: []string{m.URL}, gapURLs: gapURLs, lastEntry: lastEntry})
+		}
+		// A repeat follows the original, whose bounds are at least as narrow.
+		current := moves[len(moves)-1]
+		current.entryEnds = append(current.entryEnds, entryEnds...)
+		current.boundByEqualHead(stored)
+		return isOldest(len(moves)-1, current)
+	}
+	addGap := func(previousSequence int64) (isComplete bool, _ error) {
+		gap, err := catchup.ReadGap(ctx, m, ref, previousSequence, oldest)
+		slices.Reverse(gap)
+		return slices.ContainsFunc(gap, func(stored commitlog.Move) bool { return addMove(stored, []string{m.URL}, nil) }), err
+	}
 	for entry, err := range entries {
-		if err != nil {
+		if lastEntry = entry; err != nil {
 			return nil, err
 		}
 		for _, stored := range slices.Backward(entry.Moves) {
-			if len(moves) == 0 || moves[len(moves)-1].Head != stored.Head {
-				moves = append(moves, &move{Move: stored, name: entry.Name, urls: []string{m.URL}, lastEntry: entry})
-			}
-			// A repeat follows the original, whose bounds are at least as narrow.
-			current := moves[len(moves)-1]
+			var entryEnds []entryEnd
 			if stored.Head == entry.GetMove().Head {
-				current.entryEnds = append(current.entryEnds, entryEnd{ref, entry.Epoch, entry.End})
+				entryEnds = []entryEnd{{ref, entry.Epoch, entry.End}}
 			}
-			if current.boundByEqualHead(stored); isOldest(len(moves)-1, current) {
-				return moves, nil
+			if isComplete, err := addGap(stored.Sequence); err != nil || isComplete || addMove(stored, nil, entryEnds) {
+				return moves, err
 			}
 		}
 	}
-	return moves, nil
+	_, err := addGap(0)
+	return moves, err
 }
 
 // readRefs returns the selected records, after a check of the servers for losses.
@@ -161,6 +179,7 @@ func (r Reader) ListMoves(ctx context.Context, patterns backend.Patterns, maxCou
 		all = append(all, mergeMoves(lists[name], r.session.GetSnapshot().Losses)...)
 	}
 	for _, next := range sortNewestFirst(all) {
+		next.urls = slices.DeleteFunc(next.urls, func(url string) bool { return slices.Contains(next.gapURLs, url) })
 		slices.SortFunc(next.urls, func(a, b string) int {
 			return slices.Index(r.session.Config.URLs, a) - slices.Index(r.session.Config.URLs, b)
 		})
@@ -206,7 +225,7 @@ func mergeMoves(lists [][]*move, losses []commitlog.Loss) (merged []*move) {
 			} else if isOriginal = known.followsGap; isOriginal {
 				known.Order = next.Order
 			}
-			if known.urls = append(known.urls, next.urls...); isOriginal {
+			if known.urls, known.gapURLs = append(known.urls, next.urls...), append(known.gapURLs, next.gapURLs...); isOriginal {
 				known.previous, known.followsGap = next.previous, next.followsGap
 				known.EarliestTime, known.ClockLead, known.Author = next.EarliestTime, next.ClockLead, next.Author
 			}

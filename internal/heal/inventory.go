@@ -1,0 +1,189 @@
+package heal
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+const (
+	inventoryFileName = "inventory"
+	// The batches of an update double from minInventoryBatchCount moves, so that a slow link completes one. None reads less than it writes.
+	minInventoryBatchCount = 64
+	// inventoryCursorSize is about the bytes of an inventoryCursor in the file.
+	inventoryCursorSize = 80
+)
+
+// inventory is the file with the last slice of each pack that the accepted moves on one server reach. It shows a vanished or short
+// pack in that server's listing alone, without a walk of the history.
+type inventory struct {
+	Scope   inventoryScope
+	Cursors []inventoryCursor
+	// Addresses is the encoding of lastSlices.
+	Addresses  []byte
+	lastSlices map[codec.ID]slice.Address
+}
+
+// inventoryScope changes with each event after which a slice that a move has reached may rightly be absent.
+type inventoryScope struct {
+	Epoch                        codec.ID
+	CollectionCount, RepairCount int64
+	ListedSliceCount             int
+}
+
+// inventoryCursor states that the inventory has the moves of Ref up to Sequence. Size is that of the record if those were all.
+type inventoryCursor struct {
+	Ref            commitlog.RefID
+	Sequence, Size int64
+}
+
+// readInventory returns the inventory of m, which is empty if it has another scope. absent is the list of m.
+func readInventory(ctx context.Context, session *replica.Session, m *replica.Member, absent *catchup.Absent) (*inventory, error) {
+	snapshot, listedCount := session.GetSnapshot(), len(absent.ListAddresses(catchup.Broken))+len(absent.ListAddresses(catchup.Replaced))
+	scope := inventoryScope{m.GetMembership().Epoch, snapshot.CollectionCount, snapshot.RepairCount, listedCount}
+	stored, err := readDerivedFile[inventory](ctx, m, inventoryFileName)
+	if stored.Scope != scope {
+		stored = inventory{Scope: scope}
+	}
+	stored.lastSlices = map[codec.ID]slice.Address{}
+	for decoder := codec.NewDecoder(stored.Addresses); decoder.Len() > 0; {
+		if address := slice.ReadAddress(decoder); !decoder.HasFailed() && !address.IsZero() {
+			stored.lastSlices[address.Pack] = address
+		}
+	}
+	return &stored, err
+}
+
+// getSize returns about the size of the file.
+func (v *inventory) getSize() int64 {
+	return int64(len(v.Addresses)*4/3 + len(v.Cursors)*inventoryCursorSize)
+}
+
+// listSlices returns the slices of v, sorted by location.
+func (v *inventory) listSlices() []slice.Address {
+	return slices.SortedFunc(maps.Values(v.lastSlices), catchup.CompareLocations)
+}
+
+// groupByDirectory returns the slices of v by the name of their pack directory.
+func (v *inventory) groupByDirectory() map[string][]slice.Address {
+	groups := map[string][]slice.Address{}
+	for _, address := range v.listSlices() {
+		name := packstore.GetDirectoryName(address.Pack)
+		groups[name] = append(groups[name], address)
+	}
+	return groups
+}
+
+// update adds the new moves on m of the refs from nextRef on, and advances that, so that it ends on a busy remote too. It stores v after
+// each batch. Unless it has finished, it returns the result of finishBatch. byteCount is what it has not passed to that.
+func (v *inventory) update(ctx context.Context, session *replica.Session, m *replica.Member, absent *catchup.Absent, nextRef *commitlog.RefID,
+	finishBatch batchFinisher,
+) (byteCount int64, continues bool, _ error) {
+	sizes, err := listRecordSizes(ctx, m)
+	if err != nil {
+		return 0, false, err
+	}
+	stored := map[commitlog.RefID]inventoryCursor{}
+	for _, cursor := range v.Cursors {
+		stored[cursor.Ref] = cursor
+	}
+	v.Cursors = make([]inventoryCursor, len(sizes))
+	var outdated []*inventoryCursor
+	for index, ref := range sortRefs(sizes) {
+		if v.Cursors[index] = (inventoryCursor{ref, stored[ref].Sequence, stored[ref].Size}); stored[ref].Size != sizes[ref] && ref.Compare(*nextRef) >= 0 {
+			outdated = append(outdated, &v.Cursors[index])
+		}
+	}
+	byteCount = int64(len(sizes)) * listedFileSize
+	for moveCount := max(minInventoryBatchCount, int(v.getSize()/scrubbedMoveSize)); len(outdated) > 0; moveCount = min(2*moveCount, moveBatchSize) {
+		batch := outdated[:min(len(outdated), moveCount)]
+		roots, err := advanceCursors(ctx, m, batch, sizes, int64(moveCount/len(batch)))
+		if err != nil {
+			return 0, false, err
+		}
+		// A slice that a move names has its own turn.
+		addresses, err := listUploadSlices(ctx, session, m, absent, roots, func(link slice.Link) bool { return link.Ref.IsZero() && !link.IsFallback() })
+		if err != nil {
+			return 0, false, err
+		}
+		for _, address := range addresses {
+			if address.GetEnd() > v.lastSlices[address.Pack].GetEnd() {
+				v.lastSlices[address.Pack] = address
+			}
+		}
+		v.Addresses = nil
+		for _, address := range v.listSlices() {
+			v.Addresses = slice.AppendAddress(v.Addresses, address)
+		}
+		if err := writeDerivedFile(ctx, m, inventoryFileName, v); err != nil {
+			return 0, false, err
+		}
+		byteCount += int64(len(addresses)) * scrubbedMoveSize
+		if outdated = slices.DeleteFunc(outdated, func(cursor *inventoryCursor) bool { return cursor.Size == sizes[cursor.Ref] }); len(outdated) > 0 {
+			*nextRef = outdated[0].Ref
+			if continues, err = finishBatch(byteCount); err != nil || !continues {
+				return 0, false, err
+			}
+			byteCount = 0
+		}
+	}
+	return byteCount, true, nil
+}
+
+// advanceCursors moves each of cursors over up to moveCount moves, and returns links to their slices. sizes were listed before.
+func advanceCursors(ctx context.Context, m *replica.Member, cursors []*inventoryCursor, sizes map[commitlog.RefID]int64, moveCount int64,
+) (roots []slice.Link, _ error) {
+	var mutex sync.Mutex
+	err := replica.RunParallel(ctx, cursors, func(ctx context.Context, cursor *inventoryCursor) error {
+		record, err := m.ReadRecord(ctx, cursor.Ref)
+		if err != nil {
+			return err
+		}
+		start := cursor.Sequence
+		if cursor.Sequence = min(record.GetMove().Sequence, start+moveCount); cursor.Sequence == record.GetMove().Sequence {
+			cursor.Size = sizes[cursor.Ref]
+		}
+		for move, err := range m.IterateExpectedMoves(ctx, cursor.Ref, cursor.Sequence, cursor.Sequence-start+1) {
+			if err != nil || move.Sequence <= start {
+				return err
+			}
+			mutex.Lock()
+			roots = append(roots, slice.Link{Address: move.Slice})
+			mutex.Unlock()
+		}
+		return nil
+	})
+	return roots, err
+}
+
+// visitUncovered passes those of expected to visit that no file in listings covers, and adds the lost ones to p. expected has the slices
+// of an inventory by directory.
+func (p *hashPass) visitUncovered(ctx context.Context, visit visitor, expected map[string][]slice.Address, listings map[string]packstore.Directory) error {
+	var uncovered []slice.Address
+	for _, name := range slices.Sorted(maps.Keys(listings)) {
+		for _, address := range expected[name] {
+			own := packstore.Pack{Files: []packstore.File{{Range: packstore.Range{From: address.Offset, To: address.GetEnd()}}}}
+			if len(own.ListRangesBeyond(listings[name][address.Pack])) > 0 && !slices.Contains(p.Lost, address) {
+				uncovered = append(uncovered, address)
+			}
+		}
+	}
+	if len(uncovered) == 0 {
+		return nil
+	}
+	headers, err := visit(ctx, uncovered)
+	for index, header := range headers {
+		if header == nil && err == nil {
+			p.addLost(uncovered[index])
+		}
+	}
+	return err
+}
