@@ -64,16 +64,21 @@ def _get_range(entry: Entry, start: int | None, end: int | None) -> tuple[Entry,
 
 
 class _Prefetcher:
-    """Downloads the values that follow the one being read in the latest listing, in batches of growing size."""
+    """Downloads the values that follow the one being read in the latest listing, in batches of growing size.
+
+    It holds the last batch if that has only small values, for which a request costs more than the bytes.
+    """
 
     def __init__(self, repository: Repository, entries: Iterable[Entry]) -> None:
         self._repository = repository
         self._entries = [entry for entry in entries if entry.hash and entry.size <= _MAX_PREFETCHED_VALUE_SIZE]
         self._pending_indexes = {entry.hash: index for index, entry in reversed(list(enumerate(self._entries)))}
         self._batch_size = _INITIAL_PREFETCH_SIZE
+        self._values_by_hash: dict[str, bytes] = {}
         self._lock = threading.Lock()
 
-    def prefetch_from(self, first: Entry) -> None:
+    def prefetch_from(self, first: Entry) -> bytes | None:
+        """Return the value of `first`, if it is held."""
         with self._lock:
             batch, size = [], 0
             for index in range(self._pending_indexes.get(first.hash, len(self._entries)), len(self._entries)):
@@ -84,11 +89,17 @@ class _Prefetcher:
                     size += self._entries[index].size
             if batch:
                 self._batch_size = min(self._batch_size * _GROWTH_FACTOR, _MAX_PREFETCH_SIZE)
+                self._values_by_hash = {}
                 try:
-                    self._repository.prefetch_values(batch)
+                    if all(entry.size <= _INITIAL_READ_SIZE for entry in batch):
+                        values = self._repository.read_ranges((entry, 0, entry.size) for entry in batch)
+                        self._values_by_hash = {entry.hash: value for entry, value in zip(batch, values, strict=True)}
+                    else:
+                        self._repository.prefetch_values(batch)
                 except Error:
                     # The cause may be another value. The read of `first` reports its own failure.
                     self._pending_indexes.clear()
+            return self._values_by_hash.pop(first.hash, None)
 
 
 # By the path of the repository, since pandas reads a listed file through another file system object.
@@ -98,11 +109,11 @@ _prefetchers: dict[str, _Prefetcher] = {}
 class _ValueReader(io.RawIOBase):
     """Reads one value, which later commits do not change. Sequential reads download growing ranges."""
 
-    def __init__(self, repository: Repository, entry: Entry) -> None:
+    def __init__(self, repository: Repository, entry: Entry, value: bytes | None) -> None:
         self.size = entry.size
         self._repository, self._entry = repository, entry
         self._position = self._cache_offset = 0
-        self._cache = b""
+        self._cache = value or b""
 
     def readable(self) -> bool:
         return True
@@ -140,8 +151,8 @@ class _ValueReader(io.RawIOBase):
 class _ValueFile(io.BufferedReader):
     """A buffered _ValueReader with the attribute `size`, which users of fsspec expect."""
 
-    def __init__(self, repository: Repository, entry: Entry) -> None:
-        super().__init__(_ValueReader(repository, entry))
+    def __init__(self, repository: Repository, entry: Entry, value: bytes | None) -> None:
+        super().__init__(_ValueReader(repository, entry, value))
         self.size = entry.size
 
 
@@ -204,12 +215,12 @@ class BkvFileSystem(AbstractFileSystem):
             found.update({path: entries[key] for path, key in keys_by_path.items() if key in entries})
         return found
 
-    def _get_entry(self, path: str) -> Entry:
+    def _get_entry(self, path: str) -> tuple[Entry, bytes | None]:
+        """Return the current entry of `path`, with its value if that has been prefetched."""
         if (entry := self._find_entries([path]).get(path)) is None:
             raise _create_absence_error(path)
-        if prefetcher := _prefetchers.get(self.repository.path):
-            prefetcher.prefetch_from(entry)
-        return entry
+        prefetcher = _prefetchers.get(self.repository.path)
+        return entry, prefetcher.prefetch_from(entry) if prefetcher else None
 
     def _announce_entries(self, entries: list[Entry]) -> None:
         if len(entries) > 1:
@@ -318,7 +329,8 @@ class BkvFileSystem(AbstractFileSystem):
         return self._format_listing(revision, entries, detail)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
-        return self.repository.read_ranges([_get_range(self._get_entry(path), start, end)])[0]
+        entry, value = self._get_entry(path)
+        return self.repository.read_ranges([_get_range(entry, start, end)])[0] if value is None else value[start:end]
 
     def cat_ranges(
         self, paths: list[str], starts: Any, ends: Any, max_gap: int | None = None, on_error: str = "return", **options: Any
@@ -351,7 +363,7 @@ class BkvFileSystem(AbstractFileSystem):
 
     def _open(self, path: str, mode: str = "rb", block_size: int | None = None, autocommit: bool = True, **options: Any) -> Any:
         if mode == "rb":
-            return _ValueFile(self.repository, self._get_entry(path))
+            return _ValueFile(self.repository, *self._get_entry(path))
         self._get_staged_key(path)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"mode {mode!r} is not supported")

@@ -192,7 +192,7 @@ def test_pandas_and_duckdb_read_a_lazy_clone_in_few_batches(
     send_request = Connection.send_request
 
     def record_request(connection: Connection, operation: str, *arguments: Any, **fields: Any) -> Any:
-        if operation == "prefetch":
+        if operation in ("prefetch", "read") and "ranges" in fields:
             prefetch_sizes.append(len(fields["ranges"]))
         return send_request(connection, operation, *arguments, **fields)
 
@@ -207,6 +207,15 @@ def test_pandas_and_duckdb_read_a_lazy_clone_in_few_batches(
     assert database.sql(query).fetchone() == (400,)
     commit_values(filesystem.repository, {"runs/0.csv": b"run,gain\n0,3\n"})
     assert database.sql(query).fetchone() == (401,)
+
+
+def test_prefetched_value_does_not_hide_a_later_commit(repository: bkv.Repository) -> None:
+    commit_values(repository, {"a": b"first", "b": b"second", "c": b"third"})
+    filesystem = BkvFileSystem(repository.path)
+    filesystem.ls("main:")
+    assert filesystem.cat_file("main:a", 1, -1) == b"irs"
+    commit_values(repository, {"b": b"changed"})
+    assert [filesystem.open(f"main:{key}").read() for key in "abc"] == [b"first", b"changed", b"third"]
 
 
 def test_parquet_footer_downloads_less_than_1_mb(repository: bkv.Repository, tmp_path: Path) -> None:
