@@ -49,14 +49,14 @@ type CellQuery struct {
 func (s *Snapshot) Blame(ctx context.Context, query CellQuery) ([]Attribution, error) {
 	if !s.core.CommittedRoot.IsZero() {
 		return nil, failure.Errorf(ErrInvalid, "the staged state has no commit to attribute a value to; open the snapshot of HEAD")
-	} else if _, err := s.core.FindValue(ctx, query.Key); err != nil {
-		return nil, err
 	}
-	rule, err := query.findRule(ctx, s.repository, s.core.Root)
-	if err != nil {
-		return nil, err
+	findRule := func() (*rules.Rule, error) {
+		if _, err := s.core.FindValue(ctx, query.Key); err != nil {
+			return nil, err
+		}
+		return query.findRule(ctx, s.repository, s.core.Root)
 	}
-	return publishAttributions(s.repository.revisions.Blame(ctx, s.core.Commit, query.Key, rule, rules.Location(query.CellLocation)))
+	return publishAttributions(s.repository.revisions.Blame(ctx, s.core.Commit, query.Key, findRule, rules.Location(query.CellLocation)))
 }
 
 // LogCell returns the changes of one cell or field among the commits of LogFiltered, in that order. A merge is a change only if it
@@ -64,14 +64,11 @@ func (s *Snapshot) Blame(ctx context.Context, query CellQuery) ([]Attribution, e
 func (r *Repository) LogCell(ctx context.Context, query CellQuery, filter LogFilter, revisions ...string) ([]Attribution, error) {
 	return readAtRevision(ctx, func(ctx context.Context) ([]Attribution, error) {
 		for newest, err := range r.revisions.Log(ctx, rev.LogFilter{}, revisions) {
-			var rule *rules.Rule
-			if err == nil {
-				rule, err = query.findRule(ctx, r, newest.Tree)
-			}
 			if err != nil {
 				return nil, err
 			}
-			return publishAttributions(r.revisions.LogElement(ctx, query.Key, rule, rules.Location(query.CellLocation), rev.LogFilter(filter), revisions))
+			findRule := func() (*rules.Rule, error) { return query.findRule(ctx, r, newest.Tree) }
+			return publishAttributions(r.revisions.LogElement(ctx, query.Key, findRule, rules.Location(query.CellLocation), rev.LogFilter(filter), revisions))
 		}
 		return nil, nil
 	})

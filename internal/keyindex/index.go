@@ -61,8 +61,8 @@ type Server struct {
 	Path string
 	// OpenAncestry reads the current manifest of the ancestry index.
 	OpenAncestry func(context.Context) (*ancestry.Index, error)
-	// ReadCommits tries to download commits from their locations, which lack the digest of the slice.
-	ReadCommits func(context.Context, []objectindex.Entry) error
+	// ReadCommits tries to download commits from their locations, which lack the digest of the slice. ReadNodes adds their new tree nodes.
+	ReadCommits, ReadNodes func(context.Context, []objectindex.Entry) error
 }
 
 // Index is the key index of a server, with the version of the ancestry index that numbers its commits. It is not safe for concurrent use.
@@ -149,6 +149,15 @@ func (x *Index) Find(ctx context.Context, heads []object.Hash, terms ...Term) ([
 
 // Prefetch downloads the commits of candidates without a lookup in the object index. The caller reads any that it has missed by hash.
 func (x *Index) Prefetch(ctx context.Context, candidates []Candidate) error {
+	return x.server.ReadCommits(ctx, listLocations(candidates))
+}
+
+// PrefetchNodes is Prefetch with most of the tree nodes that the commits add.
+func (x *Index) PrefetchNodes(ctx context.Context, candidates []Candidate) error {
+	return x.server.ReadNodes(ctx, listLocations(candidates))
+}
+
+func listLocations(candidates []Candidate) []objectindex.Entry {
 	entries := sliceutil.Map(candidates, func(c Candidate) objectindex.Entry { return objectindex.Entry{Hash: c.Hash, Location: c.location} })
-	return x.server.ReadCommits(ctx, slices.DeleteFunc(entries, func(entry objectindex.Entry) bool { return entry.Length == 0 }))
+	return slices.DeleteFunc(entries, func(entry objectindex.Entry) bool { return entry.Length == 0 })
 }

@@ -1,11 +1,14 @@
 package rev
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/repo"
@@ -48,12 +51,33 @@ func isSelected(rule *rules.Rule, selector, location rules.Location) bool {
 	return (selector.Column == "" || selector.Column == location.Column) && (len(selector.Row) == 0 || rule.IsSameRow(selector, location))
 }
 
-// Blame attributes the selected elements that key has in the commit head, in their order.
-func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules.Rule, selector rules.Location) (attributions []Attribution, _ error) {
-	if err := checkSelector(key, rule, selector); err != nil {
-		return nil, err
+// RuleFinder returns the rule that divides a key's value.
+type RuleFinder func() (*rules.Rule, error)
+
+// readRuleAndHistory overlaps the round trips of both. An error of the rule or of selector comes first.
+func (r *Resolver) readRuleAndHistory(
+	ctx context.Context, heads []Hash, key string, findRule RuleFinder, selector rules.Location,
+) (rule *rules.Rule, history *keyHistory, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		history, err = r.readKeyHistory(ctx, key, heads)
+		return err
+	})
+	if rule, err = findRule(); err == nil {
+		err = checkSelector(key, rule, selector)
 	}
-	history, err := r.readKeyHistory(ctx, key, []Hash{head})
+	if err != nil {
+		cancel()
+	}
+	err = cmp.Or(err, group.Wait())
+	return rule, history, err
+}
+
+// Blame attributes the selected elements that key has in the commit head, in their order.
+func (r *Resolver) Blame(ctx context.Context, head Hash, key string, findRule RuleFinder, selector rules.Location) (attributions []Attribution, _ error) {
+	rule, history, err := r.readRuleAndHistory(ctx, []Hash{head}, key, findRule, selector)
 	if err != nil {
 		return nil, err
 	}
@@ -121,18 +145,16 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, rule *rules
 
 // LogElement returns the changes of one cell or field of key among the commits that Log yields for filter and revisions, in that order.
 func (r *Resolver) LogElement(
-	ctx context.Context, key string, rule *rules.Rule, location rules.Location, filter LogFilter, revisions []string,
+	ctx context.Context, key string, findRule RuleFinder, location rules.Location, filter LogFilter, revisions []string,
 ) (attributions []Attribution, _ error) {
-	if err := checkSelector(key, rule, location); err != nil {
-		return nil, err
-	} else if location.Field == nil && (len(location.Row) == 0 || location.Column == "") {
+	if location.Field == nil && (len(location.Row) == 0 || location.Column == "") {
 		return nil, failure.Errorf(failure.ErrInvalid, "the history of a cell needs both a row and a column")
 	}
 	span, err := r.resolveRange(ctx, revisions)
 	if err != nil {
 		return nil, err
 	}
-	history, err := r.readKeyHistory(ctx, key, span.heads)
+	rule, history, err := r.readRuleAndHistory(ctx, span.heads, key, findRule, location)
 	if err != nil {
 		return nil, err
 	}

@@ -17,8 +17,8 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// maxNodeSectionSize bounds the commits and tree nodes of a slice that FetchNodes reads.
-const maxNodeSectionSize = 256 << 10
+// maxIndexedNodeSize and maxTracedNodeSize bound the commits and tree nodes of a slice that are read for the key index, and for one key.
+const maxIndexedNodeSize, maxTracedNodeSize = 256 << 10, 32 << 10
 
 // OpenKeyIndex returns the key index of m.
 func (d *Downloader) OpenKeyIndex(ctx context.Context, m *replica.Member) (*keyindex.Index, error) {
@@ -27,6 +27,9 @@ func (d *Downloader) OpenKeyIndex(ctx context.Context, m *replica.Member) (*keyi
 	}
 	return keyindex.Open(ctx, keyindex.Server{
 		Transport: catalog.IndexClient{Client: m.Client}, Path: m.Files.GetPath(keyindex.Directory), ReadCommits: d.readCommitsAt,
+		ReadNodes: func(ctx context.Context, entries []objectindex.Entry) error {
+			return d.readNodesAt(ctx, entries, maxTracedNodeSize)
+		},
 		OpenAncestry: func(ctx context.Context) (*ancestry.Index, error) {
 			manifest, err := readFile(ctx, ManifestName, 0, 0)
 			return ancestry.Open(manifest, readFile, d), err
@@ -78,44 +81,53 @@ func (d *Downloader) FetchNodes(ctx context.Context, commits []object.Hash) (map
 	if err != nil {
 		return nil, err
 	}
-	r, _, err := d.start(ctx)
+	entries := sliceutil.Map(commits, func(hash object.Hash) objectindex.Entry {
+		return objectindex.Entry{Hash: hash, Location: locations[hash]}
+	})
+	return locations, d.readNodesAt(ctx, entries, maxIndexedNodeSize)
+}
+
+// readNodesAt stores the commits of the slices that have entries, and their tree nodes if both have at most maxSize bytes. It keeps the links,
+// by which a lookup finds the parents.
+func (d *Downloader) readNodesAt(ctx context.Context, entries []objectindex.Entry, maxSize int64) error {
+	r, f, err := d.start(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// The marker and the header of a slice precede its commits, so one request reads both.
 	isRequested := map[slice.Address]bool{}
 	var extents []*Extent
 	var tables []*Table
-	for _, hash := range commits {
-		location, found := locations[hash]
-		if partial := catalog.GetPartialAddress(location); found && !isRequested[partial] {
+	for _, entry := range entries {
+		partial := catalog.GetPartialAddress(entry.Location)
+		if start := (slice.Address{Pack: partial.Pack, Offset: partial.Offset}); entry.Length > 0 && !isRequested[start] {
 			t := &Table{}
-			extent := &Extent{Address: partial, Length: location.Offset, Consume: func(data []byte) (err error) {
-				t.Address, _ = slice.DecodeMarker(data)
-				if t.Address.IsZero() || catalog.GetPartialAddress(catalog.GetMarkerLocation(t.Address)) != partial {
+			extents = append(extents, &Extent{Address: partial, Length: entry.Offset, Consume: func(data []byte) (err error) {
+				if t.Address, _ = slice.DecodeMarker(data); t.Address.IsZero() {
 					return errRejectedCopy
 				}
 				t.Header, err = slice.DecodeHeader(t.Address, data)
 				return err
-			}}
-			isRequested[partial], extents, tables = true, append(extents, extent), append(tables, t)
+			}})
+			isRequested[start], tables = true, append(tables, t)
 		}
 	}
 	if err := r.Read(ctx, extents); err != nil {
-		return nil, err
+		return err
 	}
 	extents = nil
 	for _, t := range tables {
 		if t.Header == nil {
 			continue
 		}
+		f.addCommitLinks(slices.DeleteFunc(sliceutil.Map(t.Header.Links, Target{Link: slice.Link{Address: t.Address}}.Follow), Target.IsFallback))
 		length := t.Header.CommitLength + t.Header.NodeLength
-		if length > maxNodeSectionSize {
+		if length > maxSize {
 			length = t.Header.CommitLength
 		}
 		extents = append(extents, &Extent{Address: t.Address, Offset: t.Address.GetRecordsOffset(), Length: length, Consume: func(data []byte) error {
 			return visitRecords(data, func(entry pack.Entry, record []byte) error { return d.Cache.WriteRecord(entry.Hash, record) })
 		}})
 	}
-	return locations, r.Read(ctx, extents)
+	return r.Read(ctx, extents)
 }
