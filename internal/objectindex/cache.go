@@ -28,7 +28,18 @@ type runCache struct {
 	mutex         sync.Mutex
 	runs          map[run]*cachedRun
 	reservedBytes int64
+	isReduced     bool
 }
+
+func (c *runCache) getLimit() int64 {
+	if c.isReduced {
+		return pipeline.SelectBufferSize[int64](maxCachedBytes/4, maxCachedBytes/32)
+	}
+	return pipeline.SelectBufferSize[int64](maxCachedBytes, maxCachedBytes/32)
+}
+
+// ReduceCache is for maintenance, which uses several indexes at once. It must precede the first lookup.
+func (x *Index) ReduceCache() { x.cache.isReduced = true }
 
 type cachedRun struct {
 	spentBytes int64
@@ -61,7 +72,7 @@ func (c *runCache) reserve(r *run, keyCount, batchSize int, requestCost int64) *
 	if keyCount >= minCachedKeyCount {
 		cached.spentBytes += int64(keyCount) * requestCost * 5 / 2 // two requests and a bucket
 	}
-	if size := r.getSize(); !cached.isReserved && cached.spentBytes >= size && c.reservedBytes+size <= pipeline.SelectBufferSize[int64](maxCachedBytes, maxCachedBytes/32) {
+	if size := r.getSize(); !cached.isReserved && cached.spentBytes >= size && c.reservedBytes+size <= c.getLimit() {
 		cached.isReserved, c.reservedBytes = true, c.reservedBytes+size
 	}
 	if !cached.isReserved {

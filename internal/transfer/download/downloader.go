@@ -47,6 +47,8 @@ type Options struct {
 	FindsOnlyCommits bool
 	// IsQuiet suppresses the warnings of corruption.
 	IsQuiet bool
+	// ReducesCache applies objectindex.Index.ReduceCache.
+	ReducesCache bool
 }
 
 // Downloader is a graph.RemoteReader that downloads into a cache what the cache lacks. It is safe for concurrent use. Without
@@ -141,7 +143,11 @@ func (d *Downloader) selectServers(session *replica.Session) []*server {
 			return session.Members[slices.Index(session.GetURLs(), m.URL)]
 		})
 	}
-	return newServers(members)
+	servers := newServers(members)
+	for _, s := range servers {
+		s.index.reducesCache = d.options.ReducesCache
+	}
+	return servers
 }
 
 // refreshServers replaces previous if a store directory has changed, as after a restore, and reports whether d has other servers now.

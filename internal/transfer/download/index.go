@@ -46,8 +46,9 @@ const (
 // serverIndex is the object index of a server, which is opened at its first use.
 type serverIndex struct {
 	// slot guards opened.
-	slot   *semaphore.Weighted
-	opened *objectindex.Index
+	slot         *semaphore.Weighted
+	opened       *objectindex.Index
+	reducesCache bool
 }
 
 // packUsage decides when the index file of a pack is read: once the lookups of its objects would cost as much.
@@ -64,7 +65,9 @@ func (r *Reader) openIndex(ctx context.Context, s *server) (_ *objectindex.Index
 	}
 	defer s.index.slot.Release(1)
 	if err = r.getFailure(s); err == nil && s.index.opened == nil {
-		s.index.opened, err = catalog.OpenIndex(ctx, s.member, false)
+		if s.index.opened, err = catalog.OpenIndex(ctx, s.member, false); err == nil && s.index.reducesCache {
+			s.index.opened.ReduceCache()
+		}
 		s.recordTimeout(err)
 	}
 	return s.index.opened, err

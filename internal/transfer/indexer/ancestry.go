@@ -102,7 +102,7 @@ func (u *update) writeAncestryFile(ctx context.Context, name string, data []byte
 func (u *update) writeSegment(ctx context.Context, manifest []byte) (next []byte, hasMore bool, err error) {
 	overlay := objectcache.NewOverlay(nil)
 	defer overlay.Close()
-	d := download.NewDownloader(u.session, overlay, download.Options{Members: u.members, IsQuiet: true})
+	d := download.NewDownloader(u.session, overlay, download.Options{Members: u.members, IsQuiet: true, ReducesCache: true})
 	index := ancestry.Open(manifest, u.readAncestryFile, d)
 	if u.Verifies && !u.hasVerifiedAncestry {
 		if err := index.Verify(ctx); err != nil {

@@ -101,7 +101,9 @@ func GetLag(ctx context.Context, m *replica.Member) (byteCount int64, err error)
 func (u *update) run(ctx context.Context) (hasMore bool, err error) {
 	now := u.session.Config.Environment.Now
 	startTime := now()
-	if u.index, err = catalog.OpenIndex(ctx, u.member, true); err == nil && u.Verifies {
+	if u.index, err = catalog.OpenIndex(ctx, u.member, true); err != nil {
+		return false, err
+	} else if u.index.ReduceCache(); u.Verifies {
 		_, err = u.index.Verify(ctx)
 	}
 	for hasMore = true; err == nil && hasMore; {
