@@ -119,6 +119,21 @@ func (f *keyFleet) removeFiles(pattern string) {
 	}
 }
 
+// damageIndex truncates a file of the key index or the ancestry index of a server, or flips some of its bits, and returns its path.
+func (f *keyFleet) damageIndex(serverIndex int) string {
+	paths := slices.Concat(f.GlobFiles(serverIndex, "buckets/keys/*"), f.GlobFiles(serverIndex, ancestryFiles))
+	path := paths[f.random.IntN(len(paths))]
+	data := MustReturn(os.ReadFile(path))
+	if f.random.IntN(3) == 0 {
+		data = data[:f.random.IntN(len(data)+1)]
+	}
+	for range f.random.IntN(len(data)/500 + min(len(data), 2) + 1) {
+		data[f.random.IntN(len(data))] ^= 1 << f.random.IntN(8)
+	}
+	MustSucceed(os.WriteFile(path, data, 0o666))
+	return path
+}
+
 // rebuildIndexes numbers the commits anew, since too few pushes do not extend the ancestry index.
 func (f *keyFleet) rebuildIndexes() {
 	f.removeFiles(ancestryFiles)
@@ -131,6 +146,7 @@ func (f *keyFleet) readAnswers(repository *bkv.Repository, prefix string) map[st
 	readLog := func(name string, filter bkv.LogFilter, revisions ...string) {
 		answers[name] = CollectItems(repository.LogFiltered(ctx, filter, revisions...))
 	}
+	readLog("period", bkv.LogFilter{Since: since, Until: since.Add(10 * time.Hour)}, "main")
 	readLog("author", bkv.LogFilter{Author: "lab/1", Since: since}, "main")
 	readLog("range", bkv.LogFilter{Since: since}, prefix+"lab/0..main")
 	readLog("prefix", bkv.LogFilter{Author: "lab/*", Prefixes: []string{"tables/deep/"}}, "main")
@@ -151,8 +167,8 @@ func (f *keyFleet) readAnswers(repository *bkv.Repository, prefix string) map[st
 	return answers
 }
 
-// expectAnswers compares a new lazy clone with the author's, which walks its whole history.
-func (f *keyFleet) expectAnswers(name string, needsWalk bool) {
+// compareAnswers returns a new lazy clone, which it has compared with the author's. That walks its whole history.
+func (f *keyFleet) compareAnswers(name string) *bkv.Repository {
 	f.t.Helper()
 	clone := f.OpenClone(true)
 	actual := f.readAnswers(clone, "origin/")
@@ -161,6 +177,12 @@ func (f *keyFleet) expectAnswers(name string, needsWalk bool) {
 			f.t.Errorf("%s: the answer for %s is %.12v, expected %.12v", name, query, actual[query], expected)
 		}
 	}
+	return clone
+}
+
+func (f *keyFleet) expectAnswers(name string, needsWalk bool) {
+	f.t.Helper()
+	clone := f.compareAnswers(name)
 	lacksTree := func(commit bkv.Commit) bool { return GetStore(clone).NeedsDownload(commit.Tree) }
 	if hasWalked := !slices.ContainsFunc(CollectItems(f.author.Log(f.t.Context(), "main")), lacksTree); hasWalked != needsWalk {
 		f.t.Errorf("%s: hasWalked is %v", name, hasWalked)
@@ -178,6 +200,9 @@ func TestKeyIndexAgreesWithAPlainWalk(t *testing.T) {
 			f.expectAnswers("current indexes", false)
 			f.pushSteps(20)
 			f.expectAnswers("stale indexes", false)
+			for range 2 {
+				f.compareAnswers(f.damageIndex(0) + " and " + f.damageIndex(1))
+			}
 		})
 	}
 }
