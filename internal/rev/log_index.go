@@ -196,7 +196,8 @@ func (r *Resolver) readIndexedVersions(ctx context.Context, key string, heads []
 		var starts []ancestry.RunStart
 		if err == nil && len(writers) > 0 {
 			var group errgroup.Group
-			group.Go(func() error { return index.PrefetchNodes(ctx, slices.DeleteFunc(slices.Clone(writers), func(c keyindex.Candidate) bool { return !r.Objects.NeedsDownload(c.Hash) })) })
+			absent := slices.DeleteFunc(slices.Clone(writers), func(c keyindex.Candidate) bool { return !r.Objects.NeedsDownload(c.Hash) })
+			group.Go(func() error { return index.PrefetchNodes(ctx, absent) })
 			starts, err = index.ReadRunStarts(ctx, ancestors, writers[0].Position)
 			err = errors.Join(err, group.Wait())
 		}
