@@ -50,3 +50,8 @@ and [a file time does not separate them](format-3-dates.md#independent-check).
 |---|---|
 | A later note in the same feed bounds the killed push's note | Not built. One push in 16 shares the feed, and a step is due every 16 pushes anyway. A kill between the entry and the note leaves none, nor does one before the receipt on a single server |
 | Each entry's batch also appends to the witness file | Not built. It changes the format, adds 3 requests to the 63 of every push, and misses the same kills |
+
+## A repaired loss after a clone's power loss
+
+Seed 9700032000041 failed in the runs for these changes, with another cause. A clone had stored the new epoch of a repaired server without an fsync, and lost power. Its next listing took that epoch for a new loss, so `gc` refused until a fetch.
+The clone's state is now durable whenever the snapshot has another count of losses.

@@ -54,13 +54,14 @@ type Session struct {
 
 	counters *counters
 	// stored is the content of the state file, and storedServers are its servers, also those of other URLs.
-	stored         []byte
-	storedServers  []serverState
-	storedFindings []finding
-	storedSnapshot commitlog.Snapshot
-	storedTagCount int
-	former         formerServer
-	forbidsFlags   bool
+	stored          []byte
+	storedServers   []serverState
+	storedFindings  []finding
+	storedSnapshot  commitlog.Snapshot
+	storedTagCount  int
+	storedLossCount int
+	former          formerServer
+	forbidsFlags    bool
 	// attempt has the background requests of the current attempt at an operation, and writes those that outlive it.
 	attempt, writes *taskGroup
 

@@ -41,3 +41,20 @@ func TestAdmissionOfADirectoryWithOnlyItsFormatSurvivesAZeroedReply(t *testing.T
 		w.requireSuccess(p)
 	})
 }
+
+// Without a durable record of the new epoch, the clone would take the repaired loss for a new one.
+func TestGCRunsAfterARepairAndAPowerLossOfTheClone(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		w.runCommand(lab, "tag, push", createTag, pushEverything) // a tag makes the clone's state durable
+		for range 4 {
+			w.loseSlices(w.servers[0])
+			w.runCommand(lab, "repair, fetch", repairRemote(false), fetchEverything)
+			w.loseClientPower(lab)
+			w.runCommand(lab, "list, gc", listRemote, func(p *process, r *bkv.Repository) error {
+				_, err := r.CollectGarbage(p.ctx, bkv.GCOptions{})
+				return err
+			})
+		}
+	})
+}
