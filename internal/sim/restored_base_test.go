@@ -87,7 +87,7 @@ func TestNoReaderShowsAHeadWhoseSliceARestoreInPlaceHasRemoved(t *testing.T) {
 							head, err = readHead(p, r)
 							return err
 						})).err
-						w.require(head == saved.commit || head.IsZero(), "%s shows %.8s, expected the saved head %.8s", name, head, saved.commit)
+						w.require(head == saved.commit || serverCount == 1 && head.IsZero(), "%s shows %.8s, expected the saved head %.8s", name, head, saved.commit)
 						w.require(serverCount == 2 && err == nil || serverCount == 1 && errors.Is(err, bkv.ErrCorrupt), "%s ended with %v", name, err)
 						w.killsBackgroundSteps = false
 						w.runCommand(writer, "repair, verify", repairRemote(false), verifyRemote)
