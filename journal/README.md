@@ -96,6 +96,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [ancestry-index.md](ancestry-index.md): Merges without the whole history
 - [nested-bases.md](nested-bases.md): Version 2 of the merge algorithm, for nested bases
 - [lazy-merge-reads.md](lazy-merge-reads.md): The round trips and bytes of a lazy merge
+- [analyst-day.md](analyst-day.md): Where an analyst's clone, merge and push spend their time, and git beside them
 - [merge-provenance.md](merge-provenance.md): A merge takes only values that someone has written
 - [resolutions.md](resolutions.md): Conflicts among many heads
 - [globs-and-reset.md](globs-and-reset.md): One glob grammar, `reset REV`, and a lab's pull of `main`

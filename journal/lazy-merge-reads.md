@@ -74,7 +74,5 @@ A part with commits still costs requests, so the count still follows the number 
 
 ## Open
 
-- The clone and the daily fetch of 614 branches read 2.9 and 6.3 MB, mostly the ends of the records on both servers. That is half of G2's bytes.
-- The ancestry of 51 heads takes about 30 round trips, and the push after a merge 12 more for nodes that only its comparison with all parents reads.
 - A lazy fetch takes a request for each push that is too far from its neighbour. Only copies of commits in later headers, as in format 2, would avoid that.
-- On another pair of 976,000 pushes, a new clone's dry run with ten labs, of which one never pulls, read 16 MB in 278 MiB. On this one it reads 0.55 MB. The cause is not known.
+- [analyst-day.md](analyst-day.md) continues with the round trips of the clone, the fetch, the merge and the push.
