@@ -255,3 +255,47 @@ Sending large records alone made `TestResetBetweenPipelinedAppendsKeepsPartsSmal
 | that window after any interruption, which fails the test of aborted requests | 1.12 | 1.15 | 0 |
 
 The push over OpenSSH with resets was not timed again.
+
+## One rule for the size of writes
+
+The last three fixes had each added a case. A review of them, at a load of 40 to 150, found two faults:
+
+- `TestResumedPushUsesADeltaOnlyWithItsBase` still failed in 2 of 150 runs. The fixes had treated the effects of false stalls, and not their cause: an append counted as stalled
+  after 100 ms without growth, although up to 14 shared a link of 20 KB/s.
+- With 30% of the requests aborted, the push of 50 MB had not ended after 100 s (one run). The probable cause is the rule that a failure after 2 s counts as a reset, which was never timed with aborts.
+
+The large parts with commits (6b75e21b) are right, and stay.
+
+**The contract** is now in the comment of `packstore.WriteSizer`. It has one quantity, the most bytes recently acknowledged between two interruptions, and one vote: whether the writes in flight at an interruption
+failed too. The additive limit, its likelihood test, the divisor from the queueing delay and the rule of 2 s are deleted. `TestWindowFollowsTheLink` checks it on 200 seeded sequences of links, and once ran 3,000.
+
+| change | gain by itself |
+|---|---|
+| A part counts as stalled 8 times later. A part that really stalls over HTTP now costs about 2.4 s instead of 0.3 s, by calculation | With the new rule, 2.95 to 2.98 MB of 3 MB are stored on that slow link, against 2.49. No failure in 400 runs |
+| Over HTTP, the mkdir is repeated by itself. Its aborts had failed the append, so 51% of the appends failed, and that looked like resets | 16.1 s became 7.0 and 9.5 s, together with a new rule for fragments |
+| A write survives an interruption only if its data was in flight, and not just its checks | 1.17 to 1.41 times the bytes became 1.16 to 1.17, with a reset every 400 KB |
+| The vote decays with each interruption, not with each vote | The property test found a window of one write that yielded no votes, and stayed small after the resets had ended |
+| Up to 8 MiB wait for a stalled server | A stall of 8 s no longer makes the push copy slices |
+
+| rejected | result |
+|---|---|
+| An assumed first capacity of twice the failed size | 1.67 times the bytes for one slice of 4 MB, against 1.32: the guess decays too slowly |
+| Fragments that grow from 4 KiB | 1.25, but about 25 files for a standard push after three interruptions |
+| A survivor counts twice; and two failures are needed | Medians of 7.3 and 7.7 s against 7.5 s with 30% aborts, in 14 runs each. The second wastes 1.29 times the bytes with large records |
+
+[performance.md](../docs/performance.md#pushes) has the final times. The resets came from a relay with one shared rate limit, and the aborts from `bkv-fileserver --abort-rate`; the values had 50 KB.
+With resets the push takes 1.2 times the roofline of 48 s, and sends 49 to 50 MB against 51 to 53. With 30% aborts, the roofline is 4.9 s for the data, which ends after about 5.8 s; the entries and checks take 1.1 s more.
+In the one traced run of the three that took over 10 s, two of the first writes had apparently failed together, and the parts were small for 3 s.
+The field link is unchanged: its pushes are single slices, and a faulted one is sent again whole.
+
+## Clones and listings
+
+**Wrong guess:** that the slow server made a clone take twice as long as in 0.4. Over OpenSSH at 100 ms, a clone takes 2.15 s against 1.75 s with two fast servers too. The four round trips are the store directory,
+the ends of the feeds and the two levels of records. The listing must follow the feeds, or a cursor could pass a push that it has not seen.
+
+The slow server did cost 1.3 s over SSH. Its first packet of 32 KiB arrived after the other server had finished, so the single check of its rate saw nothing. Repeating the check made 3.48 s into 2.67 s (three runs each), against 2.33 s for 0.4.
+
+A listing without a clone stores no cursor, so it no longer reads the feeds: 9.2 became 4.9 KB of files, and 44 became 29 KB with SSH and its logins. The rest is mostly two reads of `state` and the tail of the record, on each server.
+
+A lazy fetch of 150 small pushes takes 195 requests and 135 KB, against 24 and 19 KB, and 1.7 s in both releases, since its requests are concurrent. Each slice has only its own commits, and 6 KB of values lie between two.
+Coalescing across those would read 1 MB, so only another format could end that. Nothing was changed.

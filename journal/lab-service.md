@@ -69,18 +69,28 @@ compares the sizes and times of `state` and of the ref's record, which decides o
 with a transfer every ten minutes, that is 8 MB for the syncs, and 20 MB with one export. SFTP's replies are about four times as long, which gives about 41 MB; neither figure includes
 the framing of SSH and TCP, keepalives or the scrub.
 
-**Measured, the 50 MB are missed.** Two idle watchers without an export ran for ten minutes over OpenSSH (`bkv-bench watchers --rate 0.0001`), and `ss` gave the TCP payload in both directions.
+**Measured, the 50 MB are missed.** A first estimate from ten minutes gave 150 MB, but had counted two of the four logins, and no maintenance. A relay then logged the TCP payload of one idle watcher without an export,
+in both directions, for 32 minutes before and after the changes. The step ran by itself on a small store, with the scrub off; one whose sweeps are due takes 23 KB more.
 
-| part | measured | computed for a month |
+| part | measured | MB a month before | after | change |
+|---|---|---|---|---|
+| a poll, about every 30 s | 312 B for each server | 51 | 51 | |
+| four logins, every 19 minutes | 4.9 KB each | 45 | 45 | |
+| keepalives, of which 60% are the standbys' | 88 B each, now 72 | 37 | 30 | a request name that fits into the smallest packet |
+| a sync, every ten minutes | 4.3 KB | 18 | 18 | |
+| a heartbeat, hourly | 6 KB, and 12 KB for connections of its own | 13 | 4 | it uses the kept connections |
+| a maintenance step, hourly, with its logins | 135 KB, now 57 | 99 | 43 | a feed is read with 32 KiB first. SFTP sent a request for each packet of the length |
+| | | **263** | **191** | |
+
+**The roofline under the documented bounds is 127 MB** without any maintenance: the polls, the syncs and the keepalives as above, and 28 MB for four logins every 30 minutes, which is the limit for a withdrawn key.
+The polls alone exceed the target. TCP's headers would add about 90 MB, by calculation, and the scrub of 1.5 TB on two servers each week by 3,000 labs 4 GB.
+
+| not done | would save, MB | weakens |
 |---|---|---|
-| a poll, every 30 s | 688 B | 59 MB |
-| keepalives, on four connections | 88 B each; 40 B/s with the polls | 45 MB |
-| a sync, every ten minutes | about 6 KB | 26 MB |
-| two logins, every 20 minutes | about 5 KB each | 21 MB |
-| a maintenance step, hourly | 120 and 280 KB for the first, on a nearly empty store | not measured; its scrub may read 256 MiB a day |
-
-That is 150 MB before maintenance and the headers of TCP. The scrub alone, of 1.5 TB on two servers each week by 3,000 labs, is 4 GB for each.
-So 50 MB needs `scrub-bytes-per-day` at 0, a longer `--interval`, and fewer keepalives and logins, each of which weakens a documented bound. Nothing was changed.
+| no standby while idle | 40 | the first push after a pause, which most needs it |
+| a keepalive after 40 s | 21 | the time until a dead connection is replaced |
+| polling `state` on one server only | 12 | the notice of a server's loss |
+| renewal after 21 to 29 minutes | 9 | the spread of a fleet's logins |
 
 ## The simulated month
 
@@ -116,6 +126,10 @@ Only a watcher with a `watch.toml` uses these sizes. The first import of 100,000
 ## Followers
 
 600 followers need about 7,500 processes, so 150 ran. All were stopped for longer than their interval during each approval, and continued together, so that they polled at once. The scrub was off.
+
+600 then ran as the export jobs of 600 lazy clones in one process, with 1,200 real SSH connections and their ordinary jittered polls, at a load of 85 to 100. The pair had 3,000 labs and 147,173 pushes, and each of three approvals
+merged 50 labs. Every file was right. From the start of its poll, a follower took 0.50 s at p50, and at most 0.68 s. In the 40 s of an approval the servers sent each 22.6 to 23.1 KB, and received 4.7 to 4.8 KB, with SSH's framing.
+600 separate watchers, or 600 simultaneous polls, were not run.
 
 ## Each role's month
 
