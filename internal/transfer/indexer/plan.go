@@ -30,7 +30,9 @@ func (u *update) raiseSliceLimit() {
 
 // planBatch moves some of the work in batch.Progress to batch.Slices, and returns the entries of those.
 func (u *update) planBatch(ctx context.Context, batch *catalog.Batch) (entries []objectindex.Entry, err error) {
-	refCount := min(len(batch.Refs), u.sliceLimit)
+	// Each batch stores the links that remain. A watcher's batches are small, so it adds the moves of further refs only once few do.
+	smallRefCount := max(2*firstSliceLimit-(len(batch.NewLinks)+len(batch.Links))/8, 0)
+	refCount := min(len(batch.Refs), u.sliceLimit, pipeline.SelectBufferSize(u.sliceLimit, smallRefCount))
 	moves, err := catalog.ReadMoves(ctx, u.member, batch.Refs[:refCount])
 	if err != nil {
 		return nil, err
