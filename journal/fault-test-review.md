@@ -740,3 +740,55 @@ Since that commit a sync pulls first during an outage, but the first sync after 
 `TestRestoredServerAcceptsNoTagBesideAnUnreadableServer` failed once in that run, and in 3 of 60 runs both with and without the changes above. The test is right: the first server had the new value, and the second the saved one.
 The second server usually fails as a directory without a store. In 11 attempts of 80 runs it was instead stale, with an older `state`. `IsEveryServerCompared` counts a stale member as compared, so `compareTags` allowed
 the tag without reading that member's record. Why only 3 of those runs failed was not examined. It has [since been fixed](unconfirmed-heads.md#a-tag-beside-a-stale-second-server).
+
+## Offers before the pull, lazy merges and the overload of 3,000 labs
+
+A model that wrote none of these changes read them, up to 736e0da6. The verdicts are model-labelled. **Two faults were found, and are fixed.** The reviewer's own fixes and checks had no second reader.
+
+### The product
+
+| change | verdict |
+|---|---|
+| Offers before the pull | Accepted. A receipt replaces a push only for the head that it names, in the current epochs. A moved-back branch has a new epoch, so its sync pulls first. A conflict after a saved offer exits 1, and so does not claim that nothing has changed. The seeds rarely make a crowd, so CROWD |
+| A leader whose offer is a fast-forward | **A fault,** older than that change, which makes it common. The author checks its own slices, and the leader those that its merge links to. Without a merge nobody checked the head's slice, so a sync exited 0 beside a server that had lost it. A leader now always checks that trailer: `TestLeaderWithoutAMergeNoticesTheMissingSliceOfTheHead` |
+| No tag whose name a stale second server has (a4b93501) | **Incomplete.** A failed read of that record counted as a free name, so the restored server still accepted the other value. The commit had no test that failed every time. `TestRestoredServerAcceptsNoTagThatAStaleServerMayHave` has both cases |
+| The race for a store directory (736e0da6) | Accepted, by reading. A client can still select a directory whose creator is about to delete it, as before. The snapshot names one directory, so that can cost an admission, and no data |
+| The forks of the ancestry index | Accepted, by reading. A child leaves its parent's chain only if that has a later commit, so the count of two children is right. The random histories compare the runs with a plain walk, with and without further descendants |
+| The reference with the most ancestors; the larger prefetch | Accepted. The first is a function of the graph, and only selects candidates that are then decided exactly. The second only reads |
+| The range read of a scan | Accepted. Each record is identified by its own hash, and a corrupt one is left to its lookup |
+| `--exclude` on the recent history | Accepted, by reading. A missing edge makes an earlier head the base of the unseen pushes, which only adds refusals, and such a refusal is checked again on the whole history |
+| `SignalQueueFull` | Accepted. It only delays a verdict. The price is that a firewall which passes only handshakes holds a push for 151 s, which a test states |
+| No `SignalDelayed` | Accepted. `SignalUnacknowledged` keeps its number, so an older agent's signals keep their meaning. A socket is still reset on close once its data is overdue. One that is closed earlier can deliver late, which the protocol permits |
+| The sampling of maintenance steps | Accepted. Only turns are sampled: a lag, a stale member and a large push still start a step. An overdue step waits until the overlap ends, which costs only index lag |
+
+### Changed tests
+
+| test | verdict |
+|---|---|
+| `TestPoolInterpretsSignalsAcrossConnections`, `TestKernelStateBecomesSignals` | Right. Both assertions were of the deleted signal. The second gains a case that requires silence |
+| `TestSimultaneousPushesStartFewSteps` | Loose: it permits 64 steps for 95 pushes. It still fails without the sampling, which its commit reports as 95 |
+| `TestInterruptedHashContinuesWhereItStopped` | Right. The continued part keeps its limit of half the store. The lower bound is new, and fails both a repair without its own pass and one that starts again |
+| `TestPushFillsTheLinkBetweenLogins` | As strict for the mean, which must be 0.31 of six instead of at least 0.28 of three. Weaker for one run, which has no floor: a single push at almost nothing would pass beside five usual ones. Each run keeps its limit on bytes. It measures speed, and no promise |
+| `TestLookupCost` | Right, with need. The directory of the smaller buckets adds a third of a byte for each entry, and the limit for one lookup is halved |
+
+### The exemption for wrong clocks
+
+Any two wrong clocks of an author or healer skipped every date of the branch. The sender's own clock must now be wrong, and must agree with a server's, or meet no right clock that it has read. Only the dates within the error are skipped.
+Under the first version, 1,500 schedules with more clock steps and closer errors gave one failure. That push had lost the reply with the right server's time, so a right clock now counts only if every stat of that server was answered.
+
+One case of the stated limit is **not** exempt: a later command whose wrong clock agrees with the server's refutes a right author. [That now needs a dispute of a minute](format-3-seeds.md#later-runs), and a seed with a longer one will fail.
+
+### Changes after 736e0da6
+
+| change | verdict |
+|---|---|
+| Readers check an unconfirmed head (a09650e3) | Accepted. Its former expected failure became 24 cases. A reader of a pair passes them also if it shows no head at all |
+| "No writer can prevent the entry without its slice" | Holds for a backup that copies the packs before the records. For a disk snapshot it is costly, not impossible: a base that follows the upload prevents it, at a fourth round trip. The auditor's I5 is unchanged, so such a seed still fails |
+| "No later push can date a killed one" | Holds at constant cost. Refusing is the safe answer |
+| A vanished admission (6dc8615f) | Accepted. The test keeps its faults, and gains the recovery. A zeroed `state` looks like the barrier, so beside a restore of the other server to before the admission, only the clone's seen records show that restore |
+| The probe over OpenSSH (b0ce050a) | Its two raised limits are the probe's requests, for the first push only, and a new assertion requires exactly that. The deleted assertion was of the deleted option |
+| The state of an unconverted clone (711334b2) | Accepted |
+| The key index during an outage (2aba03fc) | The test's lost tree became an unavailable one, at which the index now stops. The exact candidates are still asserted |
+| A fetch reads a record from its last note (2946d651) | Accepted. A read without an accepted entry widens, and a clone's own append is still read from its position. An orphan in the skipped bytes goes unseen, as it did beyond three entries |
+| The base value of one key (0cce88f9) | Accepted. Promise 5 needs it to equal the base tree's, which a new test compares for over 1,000 keys |
+| The tests of the storm's report (a67f3d4f) | They follow the new logs. The report's exit status is no longer checked, but `failures=0` is |

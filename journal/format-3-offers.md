@@ -79,6 +79,32 @@ A silent server adds its timeout of 1 s before the offers.
 - **Only a clone that expects a crowd defers.** The leader of a lone offer would do the sync's own merge at a higher cost. The winner of a first burst has met no offer, so a grown file counts too.
 - The simulation's 2 to 4 clones rarely make a crowd. With the condition removed, 300 seeds passed, half of them with lost disks.
 
+## What stands between 300 syncs and 2 s
+
+The times are those of the real bursts above, and the floors are arithmetic. No burst of real processes was run again, since the machine had a load of 70 to 120.
+
+| phase | round trips | floor, s | measured, s | what stands in the way |
+|---|---|---|---|---|
+| start, read the heads, upload, offer | 3 | 0.12, and 0.2 of CPU time on 32 cores | 0.4 | nothing large |
+| the leader downloads 3 to 7 MB | 1, and 5 of slow start | 0.24 | 0.4 | it polls for late offers, and reads the recent slices |
+| it merges | | 0.05 | 0.06 | |
+| it pushes, and sends its receipt; the followers poll | 5 | 0.2 | 0.4 | the header with 300 links and commits meets slow start |
+| each sync pulls | 2 | 0.08 | 0.25 | 300 processes share the cores |
+| **one leader** | 16 | **0.9** | **1.5** | |
+| an offer misses the claim | | 0 | 0.6 to 1.4 more | a second leader starts without the first one's downloads |
+| a server is silent | | 0.7, its shortest timeout | about 2 more | each sync waits for that timeout before it offers, and then pulls and merges first |
+
+So one leader meets the target, and the slowest of 300 syncs does not, since one late offer is enough. With 5% of the connections faulty, up to 15 syncs of a burst can be late.
+The first leader would have to go on with the offers that arrive during its push: it has the merge and its nodes in memory, so that would cost about 0.3 s. It has no reason to stay today, as its own sync is done.
+With a silent server the floor is 1.6 s, or 0.9 s if the offers overlapped the timeout. The pull comes first there because a lazy clone must download all of an unsaved merge before it builds on that. Neither change is built.
+
+## A read of the offers that tied with the fetch
+
+`TestCancellationAndClaimAreDecidedByTheirOrder` failed in 3 of 400 runs. Each time its leader had sent no claim, and had pushed alone. A sync reads the offers file beside its fetch, and cancelled that read when the fetch ended,
+since it "takes fewer round trips". A changed file takes two, and so does a short fetch, so on the simulated clock they ended at the same instant. On a real link, a sync missed a pending offer whenever its fetch was the faster, and then raced the leader.
+That cost only time. The read now gets two more round trips unless its server has failed. The test is unchanged, and passed 1,000 of 1,000 runs.
+In three alternating runs on the simulated clock, bursts of 60 syncs took 0.7 to 2.0 s before and 0.7 to 1.9 s afterwards, so the change gains no measurable time.
+
 ## Decisions
 
 - **No low-water offset.** A sync starts 2 KiB before the end of the file. An earlier pending offer has an author who leads, and a second leader is safe.

@@ -60,3 +60,20 @@ permits exit 8 until its repair ends, and excuses no old head.
 | 24, on a pair | 180 s | 5 rounds of bit rot, 2 empty and 2 old disks | 14,217 | 0 |
 | 16, on a pair | 150 s | 5 rounds of bit rot, 3 empty and 2 old disks | 10,789 | 0 |
 | 8, on one server | 120 s | | 3,272 | 0 |
+
+## Following a push and a healing
+
+A model that had written none of the code began with [architecture.md](../docs/architecture.md), and read `attempt.run` and `task.runHealing` with what they call. The verdict is model-labelled.
+
+**Both can be followed from one function each.** The numbered comments match the page's tables, and every function that the page names exists. The healing is the easier one: its five steps are in one body.
+
+| where the reader got lost | change |
+|---|---|
+| Half of the push's table is not in `attempt.run`, but in `moveRefs`, which the page did not name | The table names it |
+| `moveRefs` has a second caller, `bypassStalls`, inside a round | The page says so |
+| `compareTags` and `sendReceipts` are in `run`, and were not in the table | Added |
+| The salvage runs inside `checkMembers`, which looks like a loop over checks | The page says so |
+| An ordinary outage never reaches `runHealing`, and the page did not say where it goes | It names `replicateChanges` |
+| The admission precedes `runHealing`, in `Healer.Repair` | The page says so |
+
+`Healer.Repair` itself remains hard to read: half of it decides whether every server was restored in place.
