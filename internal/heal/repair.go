@@ -207,8 +207,15 @@ func (t *task) runHealing(ctx context.Context, members []*replica.Member) (err e
 	}
 	// 5. Clear the reasons, unless anything is still missing.
 	for _, m := range members {
-		if peer := getSource(m); t.reportBlocked(m) && peer != nil && isStale(peer) {
+		if peer := getSource(m); !t.reportBlocked(m) || peer == nil {
+			continue
+		} else if isStale(peer) {
 			err = cmp.Or(err, t.runOn(ctx, []*replica.Member{peer}, discardCleanPass))
+		} else if isStale(m) { // It may have lost the slice of a head since an earlier step has checked that.
+			returns[m].IsPrepared = false
+			err = cmp.Or(err, t.runOn(ctx, []*replica.Member{m}, func(ctx context.Context, m *replica.Member) error {
+				return writeDerivedFile(ctx, m, returnFileName, returns[m])
+			}))
 		}
 	}
 	if len(stale) > 0 && len(t.problems) == 0 {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 )
@@ -16,5 +17,28 @@ func TestHealingFollowsADiskThatIsEmptiedDuringItsAdmission(t *testing.T) {
 			w.deliverRequest(held, delivery{})
 		}
 		w.waitForExit(p)
+	})
+}
+
+// A killed step has checked the stale server, and has merged its diverged head there. That server then loses the merge's slice.
+func TestStepChecksAStaleServerAgainAfterASecondLoss(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		s, healer, rival, backup := w.servers[1], w.addClone(false), w.addClone(false), w.servers[1].disk.copyFiles()
+		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+		s.replaceDisk(backup, 0)
+		reconnect := w.refuseConnections(rival, w.servers[0])
+		w.requireStatus(w.startPush(rival, 1), bkv.PushPartial)
+		reconnect()
+		w.runCommand(lab, "fetch", fetchEverything)
+		w.killAfter(w.startCommand(healer, "step", runUpkeepStep), func(r *request) bool {
+			return r.server == s && isCommitAppend(r) && trimStore(r.path) == getRecordPath(sharedRef)
+		})
+		s.replaceDisk(s.disk.omitFiles(getPackStem(s.getHeadAddress(sharedRef).Pack)), 0)
+		for range 4 {
+			w.runFor(w.lockTimeout + time.Minute)
+			w.waitForExit(w.startCommand(healer, "step", runUpkeepStep))
+		}
+		w.runCommand(healer, "verify, status", verifyRemote, requireHealthyServers)
 	})
 }
