@@ -749,7 +749,7 @@ A model that wrote none of these changes read them, up to 736e0da6. The verdicts
 
 | change | verdict |
 |---|---|
-| Offers before the pull | Accepted. A receipt replaces a push only for the head that it names, in the current epochs. A moved-back branch has a new epoch, so its sync pulls first. A conflict after a saved offer exits 1, and so does not claim that nothing has changed. The seeds rarely make a crowd, so CROWD |
+| Offers before the pull | Accepted. A receipt replaces a push only for the head that it names, in the current epochs. A moved-back branch has a new epoch, so its sync pulls first. A conflict after a saved offer exits 1, and so does not claim that nothing has changed. The seeds rarely make a crowd, so 1,200 schedules ran with every sync offering first, 700 of them with losses. None failed |
 | A leader whose offer is a fast-forward | **A fault,** older than that change, which makes it common. The author checks its own slices, and the leader those that its merge links to. Without a merge nobody checked the head's slice, so a sync exited 0 beside a server that had lost it. A leader now always checks that trailer: `TestLeaderWithoutAMergeNoticesTheMissingSliceOfTheHead` |
 | No tag whose name a stale second server has (a4b93501) | **Incomplete.** A failed read of that record counted as a free name, so the restored server still accepted the other value. The commit had no test that failed every time. `TestRestoredServerAcceptsNoTagThatAStaleServerMayHave` has both cases |
 | The race for a store directory (736e0da6) | Accepted, by reading. A client can still select a directory whose creator is about to delete it, as before. The snapshot names one directory, so that can cost an admission, and no data |
@@ -792,3 +792,7 @@ One case of the stated limit is **not** exempt: a later command whose wrong cloc
 | A fetch reads a record from its last note (2946d651) | Accepted. A read without an accepted entry widens, and a clone's own append is still read from its position. An orphan in the skipped bytes goes unseen, as it did beyond three entries |
 | The base value of one key (0cce88f9) | Accepted. Promise 5 needs it to equal the base tree's, which a new test compares for over 1,000 keys |
 | The tests of the storm's report (a67f3d4f) | They follow the new logs. The report's exit status is no longer checked, but `failures=0` is |
+| One rule for the sizes of uploads (701f2917) | Accepted. The deleted limit's test became two property tests, which cover its three links |
+| Quarters of a side file (c3f51e31) | **Weaker, and not declared in its commit.** `TestSideFileIsWrittenOnConnectionsOfAnyLength` now begins at connections of 8 KiB instead of 4, and permits 10 wasted attempts instead of 8. Its earlier text fails at one seed, with 9.8. It costs bytes on such a link, and no data |
+| Gap files and the inventory (d34bc29a) | Accepted, by a partial reading. A gap file is checksummed, needs equal moves at both ends, and is no evidence of a closure. Its former expected failure gains cases, and exact heads |
+| A listing without a clone reads no feed (6c8da464); a durable state after a return (30322a4b) | Accepted. The listing alone is complete |
