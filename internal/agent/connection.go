@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cuvela/bkv/internal/knob"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
 	"github.com/cuvela/bkv/internal/transport/sshconn"
@@ -73,7 +74,7 @@ func (p *Pool) startConnection(key poolKey, route *sshconn.Route, l *lease) *con
 
 // runConnection logs in, and delivers the server's bytes until the connection fails.
 func (c *connection) runConnection(route *sshconn.Route) error {
-	channel, client, err := sftpfile.OpenChannel(c.lifetime, route, c.recordSignal)
+	channel, client, err := c.logIn(route)
 	route.Close()
 	if err != nil {
 		return err
@@ -106,18 +107,19 @@ func (p *Pool) removeConnection(c *connection) {
 func (c *connection) recordSignal(signal transport.Signal) {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
-	switch lostCounts := c.pool.lostCounts; signal {
+	switch current := c.pool.outages[c.key.Target]; signal {
 	case transport.SignalUnacknowledged:
 		if c.isReady() {
-			lostCounts[c.key.Target]++
+			current.lostCount++
+			c.pool.outages[c.key.Target] = current
 		}
 	case transport.SignalDialing:
-		if lostCounts[c.key.Target] >= minLostCount {
+		if current.lostCount >= minLostCount {
 			signal = transport.SignalHostLost
 		}
 	default:
 		c.lastReceipt = time.Now()
-		delete(lostCounts, c.key.Target)
+		delete(c.pool.outages, c.key.Target)
 	}
 	if signal == transport.SignalUnacknowledged && c.lastSignal != signal {
 		c.pool.recordStall()
@@ -158,6 +160,9 @@ func (c *connection) attachLease(l *lease) {
 		c.lease, c.lastLeaseChange, c.lastRelease = nil, time.Now(), time.Now()
 		c.checkReusability()
 		isLeased := func(other *connection) bool { return other.lease != nil }
+		if knob.Get("abandon") == 1 && c.lastSignal < transport.SignalConnected && slices.ContainsFunc(c.pool.listConnections(c.key), (*connection).isReady) {
+			c.closeWithError(errors.New("the login is no longer needed"))
+		}
 		if c.isReady() && len(slices.DeleteFunc(c.pool.listConnections(c.key), isLeased)) > maxIdleCount {
 			c.closeWithError(errors.New("the pool has enough idle connections"))
 		}
@@ -167,7 +172,7 @@ func (c *connection) attachLease(l *lease) {
 // checkReusability closes an idle connection on which the last lease could affect the next one. The
 // caller holds Pool.mutex.
 func (c *connection) checkReusability() {
-	isLost := c.isReady() && c.lastSignal == transport.SignalUnacknowledged
+	isLost := c.isReady() && c.lastSignal == transport.SignalUnacknowledged && (knob.Get("drain") == 0 || !c.tracker.HasOnlyPendingStats())
 	if isLost || !c.tracker.MayBecomeReusable() || c.discardedBytes > maxDiscardedBytes {
 		c.closeWithError(errors.New("the lease ended during an operation"))
 	}

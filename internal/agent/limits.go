@@ -22,6 +22,8 @@ type limits struct {
 	loginStallTimeout time.Duration
 	// Each unexplained stall within stallWindow delays the replacement of a connection by loginDelayStep.
 	stallWindow, loginDelayStep time.Duration
+	// A SYN that follows a stall gets at least minProbeTimeout. Without an answer, no login follows for about recoveryTime.
+	minProbeTimeout, recoveryTime time.Duration
 	// drainTimeout is how long an idle connection may wait for a reply and still be reused.
 	drainTimeout time.Duration
 	// requestTimeout frees a dead connection whose lease never ends. Package reliable gives up much earlier.
@@ -46,6 +48,8 @@ func getDefaultLimits() limits {
 		loginStallTimeout: time.Second,
 		stallWindow:       10 * time.Second,
 		loginDelayStep:    time.Second,
+		minProbeTimeout:   150 * time.Millisecond,
+		recoveryTime:      3 * time.Second,
 		drainTimeout:      4 * time.Second,
 		requestTimeout:    5 * time.Minute,
 		idleTimeout:       5 * time.Minute,

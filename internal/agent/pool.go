@@ -61,8 +61,7 @@ type Pool struct {
 	released chan struct{}
 	// keptTargets are the servers whose newest keptCount foreground connections have no idle timeout.
 	keptTargets map[sshconn.Target]bool
-	// lostCounts are the numbers of connections that each server has left unacknowledged since its last response.
-	lostCounts map[sshconn.Target]int
+	outages     map[sshconn.Target]outage
 	// stallTimes are those of the latest calls of recordStall.
 	stallTimes []time.Time
 	// standbyTime is the earliest time of a standby's login.
@@ -76,7 +75,7 @@ type Pool struct {
 func NewPool(storeDirectory string, options transport.Options) *Pool {
 	p := &Pool{
 		socket: getSocketPath(storeDirectory), options: options, limits: getDefaultLimits(),
-		released: make(chan struct{}), lookUpHost: tcp.LookUpHost, lostCounts: map[sshconn.Target]int{},
+		released: make(chan struct{}), lookUpHost: tcp.LookUpHost, outages: map[sshconn.Target]outage{},
 	}
 	p.lifetime, p.cancel = context.WithCancelCause(context.Background())
 	return p

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"os/exec"
 	"sync/atomic"
@@ -20,7 +21,12 @@ import (
 // FloorCommand is the first argument with which the running executable must call RunFloor.
 const FloorCommand = "storm-floor"
 
-const floorTimeout = 2 * time.Minute
+const (
+	floorTimeout = 2 * time.Minute
+	// A warm floor is timed until floorEndEvent, and exits floorLingerDuration later.
+	floorEndEvent       = "floor appended"
+	floorLingerDuration = 2 * time.Second
+)
 
 // The first argument of RunFloor.
 const (
@@ -49,6 +55,10 @@ func RunFloor(args []string) error {
 		}
 	}
 	report, err := appendPayload(servers, payloadPath, remotePath)
+	if mode == floorWarm { // An agent's connections outlive a push, and ending a session costs sshd more than the append.
+		slog.New(slog.NewJSONHandler(os.Stderr, nil)).Info(floorEndEvent)
+		time.Sleep(floorLingerDuration)
+	}
 	return errors.Join(err, json.NewEncoder(os.Stdout).Encode(report))
 }
 

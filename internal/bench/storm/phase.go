@@ -1,11 +1,14 @@
 package storm
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -39,6 +42,10 @@ func (s *storm) timePhase(ctx context.Context, p phase) ([]Sample, error) {
 	}
 	if err = errors.Join(err, p.faults.prepareServers(ctx)); err != nil {
 		return nil, err
+	}
+	if data, err := os.ReadFile(os.Getenv("BKV_KNOBS") + ".rounds"); err == nil {
+		lines := strings.Split(strings.TrimSpace(string(data)), "\n")
+		_ = os.WriteFile(os.Getenv("BKV_KNOBS"), []byte(lines[(p.round-1)%len(lines)]), 0o644)
 	}
 	commands := make([]*exec.Cmd, s.PusherCount)
 	for index := range commands {
@@ -95,6 +102,7 @@ func (s *storm) newSample(p phase, result bench.Result, start time.Time, fault s
 		RequestCount: report.RequestCount, RetryCount: report.RetryCount,
 		DataBytes: report.DataBytes, IndexBytes: report.IndexBytes, Events: parseEvents(result.Stderr, start),
 	}
+	sample.Seconds = cmp.Or(sample.Events[floorEndEvent], sample.Seconds)
 	if !s.isExpectedExitCode(result.ExitCode, fault, p.faults != nil && s.ServerFault != "") {
 		sample.Error = fmt.Sprintf("unexpected exit code %d: %.500s %.500s",
 			result.ExitCode, result.Stderr, result.Stdout)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/knob"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -43,6 +44,10 @@ const (
 	maxPingSize = 32 << 10
 )
 
+var suspicionCauses = map[transport.Signal]string{
+	transport.SignalUnacknowledged: "no ACK", transport.SignalAlive: "no reply", transport.SignalSyncing: "fsync",
+}
+
 var errReplaced = errors.New("the connection was replaced")
 
 // connection is one result of Config.Dial.
@@ -59,6 +64,8 @@ type connection struct {
 	// waitStart is when the wait for progress began, and silenceStart the wait for any response.
 	waitStart, silenceStart time.Time
 	loginEnd                time.Time
+	// hasLoggedIn is false for a connection that the pool had kept.
+	hasLoggedIn bool
 	// lostWait is that of the connections before this one. If they were only slow, it is as slow, and needs more time.
 	lostWait decayingPeak
 }
@@ -113,8 +120,18 @@ func (c *Client) recordReply(source *connection, byteCount int) {
 func (c *Client) recordProgress(source *connection) {
 	if c.config.IsSerial && (source.requestCount > 0 || source == c.candidate) && !c.wasPaused() {
 		c.health.replyWait.addSample(time.Since(source.waitStart))
+		c.publishedWait.Store(new(c.health.replyWait))
 	}
 	source.restartWait()
+	c.publishWaitStart()
+}
+
+func (c *Client) publishWaitStart() {
+	if c.current == nil || c.current.requestCount == 0 {
+		c.publishedWaitStart.Store(nil)
+	} else {
+		c.publishedWaitStart.Store(new(c.current.waitStart))
+	}
 }
 
 func (c *Client) recordSignal(source *connection, signal transport.Signal) {
@@ -139,7 +156,9 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 	}
 	if signal == transport.SignalDialing || signal == transport.SignalHostLost {
 		slog.Debug("login started")
+		c.raceDialTime = cmp.Or(c.raceDialTime, time.Now())
 	}
+	source.hasLoggedIn = source.hasLoggedIn || signal == transport.SignalLoginStep
 	if source.lastSignal = signal; signal <= transport.SignalReady {
 		source.loginStage, source.loginEnd = signal, time.Now()
 	}
@@ -151,12 +170,16 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 func (c *Client) getTimeUntilSuspect(waiting *connection) time.Duration {
 	maxTimeout, minTimeout := c.config.RetryTimeout/2, lostWaitFactor*waiting.lostWait.getValue()
 	getRemaining := func(start time.Time, timeout time.Duration) time.Duration {
-		timeout = max(timeout+3*c.timing.GetRoundTripTime(), 2*c.health.replyWait.getValue(), minTimeout)
+		timeout = max(c.scaleTimeout(timeout)+3*c.timing.GetRoundTripTime(), 2*c.health.replyWait.getValue(), minTimeout)
 		return min(timeout, maxTimeout) - time.Since(start)
 	}
 	remaining := getRemaining(waiting.waitStart, replyTimeout)
 	switch {
 	case waiting.lastSignal == transport.SignalUnacknowledged:
+		if waiting == c.current {
+			hold := min(time.Duration(knob.Get("unackpct"))*(c.getPeerWait()-c.getUsualWait())/100, time.Duration(knob.Get("cap"))*time.Millisecond)
+			return min(max(min(minTimeout, replyTimeout), hold), maxTimeout) - time.Since(waiting.silenceStart)
+		}
 		return min(minTimeout, maxTimeout, replyTimeout) - time.Since(waiting.silenceStart)
 	case waiting.loginStage == transport.SignalDialing && !c.health.queueStart.IsZero():
 		return maxTimeout - time.Since(waiting.waitStart) // The dial repeats its SYN, and a second one would double the logins.
@@ -168,6 +191,31 @@ func (c *Client) getTimeUntilSuspect(waiting *connection) time.Duration {
 		remaining = maxTimeout + min(minTimeout, maxTimeout) - time.Since(waiting.waitStart)
 	}
 	return min(remaining, getRemaining(waiting.silenceStart, signalTimeout))
+}
+
+func (c *Client) getUsualWait() time.Duration {
+	return 2*c.timing.GetRoundTripTime() + 50*time.Millisecond
+}
+
+// scaleTimeout multiplies timeout by the factor by which the other server has recently been slower than usual.
+func (c *Client) scaleTimeout(timeout time.Duration) time.Duration {
+	if knob.Get("scale") == 0 {
+		return timeout
+	}
+	return time.Duration(float64(timeout) * max(1, float64(max(c.getPeerWait(), c.health.replyWait.getValue()))/float64(c.getUsualWait())))
+}
+
+// getPeerWait returns the longest recent wait for the other server of the pair, or 0. It takes no lock.
+func (c *Client) getPeerWait() (longest time.Duration) {
+	if peer := c.peer.Load(); peer != nil {
+		if wait := peer.publishedWait.Load(); wait != nil {
+			longest = wait.getValue()
+		}
+		if start := peer.publishedWaitStart.Load(); start != nil {
+			longest = max(longest, min(time.Since(*start), 500*time.Millisecond))
+		}
+	}
+	return longest
 }
 
 // wasPaused reports whether the periodic check is so late that this process cannot have been running. The caller
@@ -184,6 +232,7 @@ func (c *Client) checkConnections() {
 		c.current.restartWait()
 	}
 	c.lastCheck = time.Now()
+	c.publishWaitStart()
 	remaining := c.getTimeUntilSuspect(c.current)
 	switch {
 	case c.current.requestCount == 0:
@@ -205,8 +254,8 @@ func (c *Client) checkConnections() {
 func (c *Client) ensureCandidate() time.Duration {
 	isFirst := c.candidate == nil
 	if isFirst {
-		slog.Debug("connection suspect")
-		c.raceStart = time.Now()
+		slog.Debug("connection suspect: " + cmp.Or(suspicionCauses[c.current.lastSignal], "silent"))
+		c.raceStart, c.raceDialTime = time.Now(), time.Time{}
 	} else if c.getTimeUntilSuspect(c.candidate) <= 0 {
 		c.recordLoss(c.candidate)
 		c.closeCandidate()
@@ -234,7 +283,7 @@ func (c *Client) mayHaveDeadConnection(minRaceTime time.Duration) bool {
 	case transport.SignalDialing, transport.SignalHostLost, transport.SignalAlive:
 		return false
 	}
-	isUntried := c.candidate == nil || c.candidate.isWaitingToDial() || time.Since(c.raceStart) < minRaceTime
+	isUntried := c.candidate == nil || c.candidate.isWaitingToDial() || min(time.Since(c.raceStart), time.Since(c.raceDialTime)) < minRaceTime
 	return c.config.IsSerial && c.current.requestCount > 0 && c.health.state != stateRefusing && isUntried
 }
 
@@ -305,6 +354,9 @@ func (c *Client) pingCandidate(candidate *connection, observable transport.Obser
 	}
 	c.mutex.Lock()
 	queueTime := min(time.Since(startTime), time.Since(candidate.loginEnd)) - congestedRoundTripCount*c.timing.GetRoundTripTime()
+	if knob.Get("racehold") == 1 && !candidate.hasLoggedIn {
+		queueTime = time.Since(c.raceStart) - congestedRoundTripCount*c.timing.GetRoundTripTime()
+	}
 	c.mutex.Unlock()
 	return Sleep(candidate.lifetime, min(retransmissionFactor*queueTime, replyTimeout))
 }

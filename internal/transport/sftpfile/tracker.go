@@ -60,6 +60,16 @@ func (t *Tracker) MayBecomeReusable() bool {
 	return t.IsReusable() || len(t.pendingTypes) > 0 && t.requests.offset == 0 && !t.hasViolation
 }
 
+// HasOnlyPendingStats reports whether no pending request can have an effect, as after a ping.
+func (t *Tracker) HasOnlyPendingStats() bool {
+	for _, packetType := range t.pendingTypes {
+		if packetType != typeStat {
+			return false
+		}
+	}
+	return true
+}
+
 // trackedStream tells connection when stream expects a reply.
 type trackedStream struct {
 	stream     io.ReadWriter
