@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cuvela/bkv/internal/knob"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
 	"github.com/cuvela/bkv/internal/transport/sshconn"
@@ -50,8 +49,8 @@ type connection struct {
 	discardedBytes  int
 }
 
-// startConnection logs in on route in the background, and then closes route. l may be nil. The login
-// continues if the lease ends first.
+// startConnection logs in on route in the background, and then closes route. l may be nil. Once the host has
+// answered, the login continues if the lease ends first.
 func (p *Pool) startConnection(key poolKey, route *sshconn.Route, l *lease) *connection {
 	now := time.Now()
 	c := &connection{
@@ -109,7 +108,7 @@ func (c *connection) recordSignal(signal transport.Signal) {
 	defer c.pool.mutex.Unlock()
 	switch current := c.pool.outages[c.key.Target]; signal {
 	case transport.SignalUnacknowledged:
-		if c.isReady() {
+		if c.isReady() && c.lastSignal != signal {
 			current.lostCount++
 			c.pool.outages[c.key.Target] = current
 		}
@@ -160,7 +159,7 @@ func (c *connection) attachLease(l *lease) {
 		c.lease, c.lastLeaseChange, c.lastRelease = nil, time.Now(), time.Now()
 		c.checkReusability()
 		isLeased := func(other *connection) bool { return other.lease != nil }
-		if knob.Get("abandon") == 1 && c.lastSignal < transport.SignalConnected && slices.ContainsFunc(c.pool.listConnections(c.key), (*connection).isReady) {
+		if c.lastSignal < transport.SignalConnected && slices.ContainsFunc(c.pool.listConnections(c.key), (*connection).isReady) {
 			c.closeWithError(errors.New("the login is no longer needed"))
 		}
 		if c.isReady() && len(slices.DeleteFunc(c.pool.listConnections(c.key), isLeased)) > maxIdleCount {
@@ -169,10 +168,10 @@ func (c *connection) attachLease(l *lease) {
 	})
 }
 
-// checkReusability closes an idle connection on which the last lease could affect the next one. The
-// caller holds Pool.mutex.
+// checkReusability closes an idle connection on which the last lease could affect the next one. A standby
+// whose ping is unacknowledged may still recover. The caller holds Pool.mutex.
 func (c *connection) checkReusability() {
-	isLost := c.isReady() && c.lastSignal == transport.SignalUnacknowledged && (knob.Get("drain") == 0 || !c.tracker.HasOnlyPendingStats())
+	isLost := c.isReady() && c.lastSignal == transport.SignalUnacknowledged && !c.tracker.HasOnlyPendingStats()
 	if isLost || !c.tracker.MayBecomeReusable() || c.discardedBytes > maxDiscardedBytes {
 		c.closeWithError(errors.New("the lease ended during an operation"))
 	}

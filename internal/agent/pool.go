@@ -52,8 +52,9 @@ type Pool struct {
 	cancel   context.CancelCauseFunc
 	// httpCache is not lent: an HTTP connection costs no login.
 	httpCache httpfile.Cache
-	// lookUpHost is tcp.LookUpHost, except in tests.
-	lookUpHost func(ctx context.Context, host string) ([]net.IPAddr, error)
+	// openChannel and lookUpHost are sftpfile.OpenChannel and tcp.LookUpHost, except in tests.
+	openChannel func(context.Context, *sshconn.Route, func(transport.Signal)) (sftpfile.Channel, *sshconn.Connection, error)
+	lookUpHost  func(ctx context.Context, host string) ([]net.IPAddr, error)
 
 	mutex       sync.Mutex
 	connections []*connection // oldest first
@@ -75,7 +76,7 @@ type Pool struct {
 func NewPool(storeDirectory string, options transport.Options) *Pool {
 	p := &Pool{
 		socket: getSocketPath(storeDirectory), options: options, limits: getDefaultLimits(),
-		released: make(chan struct{}), lookUpHost: tcp.LookUpHost, outages: map[sshconn.Target]outage{},
+		released: make(chan struct{}), openChannel: sftpfile.OpenChannel, lookUpHost: tcp.LookUpHost, outages: map[sshconn.Target]outage{},
 	}
 	p.lifetime, p.cancel = context.WithCancelCause(context.Background())
 	return p

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cuvela/bkv/internal/knob"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
@@ -32,7 +31,7 @@ func (c *connection) logIn(route *sshconn.Route) (sftpfile.Channel, *sshconn.Con
 	if timeout := c.pool.getProbeTimeout(c.key); timeout > 0 {
 		ctx, cancel := context.WithCancel(c.lifetime)
 		isAnswered := sync.OnceValue(time.AfterFunc(timeout, cancel).Stop)
-		channel, client, err := sftpfile.OpenChannel(ctx, route, func(signal transport.Signal) {
+		channel, client, err := c.pool.openChannel(ctx, route, func(signal transport.Signal) {
 			if signal != transport.SignalDialing && isAnswered() {
 				c.recordSignal(signal)
 			}
@@ -48,7 +47,7 @@ func (c *connection) logIn(route *sshconn.Route) (sftpfile.Channel, *sshconn.Con
 	if err := reliable.Sleep(c.lifetime, time.Until(recoveryEnd)); err != nil {
 		return sftpfile.Channel{}, nil, err
 	}
-	return sftpfile.OpenChannel(c.lifetime, route, c.recordSignal)
+	return c.pool.openChannel(c.lifetime, route, c.recordSignal)
 }
 
 // getProbeTimeout returns 0 unless the server of key has an outage without a failed probe, and a connection that could recover.
@@ -57,7 +56,7 @@ func (p *Pool) getProbeTimeout(key poolKey) time.Duration {
 	defer p.mutex.Unlock()
 	connections, current := p.listConnections(key), p.outages[key.Target]
 	index := slices.IndexFunc(connections, (*connection).isReady)
-	if knob.Get("recovery") == 0 || index < 0 || current.lostCount == 0 || !current.recoveryEnd.IsZero() {
+	if index < 0 || current.lostCount == 0 || !current.recoveryEnd.IsZero() {
 		return 0
 	}
 	return max(probeRoundTripCount*connections[index].channel.RoundTripTime, p.limits.minProbeTimeout)
@@ -66,7 +65,6 @@ func (p *Pool) getProbeTimeout(key poolKey) time.Duration {
 func (p *Pool) startRecovery(target sshconn.Target) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.limits.recoveryTime = time.Duration(knob.Get("recovery")) * time.Millisecond
 	if current := p.outages[target]; current.recoveryEnd.IsZero() {
 		current.recoveryEnd = time.Now().Add(p.limits.recoveryTime + rand.N(p.limits.recoveryTime/4+1))
 		p.outages[target] = current

@@ -28,6 +28,7 @@ const (
 	// full again, so sshd is busy with other logins. A new dial follows.
 	SignalQueueFull
 	// SignalUnacknowledged means that the TCP acknowledgement of sent data is later than the recent queues of the path explain.
+	// It is repeated whenever a later segment has also stayed unacknowledged.
 	SignalUnacknowledged
 )
 

@@ -6,9 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -42,10 +40,6 @@ func (s *storm) timePhase(ctx context.Context, p phase) ([]Sample, error) {
 	}
 	if err = errors.Join(err, p.faults.prepareServers(ctx)); err != nil {
 		return nil, err
-	}
-	if data, err := os.ReadFile(os.Getenv("BKV_KNOBS") + ".rounds"); err == nil {
-		lines := strings.Split(strings.TrimSpace(string(data)), "\n")
-		_ = os.WriteFile(os.Getenv("BKV_KNOBS"), []byte(lines[(p.round-1)%len(lines)]), 0o644)
 	}
 	commands := make([]*exec.Cmd, s.PusherCount)
 	for index := range commands {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/knob"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -35,6 +34,8 @@ const (
 
 	// A ping that takes over congestedRoundTripCount round trips gives the suspect retransmissionFactor times the excess.
 	congestedRoundTripCount, retransmissionFactor = 3, 4
+	// maxRetransmissionWait bounds the wait of a standby that has answered for the loss of the suspect's next segment.
+	maxRetransmissionWait = 4 * time.Second
 	// A login that waits for room in the accept queue counts as progress for up to maxQueueFactor retry timeouts.
 	maxQueueFactor = 4
 
@@ -44,6 +45,7 @@ const (
 	maxPingSize = 32 << 10
 )
 
+// suspicionCauses name the last signal of a suspect in the trace.
 var suspicionCauses = map[transport.Signal]string{
 	transport.SignalUnacknowledged: "no ACK", transport.SignalAlive: "no reply", transport.SignalSyncing: "fsync",
 }
@@ -66,6 +68,8 @@ type connection struct {
 	loginEnd                time.Time
 	// hasLoggedIn is false for a connection that the pool had kept.
 	hasLoggedIn bool
+	// repeatedLoss is nil, or is notified of each repetition of transport.SignalUnacknowledged.
+	repeatedLoss chan struct{}
 	// lostWait is that of the connections before this one. If they were only slow, it is as slow, and needs more time.
 	lostWait decayingPeak
 }
@@ -120,18 +124,8 @@ func (c *Client) recordReply(source *connection, byteCount int) {
 func (c *Client) recordProgress(source *connection) {
 	if c.config.IsSerial && (source.requestCount > 0 || source == c.candidate) && !c.wasPaused() {
 		c.health.replyWait.addSample(time.Since(source.waitStart))
-		c.publishedWait.Store(new(c.health.replyWait))
 	}
 	source.restartWait()
-	c.publishWaitStart()
-}
-
-func (c *Client) publishWaitStart() {
-	if c.current == nil || c.current.requestCount == 0 {
-		c.publishedWaitStart.Store(nil)
-	} else {
-		c.publishedWaitStart.Store(new(c.current.waitStart))
-	}
 }
 
 func (c *Client) recordSignal(source *connection, signal transport.Signal) {
@@ -141,6 +135,11 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 	case transport.SignalUnacknowledged:
 		if source.loginStage < transport.SignalLoginStep {
 			return // A full accept queue drops the first segments of a connection.
+		} else if source.lastSignal == signal {
+			select {
+			case source.repeatedLoss <- struct{}{}:
+			default:
+			}
 		}
 	case transport.SignalQueueFull:
 		if c.health.queueStart = cmp.Or(c.health.queueStart, time.Now()); time.Since(c.health.queueStart) < maxQueueFactor*c.config.RetryTimeout {
@@ -170,16 +169,12 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 func (c *Client) getTimeUntilSuspect(waiting *connection) time.Duration {
 	maxTimeout, minTimeout := c.config.RetryTimeout/2, lostWaitFactor*waiting.lostWait.getValue()
 	getRemaining := func(start time.Time, timeout time.Duration) time.Duration {
-		timeout = max(c.scaleTimeout(timeout)+3*c.timing.GetRoundTripTime(), 2*c.health.replyWait.getValue(), minTimeout)
+		timeout = max(c.health.scaleTimeout(timeout, c.timing)+3*c.timing.GetRoundTripTime(), 2*c.health.replyWait.getValue(), minTimeout)
 		return min(timeout, maxTimeout) - time.Since(start)
 	}
 	remaining := getRemaining(waiting.waitStart, replyTimeout)
 	switch {
 	case waiting.lastSignal == transport.SignalUnacknowledged:
-		if waiting == c.current {
-			hold := min(time.Duration(knob.Get("unackpct"))*(c.getPeerWait()-c.getUsualWait())/100, time.Duration(knob.Get("cap"))*time.Millisecond)
-			return min(max(min(minTimeout, replyTimeout), hold), maxTimeout) - time.Since(waiting.silenceStart)
-		}
 		return min(minTimeout, maxTimeout, replyTimeout) - time.Since(waiting.silenceStart)
 	case waiting.loginStage == transport.SignalDialing && !c.health.queueStart.IsZero():
 		return maxTimeout - time.Since(waiting.waitStart) // The dial repeats its SYN, and a second one would double the logins.
@@ -191,31 +186,6 @@ func (c *Client) getTimeUntilSuspect(waiting *connection) time.Duration {
 		remaining = maxTimeout + min(minTimeout, maxTimeout) - time.Since(waiting.waitStart)
 	}
 	return min(remaining, getRemaining(waiting.silenceStart, signalTimeout))
-}
-
-func (c *Client) getUsualWait() time.Duration {
-	return 2*c.timing.GetRoundTripTime() + 50*time.Millisecond
-}
-
-// scaleTimeout multiplies timeout by the factor by which the other server has recently been slower than usual.
-func (c *Client) scaleTimeout(timeout time.Duration) time.Duration {
-	if knob.Get("scale") == 0 {
-		return timeout
-	}
-	return time.Duration(float64(timeout) * max(1, float64(max(c.getPeerWait(), c.health.replyWait.getValue()))/float64(c.getUsualWait())))
-}
-
-// getPeerWait returns the longest recent wait for the other server of the pair, or 0. It takes no lock.
-func (c *Client) getPeerWait() (longest time.Duration) {
-	if peer := c.peer.Load(); peer != nil {
-		if wait := peer.publishedWait.Load(); wait != nil {
-			longest = wait.getValue()
-		}
-		if start := peer.publishedWaitStart.Load(); start != nil {
-			longest = max(longest, min(time.Since(*start), 500*time.Millisecond))
-		}
-	}
-	return longest
 }
 
 // wasPaused reports whether the periodic check is so late that this process cannot have been running. The caller
@@ -232,7 +202,6 @@ func (c *Client) checkConnections() {
 		c.current.restartWait()
 	}
 	c.lastCheck = time.Now()
-	c.publishWaitStart()
 	remaining := c.getTimeUntilSuspect(c.current)
 	switch {
 	case c.current.requestCount == 0:
@@ -346,6 +315,8 @@ func (c *Client) runRace(candidate *connection) {
 func (c *Client) pingCandidate(candidate *connection, observable transport.Observable, size int) error {
 	c.mutex.Lock()
 	isUnacknowledged, startTime := c.current.lastSignal == transport.SignalUnacknowledged, time.Now()
+	repeatedLoss := make(chan struct{}, 1)
+	c.current.repeatedLoss = repeatedLoss
 	c.mutex.Unlock()
 	if !isUnacknowledged {
 		return observable.Ping(candidate.lifetime, size)
@@ -354,11 +325,25 @@ func (c *Client) pingCandidate(candidate *connection, observable transport.Obser
 	}
 	c.mutex.Lock()
 	queueTime := min(time.Since(startTime), time.Since(candidate.loginEnd)) - congestedRoundTripCount*c.timing.GetRoundTripTime()
-	if knob.Get("racehold") == 1 && !candidate.hasLoggedIn {
-		queueTime = time.Since(c.raceStart) - congestedRoundTripCount*c.timing.GetRoundTripTime()
-	}
+	hasLoggedIn := candidate.hasLoggedIn
 	c.mutex.Unlock()
-	return Sleep(candidate.lifetime, min(retransmissionFactor*queueTime, replyTimeout))
+	if err := Sleep(candidate.lifetime, min(retransmissionFactor*queueTime, replyTimeout)); err != nil || hasLoggedIn {
+		return err // A login has given TCP ten round trips.
+	}
+	// The path works now, but TCP may be in its backoff after a congestion or a freeze. Only its next segment can tell.
+	for deadline := time.Now().Add(maxRetransmissionWait); time.Now().Before(deadline); {
+		c.mutex.Lock()
+		candidate.restartWait() // It has no request, and so cannot be suspect.
+		c.mutex.Unlock()
+		select {
+		case <-repeatedLoss:
+			return nil
+		case <-candidate.lifetime.Done():
+			return context.Cause(candidate.lifetime)
+		case <-time.After(signalTimeout / 2):
+		}
+	}
+	return nil
 }
 
 // recordRejectedLogin makes a later failure of the server name err.

@@ -37,6 +37,8 @@ type health struct {
 	// replyWait estimates the longest wait that ends in progress, and lostWait the longest after which a
 	// connection was replaced.
 	replyWait, lostWait decayingPeak
+	// peerWait is the longest recent wait for the other server of the pair, as a Monitor has seen it.
+	peerWait decayingPeak
 	// queueStart is the time of the first transport.SignalQueueFull since the last reply, or zero.
 	queueStart time.Time
 	// quickRaceCount counts the races since quickRaceStart that have shown a dead connection.

@@ -37,6 +37,8 @@ type observableServer struct {
 	dialStalls, mkdirStalls []stall
 	dialCount, mkdirCount   atomic.Int64
 	pingDelay               time.Duration
+	// poolDelay precedes each dial but the first.
+	poolDelay time.Duration
 }
 
 func takeStall(stalls []stall, count *atomic.Int64) stall {
@@ -79,6 +81,9 @@ func (c *observableConnection) runStall(ctx context.Context, s stall) error {
 }
 
 func (c *observableConnection) logIn() {
+	if c.server.dialCount.Load() > 0 {
+		_ = Sleep(c.lifetime, c.server.poolDelay)
+	}
 	_ = c.runStall(c.lifetime, takeStall(c.server.dialStalls, &c.server.dialCount))
 	if c.runStall(c.lifetime, stall{10 * testLatency, transport.SignalLoginStep}) == nil {
 		c.onSignal(transport.SignalReady)

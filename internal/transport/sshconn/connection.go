@@ -25,6 +25,8 @@ const (
 	// minTransferSize exceeds the size of a few keepalive messages, and minUploadSize that of a few small requests.
 	minTransferSize = 400
 	minUploadSize   = 2 << 10
+	// minBulkSize exceeds the requests of a small push.
+	minBulkSize = 32 << 10
 
 	// A connection whose first segment stays unacknowledged for minAdmissionTime is outside the server's accept queue.
 	minAdmissionTime = 500 * time.Millisecond
@@ -49,6 +51,8 @@ type Connection struct {
 	isLoggedIn, isWaiting, isKeepalivePending atomic.Bool
 	// isUnacknowledged is set while the last signal is transport.SignalUnacknowledged.
 	isUnacknowledged atomic.Bool
+	// lossTime is that of the last such signal. Only watchSocket uses it.
+	lossTime time.Time
 	// hasReceived is set by the server's first byte. isIgnored is set if the socket was closed for the lack of any acknowledgement.
 	hasReceived, isIgnored atomic.Bool
 }
@@ -125,7 +129,10 @@ func (c *Connection) watchSocket(ctx context.Context, getState func() tcp.SendSt
 			} else {
 				state := getState()
 				interval = min(max(minCheckInterval, state.RoundTripBound/2, time.Since(*c.waitStart.Load())/waitDivisor), maxCheckInterval)
-				transitStart, nextCheck = c.checkSocket(state, transitStart), time.After(interval)
+				if transitStart = c.checkSocket(state, transitStart); c.isUnacknowledged.Load() { // These checks send nothing.
+					interval = minCheckInterval
+				}
+				nextCheck = time.After(interval)
 			}
 		}
 		select {
@@ -142,9 +149,7 @@ func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) ti
 	isInTransit := state.ExpectsAcknowledgement && !transitStart.IsZero()
 	switch {
 	case isInTransit && state.LastAcknowledgement.Before(transitStart):
-		if time.Since(transitStart) >= max(2*minCheckInterval, state.RoundTripBound) && !c.isUnacknowledged.Load() {
-			c.sendSignal(transport.SignalUnacknowledged)
-		}
+		c.checkLoss(state, transitStart)
 		return transitStart
 	case isInTransit && state.QueueLength >= minUploadSize:
 		c.sendSignal(transport.SignalTransfer)
@@ -155,6 +160,24 @@ func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) ti
 		return time.Now()
 	}
 	return time.Time{}
+}
+
+// checkLoss reports that nothing has been acknowledged since transitStart, once that is overdue, and again for each later segment.
+func (c *Connection) checkLoss(state tcp.SendState, transitStart time.Time) {
+	timeout := max(2*minCheckInterval, state.RoundTripBound)
+	switch {
+	case !c.isUnacknowledged.Load():
+		if time.Since(transitStart) < timeout {
+			return
+		} else if c.isLoggedIn.Load() && state.QueueLength < minBulkSize { // Unless TCP is in its backoff, this is the next segment.
+			go c.SendRequest(keepaliveRequest, false, nil) //nolint:errcheck // Only its acknowledgement matters.
+		}
+	case state.QueueLength >= minBulkSize: // Congestion rarely drops a whole window.
+	case state.LastSend.Before(c.lossTime) || time.Since(state.LastSend) < state.RoundTripBound*3/4:
+		return
+	}
+	c.lossTime = time.Now()
+	c.sendSignal(transport.SignalUnacknowledged)
 }
 
 // sendProbe sends a keepalive if one is useful, and reports whether it did.

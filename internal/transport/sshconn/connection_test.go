@@ -98,3 +98,28 @@ func TestOnlyAConnectionWithoutAnyAcknowledgementIsDialedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestLossIsRepeatedOnlyForALaterSegment(t *testing.T) {
+	const retransmissionTime = time.Second
+	for duration, expectedCount := range map[time.Duration]int{retransmissionTime: 1, 3 * retransmissionTime: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			signalCount, start := 0, time.Now()
+			server := &muteConnection{closed: ctx.Done()}
+			c := &Connection{Conn: server, onSignal: func(transport.Signal) { signalCount++ }}
+			c.isLoggedIn.Store(true)
+			c.SetWaiting(true)
+			c.watchSocket(ctx, func() tcp.SendState {
+				state := tcp.SendState{QueueLength: 100, ExpectsAcknowledgement: true, RoundTripBound: 80 * time.Millisecond, LastSend: start}
+				if time.Since(start) > retransmissionTime {
+					state.LastSend = start.Add(retransmissionTime)
+				}
+				return state
+			})
+			if keepaliveCount := server.requestCount.Load(); signalCount != expectedCount || keepaliveCount != 2 {
+				t.Errorf("%d signals and %d keepalives in %s, expected %d and 2", signalCount, keepaliveCount, duration, expectedCount)
+			}
+		})
+	}
+}

@@ -34,7 +34,8 @@ type SendState struct {
 	QueueLength int
 	// ExpectsAcknowledgement is set if some of them are in transit, and not held back by the peer's window.
 	ExpectsAcknowledgement bool
-	LastAcknowledgement    time.Time
+	// LastSend includes retransmissions.
+	LastAcknowledgement, LastSend time.Time
 	// RoundTripBound is the time within which nearly every round trip ends, queues included.
 	RoundTripBound time.Duration
 }

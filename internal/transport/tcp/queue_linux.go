@@ -24,6 +24,7 @@ func getSendState(descriptor int) SendState {
 		// A segment that this machine's own firewall drops counts as not sent.
 		ExpectsAcknowledgement: info.Unacked > 0 || info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss,
 		LastAcknowledgement:    time.Now().Add(maxClockTick - time.Duration(info.Last_ack_recv)*time.Millisecond),
+		LastSend:               time.Now().Add(maxClockTick - time.Duration(info.Last_data_sent)*time.Millisecond),
 		RoundTripBound:         time.Duration(info.Rtt+max(info.Rtt, 4*info.Rttvar)) * time.Microsecond,
 	}
 }
