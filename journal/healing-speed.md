@@ -32,7 +32,7 @@ After a short pack on 60 MB, these pushes took 1.9 to 2.25 s (96), against 0.7 s
 | It then also copies without a search for earlier copies, and so may store those bytes twice | 4 |
 | A session remembers the range files that it has found or written | 2 |
 
-## Results
+## Results without the hash before a return
 
 | case | 2 GB | 20 GB, with only the first change |
 |---|---|---|
@@ -53,10 +53,55 @@ A repair had at most 202 MiB of anonymous memory. The labs overshoot their scrub
 
 At the 94% of its steady state, less the reading of windows, 1.5 TB would take 35 to 37 hours, and 15 TB 15 days. A return to service would take about a minute at 1.5 TB, and ten times the listing at 15 TB.
 
+## With the hash before a return, and the inventory
+
+[performance.md](../docs/performance.md#healing) has these results, at loads of 30 to 100. The 20 GB store took 15 minutes to generate, so its copies ran in a changed workload that reused it, with 908 refs, and omitted the refills between the cases.
+Every value was checked after the last fill. At 20 GB none was checked directly after the short pack, the backup and the outage, which ran a few commits earlier.
+
+The hash adds 11 and 19 s at 2 GB, and 10 and 20 s at 20 GB, to the short pack and the backup. By calculation it needs 11 and 18 s. Ten times the store adds 4 to 7 s.
+
+### The fill
+
+A trace of a fill of 448 MB, whose bytes need the link for 35.8 s (load 75 to 90):
+
+| phase | before | after |
+|---|---|---|
+| logins, admission, fences, and the first window | 4.0 s | 3.9 s |
+| the copy, at 97% of the link after a slow start of 2 s | 38.7 s | 38.6 s |
+| the entries, and the other direction | 1.1 s | 1.2 s |
+| the listings, and the slices of the partial pushes during the copy | 2.8 s | 1.6 s |
+| the return | 0.2 s | 0.2 s |
+
+Each batch of 128 directories copied its missing slices in about 15 round trips, while the next batch waited. A repair now takes 1,024 directories at once. At 2 GB the fill went from 188 s, 88% (150), to 182 s, 91% (41).
+The trace explains only 1.2 s of that for 300 refs, and the loads differ, so the margin above 90% is within the noise.
+
+**Roofline.** With 97% of the link and the remaining 9 s, 2,075 MB need 180 s, which is 92%. Four clients need 43 s and the same 9, which is 3.2 links. They took 64 s (89), and 90 s before the change (87 to 150).
+I have no trace of the other 12 s. Clients that pick the same run near the end are a guess.
+
+At 20 GB one client copied 11.9 MB/s, and four 48 MB/s. But all four stood still for about 20 s at the start, and for 30 s after each window of 4.7 GB, in which each appends the same entries and reads the same next window.
+By calculation a whole fill thus reaches 88 to 90% with one client, and 2.9 links with four. Reading the next window during the copy would hide most of that. It is not built.
+
+### The first saved push
+
+| change | round trips saved, by the trace |
+|---|---|
+| The catch-up of a push begins with the records that the push has just read | 2 |
+| It reads `absent` beside the moves | 1 |
+
+The slowest push after that fill went from 1.83 to 1.64 s, and after a short pack on 2 GB from 2.09 (45) to 1.54 s (48). The usual p99 is 0.70 s, of which the login is 0.5, so the target leaves 17 further round trips.
+A traced push had 23 before these changes. The others that could go are the second read of the missed moves, the list of range files, two reads of the target's record, and the upload, which could run beside the copy.
+That would reach 15, in a push that has missed one run. After a fill or an outage the slowest took 2.1 to 2.5 s, probably since it also reads back up to 100 partial pushes, or shares the machine with the healers.
+A last catch-up before the return would not help here: each lab pushes every 1.7 s, so it would still have missed one.
+
+### The scrub
+
+The workload printed 42 days, after 17 before. It counts only the second server's pass, and in this run the first server's was due too. The two cursors show at least 775 MB hashed for limits of 1,000 MB, which gives about 25 days.
+New inventories of 20,000 moves take about 8% of those limits by calculation, which is 0.7% of a pass for pushes of 300 KB. They also hold the pass at 0% for 20 s, and the workload took that for the end in another run.
+
 ## Open
 
-- **Pushes miss twice their usual p99.** During a long fill the p99 was 1.06 to 1.5 s. But each lab's first saved push still adds about 25 round trips, where the target allows 16:
-  9 read records, 1 reads `absent`, 5 make the copy, 3 read back, and the upload waits for the copy.
+- **Pushes miss twice their usual p99** after a return, and **four clients miss three links.** See above.
 - While a server is empty, a push logs in to the two servers one after the other, and takes 1.15 s.
 - A return after a loss writes each ref's last slice again: 90 MB here, and at 3,000 labs ten times that, which alone exceeds a minute.
-- After a fill or a restore, `repair` rebuilds the object index from the tables: 130 s at 20 GB. The server is in service meanwhile.
+- After a fill or a restore without `buckets/`, `repair` rebuilds the object, ancestry and key indexes: at 20 GB, 95 s beside the servers, and 16 minutes over the link. The server is in service meanwhile. Copying the other server's indexes would avoid that.
+- The case `scrub` of the workload should add both passes, and wait for the inventory.
