@@ -54,12 +54,14 @@ func (g *Graph) PrefetchMergeBases(ctx context.Context, heads []object.Hash) boo
 	})
 }
 
-// CanListNew reports whether the remote's indexes answer ListNew.
-func (g *Graph) CanListNew(ctx context.Context, heads, known []object.Hash) bool {
-	return g.queryRemote(ctx, func(pair ancestry.Pair) error {
-		_, err := g.queryNew(ctx, pair, heads, known)
+// ListNewByIndexes is ListNew from the remote's indexes, which also exclude the deferred ancestors of known.
+func (g *Graph) ListNewByIndexes(ctx context.Context, heads, known []object.Hash) (commits []object.Hash, boundary []Boundary, isAnswered bool) {
+	isAnswered = g.queryRemote(ctx, func(pair ancestry.Pair) error {
+		result, err := g.queryNew(ctx, pair, heads, known)
+		commits, boundary = result.commits, result.boundary
 		return err
 	})
+	return commits, boundary, isAnswered
 }
 
 // queryNew is ListNew. It ignores a known commit that is absent, unless another one reaches that.

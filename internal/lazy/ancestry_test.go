@@ -286,6 +286,24 @@ func TestAdviceAfterAConflictNeedsNoHistory(t *testing.T) {
 	}
 }
 
+// The clone has the whole history of two labs, and not that of main, which has merged the commits that they share.
+func TestExclusionAcceptsTheCommitsBehindADeferredHead(t *testing.T) {
+	t.Parallel()
+	servers, author, _ := pushFleetHistory(t)
+	ctx := t.Context()
+	MustSucceed(SwitchTo(ctx, author, "lab/5", "lab/0~10"))
+	MustSucceed(author.Put(ctx, "lab/5/latest", strings.NewReader("1")))
+	MustReturn(author.Commit(ctx, "Start a lab"))
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	expected := MustReturn(author.Merge(ctx, []string{"main"}, bkv.MergeOptions{})).Commit
+	clone := servers.OpenClone(true)
+	CollectItems(clone.Log(ctx, "origin/lab/0", "origin/lab/5"))
+	result, err := clone.Merge(ctx, []string{"origin/lab/0", "origin/lab/5"}, bkv.MergeOptions{Exclude: []string{"origin/lab/0"}})
+	if err != nil || result.Commit != expected || GetStore(clone).Graph.Contains(result.Previous) {
+		t.Errorf("the merge is %s with error %v; expected %s, and no download of the history of main", result.Commit, err, expected)
+	}
+}
+
 // The labs' runs are long, so a merge that read their commits would show.
 func TestMergeDownloadsOnlyTheEndsOfRuns(t *testing.T) {
 	t.Parallel()

@@ -113,8 +113,10 @@ func (s *Store) EnsureHistoryUntil(ctx context.Context, commits, known []object.
 		return err
 	}
 	if _, _, err := s.Graph.ListNew(WithoutDownloads(ctx), commits, known); errors.Is(err, object.ErrMissing) &&
-		len(s.Graph.GetLosses().ListIncompleteCommits()) == 0 && s.Graph.CanListNew(ctx, commits, known) {
-		return nil
+		len(s.Graph.GetLosses().ListIncompleteCommits()) == 0 {
+		if _, _, isAnswered := s.Graph.ListNewByIndexes(ctx, commits, known); isAnswered {
+			return nil
+		}
 	}
 	// A head that only a tracking ref or a server's reply has named may be absent.
 	present := slices.DeleteFunc(slices.Clone(known), func(head object.Hash) bool {

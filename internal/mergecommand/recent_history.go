@@ -38,10 +38,14 @@ func (h recentHistory) setGeneration(hash Hash) int64 {
 // accepted ones. That graph lacks the ancestry among accepted commits, so c can take a fetched push for an unseen one.
 func (c *exclusionChecker) useRecentHistory(ctx context.Context, heads []Hash) error {
 	allHeads := slices.Concat(heads, c.acceptedHeads)
-	if !c.Objects.IsLazy() || c.Graph.Add(lazy.WithoutDownloads(ctx), allHeads...) == nil || !c.Graph.CanListNew(ctx, heads, c.acceptedHeads) {
+	if !c.Objects.IsLazy() || c.Graph.Add(lazy.WithoutDownloads(ctx), allHeads...) == nil {
 		return nil
 	}
-	added, boundary, err := c.Graph.ListNew(ctx, heads, c.acceptedHeads)
+	// A walk of the local commits would also list those that an accepted head reaches only through its deferred history.
+	added, boundary, isAnswered := c.Graph.ListNewByIndexes(ctx, heads, c.acceptedHeads)
+	if !isAnswered {
+		return nil
+	}
 	history := recentHistory{}
 	for _, accepted := range c.acceptedHeads {
 		history[accepted] = &object.Commit{}
@@ -51,14 +55,12 @@ func (c *exclusionChecker) useRecentHistory(ctx context.Context, heads []Hash) e
 			history[edge.Known].Parents = append(history[edge.Known].Parents, edge.Commit)
 		}
 	}
-	for index := 0; index < len(added) && err == nil; index++ {
-		var commit *object.Commit
-		if commit, err = object.ReadCommit(ctx, c.Objects, added[index]); err == nil {
-			history[added[index]] = &object.Commit{Parents: commit.Parents}
+	for _, hash := range added {
+		commit, err := object.ReadCommit(ctx, c.Objects, hash)
+		if err != nil {
+			return err
 		}
-	}
-	if err != nil {
-		return err
+		history[hash] = &object.Commit{Parents: commit.Parents}
 	}
 	for _, hash := range slices.Concat(added, allHeads) {
 		history.setGeneration(hash)
