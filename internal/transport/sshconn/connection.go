@@ -51,8 +51,8 @@ type Connection struct {
 	isLoggedIn, isWaiting, isKeepalivePending atomic.Bool
 	// isUnacknowledged is set while the last signal is transport.SignalUnacknowledged.
 	isUnacknowledged atomic.Bool
-	// lossTime is that of the last such signal. Only watchSocket uses it.
-	lossTime time.Time
+	// lossTime is that of the last such signal. laterSendTime is that of the first segment since, if it is later. Only watchSocket uses them.
+	lossTime, laterSendTime time.Time
 	// hasReceived is set by the server's first byte. isIgnored is set if the socket was closed for the lack of any acknowledgement.
 	hasReceived, isIgnored atomic.Bool
 }
@@ -165,6 +165,9 @@ func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) ti
 // checkLoss reports that nothing has been acknowledged since transitStart, once that is overdue, and again for each later segment.
 func (c *Connection) checkLoss(state tcp.SendState, transitStart time.Time) {
 	timeout := max(2*minCheckInterval, state.RoundTripBound)
+	if c.laterSendTime.Before(c.lossTime) {
+		c.laterSendTime = state.LastSend
+	}
 	switch {
 	case !c.isUnacknowledged.Load():
 		if time.Since(transitStart) < timeout {
@@ -173,7 +176,7 @@ func (c *Connection) checkLoss(state tcp.SendState, transitStart time.Time) {
 			go c.SendRequest(keepaliveRequest, false, nil) //nolint:errcheck // Only its acknowledgement matters.
 		}
 	case state.QueueLength >= minBulkSize: // Congestion rarely drops a whole window.
-	case state.LastSend.Before(c.lossTime) || time.Since(state.LastSend) < state.RoundTripBound*3/4:
+	case c.laterSendTime.Before(c.lossTime) || time.Since(c.laterSendTime) < state.RoundTripBound*3/4:
 		return
 	}
 	c.lossTime = time.Now()
