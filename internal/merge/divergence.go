@@ -22,6 +22,8 @@ type divergence struct {
 	members []object.Hash
 	// isLacking has, for each such commit, whether each member lacks it.
 	isLacking map[object.Hash][]bool
+	// runEnds has, for each such commit, the last commit of its run. A merge is its own.
+	runEnds map[object.Hash]object.Hash
 	// unindexed lists those of the commits whose writes are not in nestedState.writes.
 	unindexed []object.Hash
 	// rules memoizes readCurrentRules, and folded mergeKey.
@@ -158,6 +160,7 @@ func (m *merger) findDivergence(ctx context.Context, members []object.Hash) (*di
 			}
 		}
 	}
+	d.runEnds = m.cache.findRunEnds(commits)
 	for _, commit := range commits {
 		if set := m.writeSets[commit]; set.hasAllKeys {
 			d.unindexed = append(d.unindexed, commit)
@@ -170,6 +173,34 @@ func (m *merger) findDivergence(ctx context.Context, members []object.Hash) (*di
 	}
 	m.nested.divergences[joinHashes(members)] = d
 	return d, nil
+}
+
+// findRunEnds returns divergence.runEnds for commits, which were read and are ordered parents first.
+func (m *commitCache) findRunEnds(commits []object.Hash) map[object.Hash]object.Hash {
+	runEnds, children := map[object.Hash]object.Hash{}, map[object.Hash][]object.Hash{}
+	for _, commit := range slices.Backward(commits) {
+		parents, next := m.commits[commit].Parents, children[commit]
+		if runEnds[commit] = commit; len(parents) < 2 && len(next) == 1 && len(m.commits[next[0]].Parents) < 2 {
+			runEnds[commit] = runEnds[next[0]]
+		}
+		for _, parent := range parents {
+			children[parent] = append(children[parent], commit)
+		}
+	}
+	return runEnds
+}
+
+// combineWritesOfRuns replaces the writes of each run, in a result of listWrites, by that run's net change, if it has one.
+func (d *divergence) combineWritesOfRuns(writes []keyWrite) (combined []keyWrite) {
+	indexes := map[object.Hash]int{}
+	for _, write := range writes {
+		if index, isFound := indexes[d.runEnds[write.commit]]; isFound {
+			combined[index].value = write.value
+		} else {
+			indexes[d.runEnds[write.commit]], combined = len(combined), append(combined, write)
+		}
+	}
+	return slices.DeleteFunc(combined, keyWrite.keepsParentValue)
 }
 
 // listWrites returns the writes of key in d, by generation and hash. A resolution that takes a parent's value is no write.
@@ -186,7 +217,7 @@ func (m *merger) listWrites(ctx context.Context, d *divergence, key string) (wri
 		}
 		writes = append(writes, keyWrite{commit, refs[0], refs[1:]})
 	}
-	writes = slices.DeleteFunc(writes, func(write keyWrite) bool { return slices.Contains(write.replaced, write.value) })
+	writes = slices.DeleteFunc(writes, keyWrite.keepsParentValue)
 	slices.SortFunc(writes, func(a, b keyWrite) int { return m.cache.compareCommits(a.commit, b.commit) })
 	return writes, nil
 }

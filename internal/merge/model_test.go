@@ -427,16 +427,19 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 	}
 }
 
-// hasUnwrittenValue reports whether a merge in the history of heads replaces a parent's content of an element of key with one that no
-// commit which that parent lacks has written.
+// hasUnwrittenValue reports whether takesUnwrittenValue holds for a commit in the history of heads.
 func (f *fixture) hasUnwrittenValue(heads []object.Hash, key string, set rules.Set) bool {
-	for commit := range f.getAncestors(heads) {
-		for _, parent := range f.readCommit(commit).Parents {
-			for _, getPart := range listParts(set.Find(key) != nil) {
-				content := getPart(f.contents[commit][key])
-				if content != getPart(f.contents[parent][key]) && !f.hasWrite(f.listOwn([]object.Hash{commit}, []object.Hash{parent}), set, key, getPart, content) {
-					return true
-				}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(f.getAncestors(heads))), func(commit object.Hash) bool { return f.takesUnwrittenValue(commit, key, set) })
+}
+
+// takesUnwrittenValue reports whether commit replaces a parent's content of an element of key with one that no commit which that parent
+// lacks has written.
+func (f *fixture) takesUnwrittenValue(commit object.Hash, key string, set rules.Set) bool {
+	for _, parent := range f.readCommit(commit).Parents {
+		for _, getPart := range listParts(set.Find(key) != nil) {
+			content := getPart(f.contents[commit][key])
+			if content != getPart(f.contents[parent][key]) && !f.hasWrite(f.listOwn([]object.Hash{commit}, []object.Hash{parent}), set, key, getPart, content) {
+				return true
 			}
 		}
 	}

@@ -126,13 +126,19 @@ func (m *merger) settleBaseConflict(ctx context.Context, d *divergence, entry *c
 	values, err := m.cache.readKeyOfMembers(ctx, d.members, entry.key)
 	if err != nil {
 		return err
-	} else if contents == nil {
+	}
+	findEdits := findWholeEdit
+	if contents == nil {
 		entry.result, err = m.findCurrentValue(ctx, d, entry.key, values)
 		if err == nil && !isSentinel(entry.result) {
 			entry.isSettled, err = m.keepsConcurrentResolutions(ctx, d, entry.key, values, entry.result)
 		}
-	} else if entry.result, err = contents.replayEdits(ctx, d, values); err == nil && !isSentinel(entry.result) {
-		entry.isSettled, err = contents.isWrittenForAll(ctx, d, values, entry.result)
+	} else {
+		entry.result, err = contents.replayEdits(ctx, d, values)
+		entry.isSettled, findEdits = err == nil && !isSentinel(entry.result), contents.findEditedElements
+	}
+	if entry.isSettled {
+		entry.isSettled, err = m.isWrittenForAll(ctx, d, entry.key, findEdits, values, entry.result)
 	}
 	if !entry.isSettled {
 		entry.result = value.Ref{}

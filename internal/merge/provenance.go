@@ -26,6 +26,8 @@ import (
 // By induction, a commit has either the value of any given ancestor, or one that was written since that ancestor. So a step with one
 // base needs no check. In a step with several, a value without such a write is either that of one chosen base, the reference, or was
 // written by a common commit that the reference lacks. This file finds the keys that get such a value.
+//
+// That search sees only the net change of each run, so every part of a merge must count writes in the same way: see isWrittenForAll.
 
 // unwrittenBase is the sentinel that replaces a key's value in the base of a step that fails the check. Only a resolution settles such
 // a key, so the check cannot change the hash of a clean merge.

@@ -217,19 +217,25 @@ func (s writeSearch) isTakenWithoutResolution(ctx context.Context, commit, paren
 	return s.hasOwnWrite(ctx, []object.Hash{source}, []object.Hash{parent})
 }
 
-// isWrittenForAll is the provenance check of a replay. It reports whether each member of d, whose values are values, lacks an edit
-// that gives its content in merged to each element in which that member differs.
-func (c *contentMerger) isWrittenForAll(ctx context.Context, d *divergence, values []value.Ref, merged value.Ref) (bool, error) {
-	writes, err := c.merger.listWrites(ctx, d, c.key)
-	reader := &elementReader{c.findEditedElements, err}
-	for member, ref := range values {
-		for element, content := range reader.findContents(ctx, merged, ref) {
+// isWrittenForAll is the provenance check of step 5. It reports whether each member of d, whose values of key are values, lacks a write that
+// gives its content in result to each element in which that member differs. Under a rule that can read both values, only a run counts.
+func (m *merger) isWrittenForAll(ctx context.Context, d *divergence, key string, findEdits editFinder, values []value.Ref, result value.Ref) (bool, error) {
+	writes, err := m.listWrites(ctx, d, key)
+	writes = d.combineWritesOfRuns(writes)
+	for member := 0; member < len(values) && err == nil; member++ {
+		ref, reader := values[member], &elementReader{findEdits: findEdits}
+		if reader.findContents(ctx, result, ref) == nil {
+			reader.findEdits = findWholeEdit
+		}
+		for element, content := range reader.findContents(ctx, result, ref) {
 			if !slices.ContainsFunc(writes, func(write keyWrite) bool {
-				return d.isLacking[write.commit][member] && len(write.replaced) == 1 && reader.replaces(ctx, write.value, write.replaced[0], ref, element, content)
+				return d.isLacking[write.commit][member] && (len(write.replaced) == 1 || element == "") &&
+					reader.replaces(ctx, write.value, write.replaced[0], ref, element, content)
 			}) {
 				return false, reader.err
 			}
 		}
+		err = reader.err
 	}
-	return true, reader.err
+	return err == nil, err
 }

@@ -179,3 +179,36 @@ func TestFieldThatDiffersOnlyByTheOrderOfMergesConflictsBesideEditsOfOthers(t *t
 			f.addCommit(nil, changed), f.addCommit(nil, changed))
 	}
 }
+
+// A lab changes a value and restores it in one run, and a concurrent resolution chooses the other value. The second write is the only
+// current one, but no later provenance check can see it, so it must not settle the conflict of the bases.
+func TestRunWithoutANetChangeDoesNotOverrideAConcurrentResolution(t *testing.T) {
+	t.Parallel()
+	for name, format := range provenanceFormats {
+		for seed := range 16 { // the hashes decide the order of the steps
+			f, options := newFixture(t), Options{Rules: format.rules}
+			restored, other := format.encode("restored", ""), format.encode("other", "")
+			if seed%2 == 1 {
+				restored = contents{"k": ""}
+			}
+			left, right := f.addCrissCross(f.addCommit(contents{"k": format.encode("initial", "")["k"], "unrelated": fmt.Sprint(seed)}))
+			left, right = f.addCommit(restored, left), f.addCommit(other, right)
+			resolve := func(chosen contents) object.Hash {
+				resolutions := map[string]Resolution{"k": {Value: f.writeValue(chosen["k"])}}
+				return f.mustMerge(Options{Rules: format.rules, Resolutions: resolutions}, f.addCommit(nil, left), right)
+			}
+			changed, concurrent := f.addCommit(other, resolve(restored)), resolve(other)
+			head := f.addCommit(restored, changed)
+			if !f.hasNestedBases([]object.Hash{head, concurrent}) {
+				t.Fatalf("%s, seed %d: the bases are not nested", name, seed)
+			}
+			f.expectConflict(options, "k", "common ancestors conflict", head, concurrent)
+
+			// A fork ends the run, so the second write counts.
+			forked := f.mustMerge(options, head, f.addCommit(nil, changed))
+			if result, err := f.runMerge(options, forked, concurrent); format.rules == nil && (err != nil || result.Status != StatusMerged) {
+				t.Errorf("%s, seed %d: the merge after a fork = %+v, %v; expected no conflict", name, seed, result.Conflicts, err)
+			}
+		}
+	}
+}

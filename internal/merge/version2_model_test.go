@@ -230,11 +230,15 @@ func listParts(hasRule bool) (parts []func(string) string) {
 	return parts
 }
 
+// hasRunWrite is hasWrite for the runs of own only.
+func (f *fixture) hasRunWrite(own []object.Hash, key string, getPart func(string) string, content string) bool {
+	return slices.ContainsFunc(f.listRuns(own), func(run [2]contents) bool { return getPart(run[0][key]) != content && getPart(run[1][key]) == content })
+}
+
 // hasWrite reports whether a run or a merge among own has given content to the element of key that getPart returns.
 func (f *fixture) hasWrite(own []object.Hash, set rules.Set, key string, getPart func(string) string, content string) bool {
 	hasContent := func(commit object.Hash) bool { return getPart(f.contents[commit][key]) == content }
-	isRunWrite := func(run [2]contents) bool { return getPart(run[0][key]) != content && getPart(run[1][key]) == content }
-	return slices.ContainsFunc(f.listRuns(own), isRunWrite) || slices.ContainsFunc(own, func(commit object.Hash) bool {
+	return f.hasRunWrite(own, key, getPart, content) || slices.ContainsFunc(own, func(commit object.Hash) bool {
 		parents := f.readCommit(commit).Parents
 		if len(parents) < 2 || !hasContent(commit) || !slices.ContainsFunc(parents, hasContent) {
 			return len(parents) > 1 && hasContent(commit)
@@ -290,16 +294,20 @@ func (f *fixture) settleByBruteForce(heads []object.Hash, key string, hasRule bo
 			}) {
 				return "!resolved otherwise"
 			}
+			own := f.listOwn(heads, []object.Hash{head})
+			if !slices.Contains(winners, head) && !f.hasRunWrite(own, key, listParts(false)[0], current) &&
+				!slices.ContainsFunc(f.listAllWrites(heads, key), func(write object.Hash) bool {
+					return slices.Contains(own, write) && len(f.readCommit(write).Parents) > 1 && f.contents[write][key] == current
+				}) {
+				return "!not written"
+			}
 		}
 		return current
 	}
 	merged := f.replayByBruteForce(heads, key)
 	for _, getPart := range listParts(hasRule) {
 		for _, head := range heads {
-			if getPart(f.contents[head][key]) != getPart(merged) && !slices.ContainsFunc(f.listOwn(heads, []object.Hash{head}), func(commit object.Hash) bool {
-				parents := append(f.readCommit(commit).Parents, object.Hash{})
-				return len(parents) <= 2 && getPart(f.contents[commit][key]) == getPart(merged) && getPart(f.contents[parents[0]][key]) != getPart(merged)
-			}) {
+			if getPart(f.contents[head][key]) != getPart(merged) && !f.hasRunWrite(f.listOwn(heads, []object.Hash{head}), key, getPart, getPart(merged)) {
 				return "!not written"
 			}
 		}
@@ -414,6 +422,7 @@ func TestVersion2MatchesItsModel(t *testing.T) {
 					options.Resolutions[conflict.Key] = Resolution{Value: f.writeValue(f.contents[source][conflict.Key])}
 				}
 				labs[index] = f.mustMerge(options, heads[0], heads[1:]...)
+				f.checkProvenanceInvariant(seed, labs[index], set)
 			}
 			f.checkVersion2(seed, []object.Hash{labs[0], labs[1], labs[2]}, Options{Rules: set}) // heads that are merges
 		}
@@ -421,6 +430,19 @@ func TestVersion2MatchesItsModel(t *testing.T) {
 	if t.Log(counts); counts["not nested"] < 500 || counts["same tree"] < 200 || counts["conflict"] < 200 || counts["no longer a conflict"] < 20 ||
 		counts["not modelled"] > counts["same tree"]/1000 {
 		t.Errorf("the histories cover too little: %v", counts)
+	}
+}
+
+// checkProvenanceInvariant requires of commit what the provenance check of each later merge assumes.
+func (f *fixture) checkProvenanceInvariant(seed uint64, commit object.Hash, set rules.Set) {
+	keys := maps.Clone(f.contents[commit])
+	for _, parent := range f.readCommit(commit).Parents {
+		maps.Copy(keys, f.contents[parent])
+	}
+	for key := range keys {
+		if f.takesUnwrittenValue(commit, key, set) {
+			f.Fatalf("seed %d: the last merge gives %s a value without a write:\n%s", seed, key, f.describeKey(key, commit))
+		}
 	}
 }
 
@@ -488,7 +510,10 @@ func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, options Option
 	}
 	expectedConflicts := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !isConflict(expected[key]) })
 	if conflicts := listKeys(result.Conflicts); !slices.Equal(conflicts, expectedConflicts) {
-		f.Fatalf("seed %d: conflicts %+v, expected %v:\n%s", seed, result.Conflicts, expected, f.describeKey(append(slices.Concat(conflicts, expectedConflicts), "")[0], heads...))
+		key := slices.DeleteFunc(slices.Concat(conflicts, expectedConflicts), func(key string) bool {
+			return slices.Contains(conflicts, key) == slices.Contains(expectedConflicts, key)
+		})[0]
+		f.Fatalf("seed %d: conflicts %+v, expected %v:\n%s", seed, result.Conflicts, expected, f.describeKey(key, heads...))
 	}
 
 	f.checkOrderAndRulesDigest(seed, heads, options, result)
