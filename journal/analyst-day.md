@@ -80,7 +80,7 @@ A run of some merge tests that compared each cache hit with a fresh decoding the
 
 `TestVersion2MatchesItsModel -first-seed 50271` fails, also before these changes, in one of about 270 new histories. Key `k2` is 0, and a run writes 1 and then 0 again, while a concurrent resolution chooses 1.
 Two merges of the same commits then have 0 and 1. The model's [provenance check](merge-provenance.md) makes their merge a conflict. The code finds its candidates in the net changes of runs, which have none, and takes 0.
-Comparing every base with the base tree would find it, at the cost of the steps times the bases. That is not built.
+Comparing every base with the base tree would find it, at the cost of the steps times the bases. That is not built: [the cause was in an earlier merge](merge-provenance.md#a-write-inside-a-run), and is fixed.
 
 ## Beside git
 

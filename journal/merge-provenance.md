@@ -66,6 +66,25 @@ Model-labelled. The reviewer had written none of this, and checked it by reading
 | `TestVersion2MatchesItsModel` | **Weaker:** a tolerated conflict ended the comparison of all other keys, and an older tolerance also excused a missed provenance conflict under a rule. | Both are closed. |
 | `TestMergeNeedsNoHistoryAndSurvivesAnyIndex` | Stricter: each case still requires the hash, and two now forbid the download. | |
 
+## A write inside a run
+
+Seed 50271 of `TestVersion2MatchesItsModel` showed [a missed conflict](analyst-day.md#a-missed-conflict). The model was right about that merge, but the cause was in an earlier one, and in the specification. Reduced:
+
+1. Two labs with nested bases write 0 and 1. One resolves that conflict with 0, and the other with 1.
+2. The first then writes 1, and 0 again, in one run.
+3. Their merge has a base in conflict. Step 5 found the last write current, and took 0.
+
+Step 5 counted single commits, but the invariant and the search for candidates count the net changes of runs. So that merge had a value without a write, and the induction failed for its descendants. The review above missed that.
+
+| option | outcome |
+|---|---|
+| Compare every base with the base tree | Costs the steps times the bases, and leaves the invariant broken, on which the steps with one base rely too. Not built. |
+| Search each common commit instead of each run | Undoes [the gain of lazy merges](lazy-merge-reads.md). Not built. |
+| **Step 5 requires a net change of a run** | Chosen. It reads nothing more, since step 5 has those commits already. The merge of item 3 is now a conflict, and no clean merge gets another hash. |
+
+A replay under a rule had the same fault, and had no check at all where the rule cannot read a value, as after a deletion. One function now checks all three.
+The model has the new condition. Since model and code had shared the fault, the test now also requires the invariant itself of every merge that it makes.
+
 ## Costs
 
 With half of all writes equal, conflicts rose from 12.8 to about 19 for each history. Heads that differ only by the order of merges now conflict even if nobody has written the key since.

@@ -55,3 +55,13 @@ first release as the writer the bytes are within 1%, except in the fifth row, wh
 | repaired | 5 KB |
 | repaired, first server down | 57 KB |
 | repaired, second server down again | 5.3 MB: the first server's record does not show the repair of the second |
+
+## A provisional head whose upload is collected
+
+Seed 9700033000080, at 30322a4b: a lazy sync fetches the entry of a killed push on a single server. A power loss removes that entry, and `remote gc` deletes its upload before the merge has downloaded it.
+A directed test shows that the clone recovers. That sync exits 8 before its branch moves, the next exits 8 to report the lost head, and the third saves the clone's commits.
+
+| option | outcome |
+|---|---|
+| Fetch again after a merge that misses an object | That fetch reports the lost head, so the sync would still exit 8, once instead of twice. Not built. |
+| Also report only a head that was known to be durable | A reader can see an acknowledged entry before its receipt. If a restore then removes it, the clone has seen the same bytes, and would report the loss of a saved push only by a warning. Not built. |
