@@ -279,3 +279,14 @@ Two runs of it reached my time limit after one of two seeds. A fifth new script,
 
 These expectations changed in a port: `repro_slice_overwritten` accepts exit 0 as before, `replacement_clone` clones lazily as the manual says, YS5 accepts that `put` refuses,
 and `repro_full_disk_blocks_rollback` counts bytes. `limit01` now cuts the upload itself, since only a torn one is truncated.
+
+## Lazy answers under faults
+
+A tester who wrote none of the code ran 30 histories of 25 seeds, on builds from 30322a4b to f3bfb4e6, as separate processes against two HTTP servers. Two analysts and 3 to 24 labs edited, deleted,
+reverted and merged in both directions, with four kinds of rule, wrong clocks, and full, stepwise or no maintenance. Of 10,119 pushes 296 were partial, and 158 files under `buckets/` were deleted or corrupted.
+3,840 queries ran in new and reused lazy clones and in a full clone, also with a server down or behind, and were compared with a full clone of 736e0da6. No `log` (2,438), `blame` (469), `du` (242) or `metrics` (41, only
+the branch and lag series) differed. The 1,019 replays of the histories' merges, with 736e0da6 or in a new lazy clone, all gave the same hash.
+
+**One wrong answer, also on 736e0da6.** If the labs' histories were local and that of `main` deferred, a lazy clone refused `merge --exclude` for a commit that `main` already had, and advised to exclude too many labs.
+`ListNew` walks local commits first, and does not search behind an unindexed head. The check now takes its commits from the ancestry indexes (f3bfb4e6), and the three seeds that had shown it pass.
+While a server is down, a clone that has seen its heads advises fewer exclusions than a new one. That is [documented](../docs/merging.md#leaving-branches-out), and 736e0da6 agreed in the 9 cases that were compared.
