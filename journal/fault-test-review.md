@@ -756,7 +756,7 @@ A model that wrote none of these changes read them, up to 736e0da6. The verdicts
 | The forks of the ancestry index | Accepted, by reading. A child leaves its parent's chain only if that has a later commit, so the count of two children is right. The random histories compare the runs with a plain walk, with and without further descendants |
 | The reference with the most ancestors; the larger prefetch | Accepted. The first is a function of the graph, and only selects candidates that are then decided exactly. The second only reads |
 | The range read of a scan | Accepted. Each record is identified by its own hash, and a corrupt one is left to its lookup |
-| `--exclude` on the recent history | Accepted, by reading. A missing edge makes an earlier head the base of the unseen pushes, which only adds refusals, and such a refusal is checked again on the whole history |
+| `--exclude` on the recent history | No missed refusal was found, by reading: a missing edge only adds refusals. The reviewer overlooked a needless one, which f3bfb4e6 has fixed |
 | `SignalQueueFull` | Accepted. It only delays a verdict. The price is that a firewall which passes only handshakes holds a push for 151 s, which a test states |
 | No `SignalDelayed` | Accepted. `SignalUnacknowledged` keeps its number, so an older agent's signals keep their meaning. A socket is still reset on close once its data is overdue. One that is closed earlier can deliver late, which the protocol permits |
 | The sampling of maintenance steps | Accepted. Only turns are sampled: a lag, a stale member and a large push still start a step. An overdue step waits until the overlap ends, which costs only index lag |
@@ -782,7 +782,7 @@ One case of the stated limit is **not** exempt: a later command whose wrong cloc
 
 | change | verdict |
 |---|---|
-| Readers check an unconfirmed head (a09650e3) | Accepted. Its former expected failure became 24 cases. A reader of a pair passes them also if it shows no head at all |
+| Readers check an unconfirmed head (a09650e3) | Accepted. Its former expected failure became 24 cases. A reader of a pair also passed them without showing any head, until 67a4d573 |
 | "No writer can prevent the entry without its slice" | Holds for a backup that copies the packs before the records. For a disk snapshot it is costly, not impossible: a base that follows the upload prevents it, at a fourth round trip. The auditor's I5 is unchanged, so such a seed still fails |
 | "No later push can date a killed one" | Holds at constant cost. Refusing is the safe answer |
 | A vanished admission (6dc8615f) | Accepted. The test keeps its faults, and gains the recovery. A zeroed `state` looks like the barrier, so beside a restore of the other server to before the admission, only the clone's seen records show that restore |
@@ -796,3 +796,6 @@ One case of the stated limit is **not** exempt: a later command whose wrong cloc
 | Quarters of a side file (c3f51e31) | **Weaker, and not declared in its commit.** `TestSideFileIsWrittenOnConnectionsOfAnyLength` now begins at connections of 8 KiB instead of 4, and permits 10 wasted attempts instead of 8. Its earlier text fails at one seed, with 9.8. It costs bytes on such a link, and no data |
 | Gap files and the inventory (d34bc29a) | Accepted, by a partial reading. A gap file is checksummed, needs equal moves at both ends, and is no evidence of a closure. Its former expected failure gains cases, and exact heads |
 | A listing without a clone reads no feed (6c8da464); a durable state after a return (30322a4b) | Accepted. The listing alone is complete |
+| A merge after an unrelated accepted loss (6d75708d); simultaneous salvages (eb79312c) | Accepted, by reading. A head with a discarded commit is still not merged |
+| Only a run's net change settles a key (6d768f13) | The test is stricter. Its model gets the product's condition, but it also gains the invariant, which does not depend on that |
+| No login beside a frozen host (5b3e0398, 5970d653) | Only the agent's part and the last commit were read. No loss: an unacknowledged connection is kept only if its pending requests are stats. If both connections of a lab are dead, one lost SYN of the probe delays the login by 3 to 3.75 s |

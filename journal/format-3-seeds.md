@@ -135,3 +135,36 @@ Each cell has the seeds and the failures. A seed is its kind's first plus an off
 | aabe050e | 20025000 to 20026399 | 600: 0 | 300: 0 | 800: 0 | 400: 0 | 100: 0 | 400: 0 | 200: 0 | 300: 0 | 600: 0 |
 | CPU time of a schedule, at a load average of 50 to 200 | | 352 ms | 305 ms | 491 ms | 340 ms | 36 ms | 625 ms | 269 ms | 424 ms | 32 ms |
 
+
+## Later runs
+
+The same mix ran again: of 37 schedules, 8 have losses, 6 transient faults, 6 clocks, 4 reports, 4 a last copy, 3 gc, 3 failed fsyncs, 2 a corrupt record, and 1 a restore of every server.
+A schedule took 0.36 to 0.41 s of CPU time, at a load of 35 to 120, so 200,000 take about 22 core-hours. Each cell has the seeds and the failures. The seeds of a cell are consecutive, from its kind's first plus the offset.
+
+| commit | offset | transient | failed fsyncs | losses | reports | restored | last copy | corrupt record | gc | clocks |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 736e0da6 | 30000000 | 1,200: 0 | 600: 0 | 1,600: 1 | 800: 0 | 200: 0 | 800: 0 | 400: 0 | 600: 0 | 1,200: 0 |
+| 63f8c59a | 30010000 | 1,200: 0 | 600: 0 | 1,600: 3 | 800: 0 | 200: 0 | 800: 0 | 400: 0 | 600: 0 | 1,200: 0 |
+| 697aeb6e | 30020000 | 1,200: 0 | 600: 0 | 1,600: 0 | 800: 0 | 200: 0 | 800: 0 | 400: 0 | 600: 0 | 1,200: 0 |
+| 2ddb6579 | 30030000 | 600: 0 | 300: 0 | 800: 0 | 400: 0 | 100: 0 | 400: 0 | 200: 0 | 300: 1 | 600: 0 |
+| 8e585670 | 30040000 | 600: 0 |  | 800: 0 | 400: 0 |  | 400: 0 |  |  |  |
+| e656a860 | 30050000 | 600: 0 | 300: 0 | 800: 0 | 400: 0 | 100: 0 | 400: 0 | 200: 0 | 300: 0 | 600: 0 |
+| 5b3e0398 | 30060000 | 600: 0 | 300: 0 | 800: 0 | 400: 0 | 100: 0 | 400: 0 | 200: 0 | 300: 0 | 600: 0 |
+
+That is 5 failures in 35,500 schedules. The batch of 8e585670 was interrupted. One more failure was a seed of CI that a change had shifted.
+
+| seed | commit | failure | cause | evidence |
+|---|---|---|---|---|
+| 7000030011428 | 63f8c59a | **Promise 1.** A sync exited 0, and one server lacked the slices of a parent commit | That server had lost them. The leader's own offer was a fast-forward, so nobody read their trailers | directed test |
+| 7000030010569, 7000030011135 | 63f8c59a | A date gave a head up to 20 s early | Maintenance ran in a lab whose clock was as slow as the server's, and took the author's right clock for a fast one | directed test, replay |
+| 7000030000390 | 736e0da6 | After bit rot, the only intact copy on a server was not durable | Its writer had failed before the fsync of the directory, and the scrub then counted it | directed test, replay |
+| 9700030030112 | 2ddb6579 | Maintenance never returned a server to service | A second loss removed the slice of a merge that only the stale server had, after the check of its heads | directed test |
+| 9700000000047 | a draft of 334ea467 | Maintenance exited 8 without a loss | The catalog was corrupt again directly after its rebuild | directed test |
+
+**The dates are a stated limit, which is now narrower.** A fast author beside a right lab and server leaves the same bytes. Never refuting an author would refuse a whole day of dates after a clock that is a day ahead.
+But a dispute of under a minute costs only the dates within it, and two small errors agree far more often than two large ones. So only a longer dispute is refuted. The check has no exemption for that.
+
+**The scrub syncs a directory only where an intact copy follows a corrupt one.** A sync of the recent directories after each pass would add an fsync to most steps of a small remote. So one case remains, by reasoning: a corrupt side file is replaced under
+its own name, its writer dies before the fsync, a pass reads it, and the power fails before the writeback. The bit rot is then back until the next pass.
+
+A run of 100 restore schedules failed for lack of a saved status, which that kind never reaches. CI runs 30, and so had never required its coverage. That requirement is removed for this kind.
