@@ -85,6 +85,13 @@ Step 5 counted single commits, but the invariant and the search for candidates c
 A replay under a rule had the same fault, and had no check at all where the rule cannot read a value, as after a deletion. One function now checks all three.
 The model has the new condition. Since model and code had shared the fault, the test now also requires the invariant itself of every merge that it makes.
 
+In about 26,000 new histories from seed 1,000,000, no merge broke the invariant. Four differ from the model, each also before this change. All concern the check of equal changes, and the model is unchanged:
+
+| seeds | difference | by reading |
+|---|---|---|
+| 1007998, 1008458 | Only the code has a conflict, under a rule. | The model compares fields, where the specification merges in two orders. The test tolerates that only for the other of two messages. |
+| 1021971, 1022976 | Only the model has a conflict, among three heads. One head deletes a key, and another has a concurrent write of the deleted value, which the merge takes. | The specification allows it, since the base tree of those two heads lacks the key. The model asks only the commits of that base. Merging the deletion with that write alone also keeps the value, but a merge of just the two heads deletes the key. |
+
 ## Costs
 
 With half of all writes equal, conflicts rose from 12.8 to about 19 for each history. Heads that differ only by the order of merges now conflict even if nobody has written the key since.
