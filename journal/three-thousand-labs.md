@@ -114,3 +114,5 @@ The roofline of F1 is about 1.2 s: 3,000 times 6.1 KB take 0.7 s at 200 Mbit/s, 
 
 Where does the time of F1 go at full size, beside its floor? And does a lab that waits for its established connections, instead of logging in, end the overload under a server that freezes?
 Both need the queues of 3,000 connections, which one machine cannot hold.
+
+The last cluster repeats F1, F2 and F4 on the code of the final check, with a server's power loss, and pushes the watchers past their peak.
