@@ -290,3 +290,19 @@ the branch and lag series) differed. The 1,019 replays of the histories' merges,
 **One wrong answer, also on 736e0da6.** If the labs' histories were local and that of `main` deferred, a lazy clone refused `merge --exclude` for a commit that `main` already had, and advised to exclude too many labs.
 `ListNew` walks local commits first, and does not search behind an unindexed head. The check now takes its commits from the ancestry indexes (f3bfb4e6), and the three seeds that had shown it pass.
 While a server is down, a clone that has seen its heads advises fewer exclusions than a new one. That is [documented](../docs/merging.md#leaving-branches-out), and 736e0da6 agreed in the 9 cases that were compared.
+
+## The backup guide, and deleted files
+
+A tester who wrote none of the code followed [backups.md](../docs/backups.md) on 075fb360, over OpenSSH without the chroot: a restore of one server and of both, a seeding by rsync, a replacement, a move, and two rebuilds from a copy.
+A lab pushed during the first restore, the seeding and the move. After each, a clone of each server alone was exported and compared with the labs' files, up to 144 values. All were equal.
+Then 18 cases deleted, truncated or zeroed a pack, a record, `state` or derived files, on one server and on both, and a new repository ran `remote status`, `verify --quick`, `reflog` and `maintain`. Every value returned, after a loss on both servers by the labs' `repair`.
+
+| subject | method | result |
+|---|---|---|
+| The inventory | An old pack among 11,000 pushes is deleted or truncated. The control also deletes the inventory | `lost`, on one server and on both. The control says `ok` |
+| Gap files | Four dates of a branch whose record has zeros in its middle; then the other server is replaced, and the gap file is truncated and deleted | Each date is right or refused. The gap file is written again |
+| Unconfirmed heads | The files from before a push get its record, without the confirmation. The control also gets its packs | `ls-remote`, `reflog` and a lazy clone give the old head, or exit 8 if both servers have that record. The control gives the new head |
+
+**One wrong answer, which is [open](../docs/known-issues.md#losses-and-wrong-results).** The status reads only the newest witness, so it says `ok` if every server has lost the record of another branch.
+One URL of a pair whose record was truncated also gave an old head for a date, with `--allow-partial`. That is a [documented limit](../docs/guarantees.md#limits).
+The guide to a move did not say that the old servers keep answering with exit code 0, so that an offsite copy silently stops growing. It now does.
