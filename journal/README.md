@@ -14,6 +14,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3-reads.md](format-3-reads.md): Reads of format 3, and an object index without a global order
 - [format-3-tests.md](format-3-tests.md): The existing tests on format 3
 - [format-3-healing.md](format-3-healing.md): Catch-up, return to service, the scrub and salvage of format 3
+- [where-the-time-goes.md](where-the-time-goes.md): Where the time of 3,000 pushes goes, beside its limit, and the end of the overload
 - [three-thousand-labs.md](three-thousand-labs.md): 3,000 labs on separate machines: the question, the runs and the tuning
 - [healing-speed.md](healing-speed.md): The speed of healing at 2 and 20 GB, and each change to it
 - [scrub-period.md](scrub-period.md): How soon maintenance finds damage, and the scrub of a copy

@@ -113,6 +113,6 @@ The roofline of F1 is about 1.2 s: 3,000 times 6.1 KB take 0.7 s at 200 Mbit/s, 
 ## The questions for the next cluster
 
 Where does the time of F1 go at full size, beside its floor? And does a lab that waits for its established connections, instead of logging in, end the overload under a server that freezes?
-Both need the queues of 3,000 connections, which one machine cannot hold.
+Both need the queues of 3,000 connections, which one machine cannot hold. [where-the-time-goes.md](where-the-time-goes.md) has the answers.
 
 The last cluster repeats F1, F2 and F4 on the code of the final check, with a server's power loss, and pushes the watchers past their peak.

@@ -15,7 +15,7 @@ import (
 
 // If a host or its link freezes, the connections of all labs stall at once, and recover with it. Their logins would then take the
 // server many times as long as their pushes. So the login that follows a stall gets only a few round trips for its first SYN. Without
-// an answer, the established connections have the recovery time to themselves. journal/three-thousand-labs.md has the measurements.
+// an answer, the established connections have the recovery time to themselves. journal/where-the-time-goes.md has the measurements.
 const probeRoundTripCount = 3
 
 // outage is what a pool knows of a server since that last responded.

@@ -92,9 +92,6 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 // listPrograms returns the programs in the order of the first round.
 func (s *storm) listPrograms() []program {
 	var programs []program
-	if !s.SkipFloor {
-		programs = append(programs, &floor{storm: s})
-	}
 	if s.Git {
 		programs = append(programs, &git{storm: s})
 	}
@@ -104,10 +101,14 @@ func (s *storm) listPrograms() []program {
 			phase: phaseBaseline, controlPhase: phaseBaselineControl,
 		})
 	}
-	return append(programs, &build{
+	programs = append(programs, &build{
 		storm: s, path: s.environment.BKVPath, urls: s.URLs,
 		phase: phasePush, controlPhase: phaseControl,
 	})
+	if !s.SkipFloor { // It is last, so that its first logins do not compete with those of all agents.
+		programs = append(programs, &floor{storm: s})
+	}
+	return programs
 }
 
 func (s *storm) runPrograms(ctx context.Context) error {

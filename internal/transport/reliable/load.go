@@ -4,7 +4,7 @@ import "time"
 
 // When thousands of labs push at once, requests queue for the processors and the disk. Replacing those connections repeats their uploads
 // and causes logins, which slows the servers further. A single dead connection leaves all other waits as short as usual, so longer
-// ones show the load. journal/three-thousand-labs.md has the measurements.
+// ones show the load. journal/where-the-time-goes.md has the measurements.
 const (
 	// A wait of up to usualRoundTripCount round trips and usualServerTime shows no load.
 	usualRoundTripCount = 3
