@@ -140,6 +140,7 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 			case source.repeatedLoss <- struct{}{}:
 			default:
 			}
+			return // It is the same stall, so it does not revoke a candidate's evidence that the host responds.
 		}
 	case transport.SignalQueueFull:
 		if c.health.queueStart = cmp.Or(c.health.queueStart, time.Now()); time.Since(c.health.queueStart) < maxQueueFactor*c.config.RetryTimeout {

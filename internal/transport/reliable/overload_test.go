@@ -154,3 +154,15 @@ func TestStandbyWaitsForTheLossOfTheNextSegment(t *testing.T) {
 		})
 	}
 }
+
+// A stalled upload reports its loss at every check, also while a candidate that has answered slowly waits for a retransmission.
+func TestRepeatedLossOfTheSuspectCausesNoTimeoutAfterACandidateHasAnswered(t *testing.T) {
+	for _, pingDelay := range []time.Duration{600 * time.Millisecond, 800 * time.Millisecond, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &observableServer{mkdirStalls: []stall{packetLoss, {}}, pingDelay: pingDelay}
+			if elapsed, err := runMkdir(t, server.newMonitor(t)); err != nil {
+				t.Errorf("with pings of %s, Mkdir returned %v after %s", pingDelay, err, elapsed)
+			}
+		})
+	}
+}
