@@ -37,7 +37,7 @@ func (s Store) WriteSideFileWithSizer(ctx context.Context, address slice.Address
 		var failureCount atomic.Int32
 		checkSize := func() error {
 			limit, count := sizer.getMaxFileSize(), failureCount.Load()
-			if len(data) > 2*minFragmentSize && (len(data) > limit && (limit > 0 || count > 0) || count >= maxAttemptCount) {
+			if len(data) > max(2*minFragmentSize, limit) && (limit > 0 || count > 0) || len(data) > minFragmentSize && count >= maxAttemptCount {
 				return errTooLarge
 			}
 			return nil

@@ -101,7 +101,7 @@ func TestSideFileIsWrittenOnConnectionsOfAnyLength(t *testing.T) {
 	for seed := range uint64(40) {
 		synctest.Test(t, func(t *testing.T) {
 			random, root := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
-			server := &cuttingTransport{Transport: local.NewUnsynced(root, transport.Options{}), maxLength: 2*minFragmentSize + random.IntN(4<<10<<random.IntN(8))}
+			server := &cuttingTransport{Transport: local.NewUnsynced(root, transport.Options{}), maxLength: minFragmentSize + random.IntN(4<<10<<random.IntN(8))}
 			client, err := backend.Environment{Dial: func(string, func(int)) (transport.Transport, error) { return server, nil }}.
 				WithDefaults().NewClient(root, 0, func(limit time.Duration) time.Duration { return limit / 2 })
 			MustSucceed(t, err)
@@ -112,7 +112,11 @@ func TestSideFileIsWrittenOnConnectionsOfAnyLength(t *testing.T) {
 			expectReadable(t, store, written)
 			size := len(written.Data)
 			// Three attempts at the file, three at a quarter of the last size, one before the mkdir, and those at a fragment that has grown too large.
-			if server.byteCount > size+(7+maxAttemptCount)*server.maxLength || server.requestCount > 40+3*size/server.maxLength {
+			maxWastedCount := 6 + maxAttemptCount
+			if server.maxLength < 2*minFragmentSize { // Only repeated failures divide a fragment of up to that size.
+				maxWastedCount++
+			}
+			if server.byteCount > size+maxWastedCount*server.maxLength || server.requestCount > 40+3*size/server.maxLength {
 				t.Errorf("seed %d: %d bytes on connections of %d took %d bytes and %d requests", seed, size, server.maxLength, server.byteCount, server.requestCount)
 			}
 		})
