@@ -14,7 +14,7 @@ The main job is F1: 3,000 warm small pushes at once, 40 ms, 200 Mbit/s for each 
 | **the limit of this protocol** | | **1.2** |
 | any protocol | the 2.5 KB of compressed values, and one round trip | 0.35 |
 
-FINAL_TABLE
+
 
 ## Before the changes
 
