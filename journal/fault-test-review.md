@@ -793,9 +793,46 @@ One case of the stated limit is **not** exempt: a later command whose wrong cloc
 | The base value of one key (0cce88f9) | Accepted. Promise 5 needs it to equal the base tree's, which a new test compares for over 1,000 keys |
 | The tests of the storm's report (a67f3d4f) | They follow the new logs. The report's exit status is no longer checked, but `failures=0` is |
 | One rule for the sizes of uploads (701f2917) | Accepted. The deleted limit's test became two property tests, which cover its three links |
-| Quarters of a side file (c3f51e31) | **Weaker, and not declared in its commit.** `TestSideFileIsWrittenOnConnectionsOfAnyLength` now begins at connections of 8 KiB instead of 4, and permits 10 wasted attempts instead of 8. Its earlier text fails at one seed, with 9.8. It costs bytes on such a link, and no data |
+| Quarters of a side file (c3f51e31) | **Weaker, and not declared in its commit.** `TestSideFileIsWrittenOnConnectionsOfAnyLength` now begins at connections of 8 KiB instead of 4, and permits 11 wasted attempts instead of 8. That [hid a failure](#a-second-reader-of-the-last-changes) |
 | Gap files and the inventory (d34bc29a) | Accepted, by a partial reading. A gap file is checksummed, needs equal moves at both ends, and is no evidence of a closure. Its former expected failure gains cases, and exact heads |
 | A listing without a clone reads no feed (6c8da464); a durable state after a return (30322a4b) | Accepted. The listing alone is complete |
 | A merge after an unrelated accepted loss (6d75708d); simultaneous salvages (eb79312c) | Accepted, by reading. A head with a discarded commit is still not merged |
 | Only a run's net change settles a key (6d768f13) | The test is stricter. Its model gets the product's condition, but it also gains the invariant, which does not depend on that |
 | No login beside a frozen host (5b3e0398, 5970d653) | Only the agent's part and the last commit were read. No loss: an unacknowledged connection is kept only if its pending requests are stats. If both connections of a lab are dead, one lost SYN of the probe delays the login by 3 to 3.75 s |
+
+## A second reader of the last changes
+
+A model that wrote none of these changes read them. The verdicts are model-labelled. **No loss and no wrong answer was found, but two faults were.**
+Those faults are open, and the tests are as the tables describe them.
+
+### Changed tests
+
+| test | verdict |
+|---|---|
+| The model's new condition (6d768f13) | Stricter. The comparison stays exact, the condition is the specification's, and the new invariant does not depend on it |
+| `TestUncoveredCommitsAreCandidatesAndAGapIsAnError` | **Weaker.** Its lost tree was the package's only commit with the mark `u`, which a commit of over 16,384 nodes still gets. A lookup that ignored the mark passed all tests of `keyindex`. The product is right |
+| `TestHealingRestoresEarlierEntries` (d34bc29a) | Stricter: ten cases, exact heads and reflogs, and both disks replaced |
+| `TestHealingMergesAnUnsavedHeadAfterAnAcceptedLoss` (6d75708d) | Stricter. It keeps its faults, and requires both values |
+| The narrower expected failure of LIM12 | As strict. Like the earlier one, it asserts neither the saved head nor the merge by the author's next `sync`. Both hold |
+| The property tests of 701f2917 | Not comparable, since the limit of the old test is deleted. Stricter for aborts: 90% of the full size at rates up to 30%, against an eighth at 15%. For resets the floor doubles, and a bound on failed bytes replaces the ceiling. Intervals are now uniform, so no very short connection occurs. The link with short connections is tested only for side files |
+| `TestSideFileIsWrittenOnConnectionsOfAnyLength` (c3f51e31) | **Weaker, and it hid a fault.** A fragment of 4 to 8 KiB was never divided, so with the earlier lengths 8 of the 40 seeds end in a timeout. The first review saw only the first failed seed. The bound of 8 wasted attempts cannot return: quarters cost up to 9.95 in 400 seeds |
+| The exemption for wrong clocks (97307559, 496c1b95) | Stricter. It still needs two wrong clocks, of which one must be the sender's. 2cb36593 doubled its range for a slow clock, which is still less than every date |
+| The coverage of the restore schedules (496c1b95) | As strict. No check has changed, and none of 374 statuses in 150 new schedules was saved. The other report schedules still require a saved one |
+
+### A deletion after one of two equal writes
+
+Seeds 1021971 and 1022976 reduce to this: two labs add a key with one value, and a third merges the first write and deletes the key. The merge keeps the second write, which the deleting head has never seen.
+The manual permits that, the specification requires it, and three-way merges give it if the deletion meets the second write first. So the model was wrong. A conflict in `checkCoincidentalBase` would cover
+only three heads, since the second row of the base tree gives the same result for two. In other orders the deletion wins without a conflict, as in git; the manual now says so.
+
+With the pair's base tree in `isCoincidental`, both seeds and 2,999 of 3,000 new ones pass. Seed 3201322 fails with either model, as 1007998 does: only the code has a conflict, under a rule.
+
+### The transport (5b3e0398, 5970d653)
+
+| question | answer |
+|---|---|
+| A false timeout | **One fault.** Each repetition of `SignalUnacknowledged` marked the server as unanswered again, even after a candidate had answered. An upload repeats it at every check. In a mock, a dead connection and a standby whose ping took 0.55 to 1 s then gave a timeout after 1.7 s of silence, as did a login that paused for 2 s. Without repetitions those writes succeed |
+| A missing timeout or a hang | None, by reading. A repetition restarts no wait of its connection, the standby's wait and the recovery time are bounded, and the relay of signals never blocks |
+| A late request | None, by reading. An unacknowledged connection stays only with pending stats, is not leased before their replies, and closes after 4 s. A partly sent request still closes it, with a reset |
+| A data race | None, by reading and in one run of the three packages with `-race` |
+| Needless delays | The timeout of the probe includes the lookup of the host name, so a lookup of over 0.15 s costs the recovery time. That time does not end when the host answers on another connection. Neither was run |
