@@ -803,7 +803,8 @@ One case of the stated limit is **not** exempt: a later command whose wrong cloc
 ## A second reader of the last changes
 
 A model that wrote none of these changes read them. The verdicts are model-labelled. **No loss and no wrong answer was found, but two faults were.**
-Those faults are open, and the tests are as the tables describe them.
+Both are fixed, each with a test that fails without the fix. The side file's test has its earlier lengths again, with 10 wasted attempts, and 11 below 8 KiB. The fixes have had no second reader.
+The other tests are as the tables describe them.
 
 ### Changed tests
 
