@@ -225,7 +225,7 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 			}) {
 				isReplaced = true
 			}
-			isReplaced = isReplaced || result[key] != current && f.isCoincidental(ordered[:index+1], bases, key, func(text string) string { return text })
+			isReplaced = isReplaced || result[key] != current && f.isCoincidental(ordered[:index+1], bases, set, key, func(text string) string { return text })
 			current, changeCount = side, 1
 		}
 		if set.Find(key) != nil && (isReplaced || isContended) {
@@ -264,7 +264,7 @@ func (f *fixture) hasReplacedField(ordered []object.Hash, bases []contents, set 
 			}) {
 				return true
 			}
-			if base != side && f.isCoincidental(ordered[:index+1], bases, key, getField) {
+			if base != side && f.isCoincidental(ordered[:index+1], bases, set, key, getField) {
 				return true
 			}
 			wasSet[side] = wasSet[side] || base != side
@@ -274,8 +274,8 @@ func (f *fixture) hasReplacedField(ordered []object.Hash, bases []contents, set 
 }
 
 // isCoincidental reports whether an earlier step has set the part of key that getPart returns to its value in the last
-// step's base, although no base of their two heads has that value.
-func (f *fixture) isCoincidental(ordered []object.Hash, bases []contents, key string, getPart func(string) string) bool {
+// step's base, although neither the base tree of their two heads nor one of their bases has that value.
+func (f *fixture) isCoincidental(ordered []object.Hash, bases []contents, set rules.Set, key string, getPart func(string) string) bool {
 	last := len(ordered) - 1
 	replaced := getPart(bases[last][key])
 	for index, earlier := range ordered[:last] {
@@ -285,7 +285,8 @@ func (f *fixture) isCoincidental(ordered []object.Hash, bases []contents, key st
 			shared = []object.Hash{{}}
 		}
 		isSet := index == 0 || getPart(bases[index][key]) != replaced
-		if isSet && hasValue(earlier) && !slices.ContainsFunc(shared, hasValue) && !slices.Equal(shared, f.findBases(ordered[last], ordered[:last])) {
+		if isSet && hasValue(earlier) && !slices.ContainsFunc(shared, hasValue) && !slices.Equal(shared, f.findBases(ordered[last], ordered[:last])) &&
+			f.findPairBase(ordered[last], earlier, set)[key] != bases[last][key] {
 			return true
 		}
 	}
