@@ -161,3 +161,19 @@ func TestRebuildDuringAnUnavailableTreeOmitsNoCommit(t *testing.T) {
 		}
 	}
 }
+
+// A leaf has 32 keys on average, so the second commit exceeds largeNodeLimit.
+func TestCommitBeyondTheNodeLimitIsACandidateForEveryKey(t *testing.T) {
+	t.Parallel()
+	keys := make([]string, 40*largeNodeLimit)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%06d", index)
+	}
+	h := createHistory(t, [][]string{{"first"}, keys})
+	h.repairIndex(2)
+	for key, expected := range map[string][]int{"first": {1, -2}, keys[0]: {-2}} {
+		if actual, err := h.findCandidates(key); !slices.Equal(actual, expected) || err != nil {
+			t.Errorf("the candidates for key %s are %v, %v; expected %v", key, actual, err, expected)
+		}
+	}
+}

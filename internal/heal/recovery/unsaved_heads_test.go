@@ -124,9 +124,13 @@ func TestKnownIssueHealingMergesNoUnsavedHeadAfterTheLossOfACommit(t *testing.T)
 		}
 	}
 	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
-	healDivergedHeads(t, servers, "offset")
+	unaware, saved := healDivergedHeads(t, servers, "offset")
 	_, err := MustReturn(servers.CloneFrom().OpenSnapshot(t.Context(), "main")).Stat(t.Context(), "offset")
 	knownissue.ExpectFailure(t, "LIM12", "not found", err)
+	ExpectRevision(t, servers.CloneFrom(), "origin/main", saved)
+	MustReturn(unaware.Sync(t.Context(), bkv.SyncOptions{}))
+	ExpectValue(t, servers.CloneFrom(), "main", "offset", "unsaved")
+	ExpectValue(t, servers.CloneFrom(), "main", "gain", "saved")
 }
 
 func TestHealingMergesNoUnsavedHeadThatHasADiscardedCommit(t *testing.T) {
