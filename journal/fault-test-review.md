@@ -804,7 +804,7 @@ One case of the stated limit is **not** exempt: a later command whose wrong cloc
 
 A model that wrote none of these changes read them. The verdicts are model-labelled. **No loss and no wrong answer was found, but two faults were.**
 Both are fixed, each with a test that fails without the fix. The side file's test has its earlier lengths again, with 10 wasted attempts, and 11 below 8 KiB. The fixes have had no second reader.
-The other tests are as the tables describe them.
+A new test covers the mark `u`, that of LIM12 asserts the remedy, and the model of version 2 is corrected.
 
 ### Changed tests
 
