@@ -60,3 +60,39 @@ Two mixed histories failed on 866b40f, and neither was a fault of the new build.
 With their flags and seeds, both now pass, with 3,327 and 4,263 operations. A seed does not fix the timing, but the
 first again had a recovered tag. A history with half of the clients on e58a721 and `--self-heal` passes too (2,451).
 An earlier run hung for ten minutes in a lazy `pull`: a dial that was cancelled as it connected never returned.
+
+## A watcher's status is not a read
+
+On 70bdbc10, a history with `--sftp --agents --with gc,copy,dates,patterns,services,partitions --disk-loss --bit-rot` and the seed 3094211057
+had one violation of `saved` in 2,971 operations: "sync 1445 (client c10): main is at 4c5f0380, without f595aa21, which sync 1396 had saved".
+Operation 1445 is no command. c10 runs a watcher, and the recorder writes the time from the replacement of a file until `status` says `saved` as a sync.
+
+| second | event |
+|---|---|
+| 39.107 | 9a873cb7 is saved as `main`. The next sync of another client starts at 40.214. |
+| 38.346 to 39.446 | The watcher imports 436ce69a, which starts a sync. |
+| 39.446 to 42.228 | **The watcher is paused.** The recorder stops waiting for that commit at 41.120. |
+| 40.214 to 40.615 | Sync 1396 saves f595aa21, a child of 9a873cb7: exit 0, status `saved`, no warning. |
+| 41.148 | The recorder replaces a file, which is the start of operation 1445. |
+| 42.228 to 42.329 | The import job, which runs beside the sync, commits that file as ccdcf9c1. |
+| until 42.876 | The sync merges ccdcf9c1 with 9a873cb7 into 4c5f0380. Then ba601592 merges that with the remote's head, and `status` says `saved`. |
+| 44.850 | c10 is at e52af6e1, which has both f595aa21 and 4c5f0380. |
+
+Nothing was lost: every later read of `main`, and both audits of each server, have f595aa21. The repair of bit rot on server 1 ran from 19.493 to 48.334, and
+the only disk loss came at 51.352. The merge with 9a873cb7 shows that the sync had pulled before its offer.
+
+The record lacks the watcher's log, so the time of that fetch is inferred: 9a873cb7 was the head when the pause began, and was at least five
+pushes old when it ended. `TestSyncSavesCommitMadeAfterItsFetchAndKeepsConcurrentPush` gives the same graph and status without a fault, by a push and a commit after the fetch has read the head.
+
+The checker requires of this operation, as of a `sync` command, that the local head has every push that was saved before its start. The manual promises
+that of "every fetch that starts later" ([guarantees.md](../docs/guarantees.md)). `status` "contacts no server", and `saved` is "true if the branch on every server is known to contain
+`commit` durably" ([unattended.md](../docs/unattended.md#monitoring)), which held. An offer before the pull can cause the same report without a pause, since its commit is saved before the fetch.
+
+The checker is unchanged, and still rejects this record.
+
+| replacement | assessment |
+|---|---|
+| Check the status only as a saved push | Weaker: nothing would check a watcher's reads. |
+| Also record each `synced` line of `sync --watch --json --verbose` as a read that starts at the previous line | Sound, but it starts up to an interval too early, and so is weaker. |
+| The same, starting at the line's time minus `duration_seconds` | A pause between the two readings of the clock gives a false report. |
+| The same, with the sync's start time as a new field of that line | **Proposed, not built.** Each successful sync of a watcher is checked exactly like a command, also one without a new file. |
