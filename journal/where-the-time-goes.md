@@ -14,7 +14,43 @@ The main job is F1: 3,000 warm small pushes at once, 40 ms, 200 Mbit/s for each 
 | **the limit of this protocol** | | **1.2** |
 | any protocol | the 2.5 KB of compressed values, and one round trip | 0.35 |
 
+## After the changes
 
+Commit 23bbe289, on a second cluster with slower hosts. Its four phases with faults had a p99 of 3.14, 2.74, 7.57 and 6.19 s, which is **2.3 to 6.3 times the limit.** On the first cluster, 5b3e0398 took 3.61, 2.63, 3.22, 4.34 and 3.35 s.
+These are the best and the worst phase of the second:
+
+| seconds from the release: half; 90%; last | the best | the worst |
+|---|---|---|
+| the process runs | 0.12; 0.26; 0.89 | 0.14; 0.48; 1.19 |
+| it has planned its push | 0.20; 0.34; 0.92 | 0.20; 0.62; 1.23 |
+| round trip 1, with the upload, has ended on both servers | 1.02; 1.50; 9.63 | 4.49; 5.77; 8.50 |
+| the entry is on the first server | 1.75; 2.25; 9.71 | 3.95; 4.50; 6.83, often ahead of the other's round trip 1 |
+| exit | 1.94; 2.37; 9.76 | 5.54; 6.57; 8.64 |
+| the long tail, from 90% to the last | 7.4 | 2.1 |
+| one push: typical; slowest 1% | 1.94; 2.74 | 5.54; 7.57 |
+| the 15 client machines, each with its last push | 4.1; 7.3; 9.8 | 8.0; 8.3; 8.6 |
+
+| until 90% had exited | the best | the worst |
+|---|---|---|
+| first server: computing; waiting for its disk; stolen by its host; idle | 67; 14; 6; 13% | 38; 8; 7; 47% |
+| second server | 66; 12; 3; 19% | 74; 9; 13; 4% |
+| their links, inbound and outbound, of 200 Mbit/s | 42 to 44%; 22 to 24% | 17 to 32%; 11 to 13% |
+| client machines: computing; disk; stolen | 25 to 48; 0; 1 to 43% | 21 to 47; 0; 4 to 56% |
+| CPU time of a push's process; the rest is spent waiting for the servers | 27 ms | 49 ms |
+| faults among the slowest 30: black holes; resets | 19; 8 | 20; 9 |
+
+**Up to 90%, the servers' processors are the limit.** A server idles mainly while the other has the entries, since the rounds of all labs move in step. The link is full only in the first 0.7 s.
+In the worst phase the second server was slower throughout, and retransmitted 17,000 segments.
+
+**The last ones had a fault.** Most were black-holed, and those that took over 4 s probably waited for TCP's next retransmission, or for a login after a failed probe. That wait is the price of the changes below.
+
+## What stands in the way
+
+- **5 to 7 ms of a server's CPU time for each push, against 1.7 on an idle machine:** 29 to 42 core-seconds for both in the good phases. A profile of a server was flat. OpenSSH handles one request for each wake-up, and a push has 58. The machines' tunnel and a
+  kernel thread of theirs take about a third of the busy time. The floor, with one append, took 1.32 s when it ended within its 2 s of lingering, and 3.1 to 3.7 s when its own logouts overlapped it.
+- **The servers take the entries one after the other.** If half of the refs used the opposite order, both would stay busy; from the idle shares I expect 15 to 20%. That changes which server decides a race, and so the format and its models. It was not built.
+- **The hosts vary more than any change.** Equal phases differ by a factor of 3, and most of the slow ones had over 10% of stolen time on a server. One server was replaced before this run, as its host took 25 to 48% and the labs could not log in within two minutes.
+- **3 of this run's 24,000 pushes exited 5** after 1.7 to 2.2 s without an acknowledgement or an answered SYN. The first cluster had none in 42,000 with the final rules.
 
 ## Before the changes
 
