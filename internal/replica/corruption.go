@@ -104,9 +104,9 @@ func (m *Member) AcceptInvalidTail(ctx context.Context, ref commitlog.RefID) err
 func (m *Member) checkWitnessedTail(ctx context.Context, ref commitlog.RefID, view logView) error {
 	positions, err := m.Files.ReadWitnessedPositions(ctx, m)
 	if offset := positions[ref].Offset; err == nil && offset >= view.entry.End+2*commitlog.WindowSize && offset <= view.extent.GetEnd() {
-		// The position is that of the push's last append, which can be a receipt behind torn appends.
+		// The position is that of the push's last append: an entry that other appends have split, or a receipt behind torn appends.
 		last := commitlog.Extent{Data: view.extent.Data[max(offset-commitlog.WindowSize-view.extent.Offset, 0):max(offset-view.extent.Offset, 0)]}
-		if _, hasReceipt := last.Decode().ArrivalTimes[view.entry.Nonce]; hasReceipt {
+		if _, hasReceipt := last.Decode().ArrivalTimes[view.entry.Nonce]; hasReceipt || positions[ref].Anchor == commitlog.GetAnchor(view.entry.Nonce) {
 			return nil
 		}
 		return m.ReportLoss(commitlog.StaleLoss, "%s has no intact entry before offset %d, where one was saved", m.describeRef(ref), offset)

@@ -107,19 +107,27 @@ func (m *ServerFiles) readFormat(ctx context.Context) ([]byte, error) {
 	return data, failure.Ignore(err, fs.ErrNotExist)
 }
 
-// HasIntactFormat reports whether the server has the format file of the snapshot's repository, or the one that a late request of its
-// upgrade has written. A reply can be corrupt too, so two must agree.
-func (m *ServerFiles) HasIntactFormat(ctx context.Context) (bool, error) {
+// readConfirmedFormat repeats readFormat until isValid accepts the data or two replies agree, since a reply can be corrupt too.
+func (m *ServerFiles) readConfirmedFormat(ctx context.Context, isValid func(data []byte) bool) ([]byte, error) {
 	var previous []byte
 	for readCount := 0; ; readCount++ {
 		data, err := m.readFormat(ctx)
-		var format formatFile
-		isIntact := slices.Equal(data, EncodeFormat(m.session.GetSnapshot().Repository)) || (json.Unmarshal(data, &format) == nil && format.IsUpgrading)
-		if err != nil || isIntact || (readCount > 0 && slices.Equal(data, previous)) || readCount == maxFormatReadCount {
-			return isIntact, err
+		if err != nil || isValid(data) || (readCount > 0 && slices.Equal(data, previous)) || readCount == maxFormatReadCount {
+			return data, err
 		}
 		previous = data
 	}
+}
+
+// HasIntactFormat reports whether the server has the format file of the snapshot's repository, or the one that a late request of its
+// upgrade has written.
+func (m *ServerFiles) HasIntactFormat(ctx context.Context) (bool, error) {
+	isIntact := func(data []byte) bool {
+		var format formatFile
+		return slices.Equal(data, EncodeFormat(m.session.GetSnapshot().Repository)) || (json.Unmarshal(data, &format) == nil && format.IsUpgrading)
+	}
+	data, err := m.readConfirmedFormat(ctx, isIntact)
+	return isIntact(data), err
 }
 
 const maxFormatReadCount = 8

@@ -117,7 +117,7 @@ func listStoreDirectories(entries []transport.FileInfo) (names []string) {
 
 // checkFormat fails if a server without a snapshot has the format file of another version, or of another repository.
 func (m *ServerFiles) checkFormat(ctx context.Context) error {
-	data, err := m.readFormat(ctx)
+	data, err := m.readConfirmedFormat(ctx, func(data []byte) bool { return len(data) == 0 || json.Valid(data) })
 	var format formatFile
 	known := m.session.GetSnapshot().Repository
 	switch {

@@ -58,3 +58,31 @@ func TestReaderOfOneURLAcceptsAReceiptBehindTornEntries(t *testing.T) {
 		})
 	}
 }
+
+// The witness names the end of the entry's append, which the torn entries of killed rivals separate from its first frame.
+func TestReaderOfOneURLAcceptsAnEntryThatOtherAppendsHaveSplit(t *testing.T) {
+	for index := range 2 {
+		runDirected(t, 2, func(w *world, lab *client) {
+			w.killsBackgroundSteps = true
+			s, entries := w.servers[index], []*request{}
+			for _, rival := range w.addClones(4) {
+				reconnect := w.refuseConnections(rival, w.servers[1-index])
+				killed := w.startPush(rival, 1)
+				entries = append(entries, w.holdRequest(killed, isCommitAppend))
+				w.killProcess(killed)
+				reconnect()
+			}
+			p := w.startPush(lab, 1)
+			held := w.holdRequest(p, matchServer(index, isCommitAppend))
+			w.require(s.appendPiece(held, len(held.data)*3/4) == nil, "%s failed", held)
+			for _, entry := range entries {
+				w.require(s.appendPiece(entry, len(entry.data)/3) == nil, "%s failed", entry)
+			}
+			w.deliverRequest(held, delivery{})
+			w.requireStatus(p, bkv.PushSaved)
+			w.runUntilIdle()
+			w.requireServed(s, w.getLastCommit())
+			w.runCommand(lab, "status", requireHealthyServers)
+		})
+	}
+}

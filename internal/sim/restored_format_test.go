@@ -31,3 +31,19 @@ func TestAdmissionAcceptsARenamedDirectoryBesideOneWithoutASnapshot(t *testing.T
 		w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
 	})
 }
+
+// Without a store directory, only the format file shows that the server has had a remote.
+func TestCorruptReplyForTheFormatFileDoesNotHideARemote(t *testing.T) {
+	runDirected(t, 1, func(w *world, _ *client) {
+		w.runUntilIdle()
+		s, backup := w.servers[0], newDisk()
+		backup[formatPath] = s.disk[formatPath].copyFile()
+		s.replaceDisk(backup, 0)
+		p := w.startCommand(w.addClient(), "clone")
+		read := w.holdRequest(p, matchRequest(operationRead, formatPath))
+		result := s.applyRequest(read)
+		clear(result.data[len(result.data)/2:])
+		w.sendReply(read, delivery{}, result)
+		w.requireCorruption(p, "store directory is missing")
+	})
+}
