@@ -1,0 +1,44 @@
+# Unexpected errors in the last simulation run
+
+These seeds failed at commit 70bdbc10, because the faults did not explain a command's error. None lost data. No check or exemption was changed.
+
+| seed | error | result |
+|---|---|---|
+| 9700040000673 | An intact server "has lost data" | Fixed |
+| 9000040000862 | A server "holds no remote", with the advice `remote init` | Fixed |
+| 40000569 | A sync's pull conflicts after its commits were saved | A true conflict; [known issue](../docs/known-issues.md#refusals) |
+| 6000040001047 | `remote gc` finds a slice header unreadable | A refusal; [known issue](../docs/known-issues.md#refusals) |
+
+## 9700040000673: a witness of a split entry
+
+A reader with one URL of a pair reports a loss if a witness points two windows or more behind the end of the last intact entry. It computes that end from the entry's length.
+Here a late append of 392 bytes landed inside the second frame of an accepted entry. So the entry's anchor, which the witness names, was 392 bytes behind that end.
+The schedule's `gc` played no part. In the directed test the reader also takes the intact server out of service.
+
+The check already accepted a receipt behind torn appends. It now also accepts a witness whose anchor is that of the last intact entry, since the witnessed append is then that entry.
+`TestReaderOfOneURLAcceptsAnEntryThatOtherAppendsHaveSplit` fails without that.
+
+By the code, two rarer interleavings still give that false report: a split of the witnessed receipt itself, and a later accepted entry, without a witness, inside the witnessed one.
+No seed has shown either. The first leaves no frame that ties the anchor to an entry.
+
+## 9000040000862: one corrupt reply for the format file
+
+A restore had left only the file `format`, and the clone had no state of the remote. The reply to its one read of that file was partly zeroed, so the file counted as somebody's document.
+Such a reply would also have hidden an old format, a newer one, or a running upgrade. `remote init` would have read the file again by itself.
+
+The search for the store directory now repeats the read until it gets valid JSON or two replies agree, as `verify` does. An absent or valid file costs no further request.
+`TestCorruptReplyForTheFormatFileDoesNotHideARemote` fails without that. Counting every file named `format` as a remote was rejected, because a wrong URL must stay an invalid argument.
+
+## 40000569: a conflict between the two servers' heads
+
+A sync offered its commit before its pull, and saved it. Two other clones then each pushed a descendant to one server. One had edited a row, and the other had overwritten
+that row in a resolution. The first sync's pull had to merge the two heads, and found that conflict.
+
+The conflict is real, and the seed fails identically with 6d768f13 reverted. The error dates from the offer before the pull (41d15bf3). It is deliberately no `ErrConflict`,
+which promises that the sync has published nothing. The simulator does not expect that error, so such a seed still fails.
+
+## 6000040001047: two collections and a power loss
+
+One `remote gc` read the unsynced entry of a killed push. A power loss removed the entry, and a second `remote gc` rightly deleted the upload. The first then missed a slice that the
+entry had reached, and stopped before any delete. A fix would read the records again, and restart if an entry has vanished.
+`TestKnownIssueCollectionFailsAfterAnotherDeletesAProvisionalUpload` reproduces it.
