@@ -168,3 +168,20 @@ But a dispute of under a minute costs only the dates within it, and two small er
 its own name, its writer dies before the fsync, a pass reads it, and the power fails before the writeback. The bit rot is then back until the next pass.
 
 A run of 100 restore schedules failed for lack of a saved status, which that kind never reaches. CI runs 30, and so had never required its coverage. That requirement is removed for this kind.
+
+## The final run: promises
+
+Commit 70bdbc10 ran 25,006 schedules. Three of its 7 failures name a promise, an invariant or a date. None has lost a commit or a value, and none is fixed: the product and the checks are unchanged, so all three seeds still fail.
+
+| seed | failure | cause | evidence |
+|---|---|---|---|
+| 7000040002064 | **Promise 1.** A repeated push exited 0, and one server had no accepted entry of its head | Bit rot before that push began at offset 391 of the record, and hid the last entry at 876. The clone had cached that entry, and read only from the anchor of its own last append, at 1,262, which was intact | trace, expected-failure test |
+| 9000040000761 | I5: a slice is missing on a repaired server | A false alarm, and no restore in place. Bit rot changed the window descriptor of a zstd frame in a columnar record from `00` to `08`. The record decodes to the same object, so every read and `verify` accept it. The auditor compares bytes | a replay that printed the one differing byte, and no error of `slice.Verify` |
+| 9800040003807 | A date gave a head 3.07 s early | The author's clock stepped back by 1.99 s, which still agrees with a server's. The entry was in transit for 1.41 s, and landed at 3.07 s. Its latest time was rounded down to 1, and the last second of a short interval is not refused, so the date 0 gave that head | trace, expected-failure test |
+
+**The repeated push.** A push could read from the base of the cached entry, at about 400 more bytes for each server and ref, and append a repeat if that entry is no longer accepted. The whole kind also includes a sync with nothing to send, and a saved tag,
+for which a push sends no request. That changes the cost of every idle sync, and needs a long run of seeds, so it was not tried. The directed test's recovery restores the entry.
+
+**The zstd frame.** Only blobs are compressed, and a delta has a digest of its bytes. So such a change cannot make `slice.Verify` accept commit records that fail the header's digest. The auditor could decode a record that differs, and compare its hash.
+
+**The date.** Refusing the last second of an interval would remove 1 s of the error, but would also refuse the second in which an ordinary push began, whenever that push ends in the next. It was not tried.
