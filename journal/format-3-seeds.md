@@ -171,13 +171,17 @@ A run of 100 restore schedules failed for lack of a saved status, which that kin
 
 ## The final run: promises
 
-Commit 70bdbc10 ran 25,006 schedules. Three of its 7 failures name a promise, an invariant or a date. None has lost a commit or a value, and none is fixed: the product and the checks are unchanged, so all three seeds still fail.
+Commit 70bdbc10 ran 25,006 schedules. Three of its 7 failures name a promise, an invariant or a date. None has lost a commit or a value, and none of those is fixed, nor exempted from a check. A second batch found a fourth, which is fixed.
 
 | seed | failure | cause | evidence |
 |---|---|---|---|
 | 7000040002064 | **Promise 1.** A repeated push exited 0, and one server had no accepted entry of its head | Bit rot before that push began at offset 391 of the record, and hid the last entry at 876. The clone had cached that entry, and read only from the anchor of its own last append, at 1,262, which was intact | trace, expected-failure test |
 | 9000040000761 | I5: a slice is missing on a repaired server | A false alarm, and no restore in place. Bit rot changed the window descriptor of a zstd frame in a columnar record from `00` to `08`. The record decodes to the same object, so every read and `verify` accept it. The auditor compares bytes | a replay that printed the one differing byte, and no error of `slice.Verify` |
 | 9800040003807 | A date gave a head 3.07 s early | The author's clock stepped back by 1.99 s, which still agrees with a server's. The entry was in transit for 1.41 s, and landed at 3.07 s. Its latest time was rounded down to 1, and the last second of a short interval is not refused, so the date 0 gave that head | trace, expected-failure test |
+| 7000040100884 | **I9.** A server returned to service without a saved head | A killed healer's entry landed between a second healer's barrier and its read. The second took the ref as copied, although its fsync had not covered that entry, and a power loss removed it | directed test, replay |
+
+**The return to service.** On a stale member, a healer now counts another's entry only after a read shows its own barrier behind it (`Member.SyncRecord`). The same kind had two more cases. The plan of a ref ignored the read after its barrier,
+so it missed a power loss just before that barrier, which the directed test also reproduces. The settlement of a divergence had the seed's race, by reasoning. Without a race, none of them sends a further request.
 
 **The repeated push.** A push could read from the base of the cached entry, at about 400 more bytes for each server and ref, and append a repeat if that entry is no longer accepted. The whole kind also includes a sync with nothing to send, and a saved tag,
 for which a push sends no request. That changes the cost of every idle sync, and needs a long run of seeds, so it was not tried. The directed test's recovery restores the entry.

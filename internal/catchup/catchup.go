@@ -254,8 +254,10 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 	}
 	// A stale member must not return with the entry of another healer, which may be unsynced.
 	if isAhead && c.target.GetError() != nil && !own.IsOwn && own.Epoch == c.target.GetMembership().Epoch {
-		_, err := c.target.TakeBase(ctx, ref, false)
-		return err
+		if synced, err := c.target.SyncRecord(ctx, ref); err != nil || synced.GetMove().Head == head.Head {
+			return err
+		}
+		return c.planRef(ctx, ref) // A power loss may have removed the entry.
 	}
 	// Nobody would look at the ref again if a power loss removed the unsynced entry of a killed push or healer.
 	isDurable := own.IsConfirmed || own.IsOwn || head.Kind == commitlog.MoveUpgrade || (!own.IsOnPeer && (record.IsOnPeer || !c.SyncsCopies))
@@ -435,11 +437,16 @@ func (c *Copier) appendWindow(ctx context.Context, b *backlog, closure Closure) 
 func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.Move) (err error) {
 	for record := (replica.Record{Ref: b.ref}); len(moves) > 0 && err == nil; {
 		var next *commitlog.Update
+		var needsSync bool
 		record, _, err = c.target.MoveRef(ctx, record, func(current replica.Record) (*commitlog.Update, error) {
 			head := current.GetMove()
 			// The reply, and perhaps the note, of the last attempt is missing. A move that keeps the head shows only by its slice.
 			if next != nil && head.Head == next.GetLastMove().Head && (head.Head != b.head || head.Slice == next.GetLastMove().Slice) {
 				return &commitlog.Update{Name: b.name, IsRepeat: true, Moves: []commitlog.Move{head}}, nil
+			}
+			// A stale member must not return with an unsynced entry that another healer has appended behind this client's barrier.
+			if needsSync = c.target.GetError() != nil && !current.IsSynced(); needsSync {
+				return nil, nil
 			}
 			// Another client may have copied some of moves. Those of a salvage share one head, and differ in their slices.
 			index := slices.IndexFunc(moves, func(move commitlog.Move) bool {
@@ -461,7 +468,9 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 			}
 			return next, nil
 		})
-		if err == nil && next != nil {
+		if err == nil && needsSync {
+			record, err = c.target.SyncRecord(ctx, b.ref)
+		} else if err == nil && next != nil {
 			if b.head, b.generation, moves = next.GetLastMove().Head, next.GetLastMove().Generation, moves[len(next.Moves):]; len(moves) == 0 && b.head == b.last.Head {
 				c.MovedRefCount.Add(1)
 			}

@@ -73,6 +73,9 @@ func copyAbsent(ctx context.Context, m *replica.Member, c *catchup.Copier) error
 func (t *task) settleDivergence(ctx context.Context, m *replica.Member, c *catchup.Copier, ref commitlog.RefID) error {
 	peer := m.GetPeer()
 	own, err := m.TakeBase(ctx, ref, false) // That syncs the entry of another healer who has settled the ref.
+	if err == nil && isStale(m) && !own.IsSynced() {
+		own, err = m.SyncRecord(ctx, ref)
+	}
 	if err != nil {
 		return err
 	}

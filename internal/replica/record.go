@@ -58,6 +58,9 @@ type Record struct {
 // GetOwnEnd returns the end of this clone's last acknowledged append to r, for a witness.
 func (r Record) GetOwnEnd() commitlog.Position { return r.view.own }
 
+// IsSynced reports whether the fsync of an append of this clone has covered the entry of r, or r has no entry.
+func (r Record) IsSynced() bool { return r.Name == "" || r.view.isDurable() }
+
 // GetEntryBase returns the offset by which a note names the entry of r.
 func (r Record) GetEntryBase() int64 { return r.view.entry.Base.Offset }
 
@@ -159,6 +162,17 @@ func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock b
 		m.records[ref] = cached
 	}
 	return record, err
+}
+
+// SyncRecord repeats TakeBase until the record IsSynced. Another writer's entry can land between a barrier and the read that follows it.
+func (m *Member) SyncRecord(ctx context.Context, ref commitlog.RefID) (Record, error) {
+	for retry := m.StartRetry(); ; {
+		if record, err := m.TakeBase(ctx, ref, false); err != nil || record.IsSynced() {
+			return record, err
+		} else if err := retry.WaitAfterRace(ctx); err != nil {
+			return record, err
+		}
+	}
 }
 
 // contendedSize exceeds a receipt, a confirmation and three barriers.

@@ -145,3 +145,39 @@ func TestRepairAcceptsAPackThatVanishesAfterItsListing(t *testing.T) {
 		w.requireSuccess(p)
 	})
 }
+
+// The killed healer's entry lands after the second healer's barrier, whose fsync does not cover it, or a power loss removes it before that barrier.
+func TestReturnToServiceMakesAKilledHealersEntryDurable(t *testing.T) {
+	for name, isRemoved := range map[string]bool{"entry after the barrier": false, "power loss before the barrier": true} {
+		t.Run(name, func(t *testing.T) {
+			runDirected(t, 2, func(w *world, lab *client) {
+				w.killsBackgroundSteps = true
+				s, healers, backup := w.servers[1], w.addClones(2), w.servers[1].disk.copyFiles()
+				w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+				w.runUntilIdle()
+				head := w.getLastCommit()
+				s.replaceDisk(renameStore(backup, storePrefix+w.drawName()), 0)
+				w.runCommand(healers[0], "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+				killed := w.startCommand(healers[0], "repair --quick", repairRemote(true))
+				entry := w.holdRequest(killed, isCommitAppend)
+				w.killProcess(killed)
+				if isRemoved {
+					w.landUnsynced(entry)
+				}
+				p := w.startCommand(healers[1], "repair --quick", repairRemote(true))
+				barrier := w.holdRequest(p, matchServer(1, matchRequest(operationAppend, "heads/")))
+				if isRemoved {
+					s.losePower(nil, 0)
+				}
+				w.deliverRequest(barrier, delivery{})
+				if !isRemoved {
+					read := w.holdRequest(p, matchServer(1, matchRequest(operationRead, "heads/")))
+					w.landUnsynced(entry)
+					w.deliverRequest(read, delivery{})
+				}
+				w.requireSuccess(p)
+				w.require(s.holdsHead(head), "server1 has returned to service without a durable entry of the saved head")
+			})
+		})
+	}
+}
