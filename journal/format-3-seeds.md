@@ -184,7 +184,7 @@ Commit 70bdbc10 ran 25,006 schedules. Three of its 7 failures name a promise, an
 | 9500040100797 | I3: a server returned to service with a slice that was not durable | A push had replaced its delayed append by a side file. The server then got another disk, evidently without that file, and the append landed, without an acknowledgement. The return came 16 s later, and rewrote nothing. Open | trace |
 | 6000040101370 | Liveness: an intact server was reported as having lost an entry | The saved entry that ends at 2,530 landed in four pieces, with two fences between them. It appears to be the witness of a split entry, as among the unexpected errors | trace |
 
-**The return to service.** On a stale member, a healer now counts another's entry only after a read shows its own barrier behind it (`Member.SyncRecord`). The same kind had two more cases. The plan of a ref ignored the read after its barrier,
+**The return to service.** On a stale member, a healer now counts another's entry only after a read shows its own barrier behind it (`replica.SyncRecord`). The same kind had two more cases. The plan of a ref ignored the read after its barrier,
 so it missed a power loss just before that barrier, which the directed test also reproduces. The settlement of a divergence had the seed's race, by reasoning. Without a race, none of them sends a further request.
 
 **The repeated push.** A push could read from the base of the cached entry, at about 400 more bytes for each server and ref, and append a repeat if that entry is no longer accepted. The whole kind also includes a sync with nothing to send, and a saved tag,

@@ -254,7 +254,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 	}
 	// A stale member must not return with the entry of another healer, which may be unsynced.
 	if isAhead && c.target.GetError() != nil && !own.IsOwn && own.Epoch == c.target.GetMembership().Epoch {
-		if synced, err := c.target.SyncRecord(ctx, ref); err != nil || synced.GetMove().Head == head.Head {
+		if synced, err := replica.SyncRecord(ctx, c.target, ref); err != nil || synced.GetMove().Head == head.Head {
 			return err
 		}
 		return c.planRef(ctx, ref) // A power loss may have removed the entry.
@@ -469,7 +469,7 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 			return next, nil
 		})
 		if err == nil && needsSync {
-			record, err = c.target.SyncRecord(ctx, b.ref)
+			record, err = replica.SyncRecord(ctx, c.target, b.ref)
 		} else if err == nil && next != nil {
 			if b.head, b.generation, moves = next.GetLastMove().Head, next.GetLastMove().Generation, moves[len(next.Moves):]; len(moves) == 0 && b.head == b.last.Head {
 				c.MovedRefCount.Add(1)

@@ -74,7 +74,7 @@ func (t *task) settleDivergence(ctx context.Context, m *replica.Member, c *catch
 	peer := m.GetPeer()
 	own, err := m.TakeBase(ctx, ref, false) // That syncs the entry of another healer who has settled the ref.
 	if err == nil && isStale(m) && !own.IsSynced() {
-		own, err = m.SyncRecord(ctx, ref)
+		own, err = replica.SyncRecord(ctx, m, ref)
 	}
 	if err != nil {
 		return err

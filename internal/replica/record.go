@@ -164,8 +164,8 @@ func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock b
 	return record, err
 }
 
-// SyncRecord repeats TakeBase until the record IsSynced. Another writer's entry can land between a barrier and the read that follows it.
-func (m *Member) SyncRecord(ctx context.Context, ref commitlog.RefID) (Record, error) {
+// SyncRecord repeats m.TakeBase until the record IsSynced. Another writer's entry can land between a barrier and the read that follows it.
+func SyncRecord(ctx context.Context, m *Member, ref commitlog.RefID) (Record, error) {
 	for retry := m.StartRetry(); ; {
 		if record, err := m.TakeBase(ctx, ref, false); err != nil || record.IsSynced() {
 			return record, err
