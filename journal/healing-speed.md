@@ -98,6 +98,22 @@ A last catch-up before the return would not help here: each lab pushes every 1.7
 The workload printed 42 days, after 17 before. It counts only the second server's pass, and in this run the first server's was due too. The two cursors show at least 775 MB hashed for limits of 1,000 MB, which gives about 25 days.
 New inventories of 20,000 moves take about 8% of those limits by calculation, which is 0.7% of a pass for pushes of 300 KB. They also hold the pass at 0% for 20 s, and the workload took that for the end in another run.
 
+### 20 GB on 075fb360
+
+One run of `--cases short-pack+backup+outage,scrub-near,scrub`, pinned to 3 shared cores. The usual p99 was 0.69 s. All three checks of the values passed.
+
+| case | result | p99 of the pushes | load |
+|---|---|---|---|
+| short pack | 39.8 s | 1.76 s | 49 |
+| backup | 46.4 s | 1.56 s | 56 |
+| outage | 26.4 s | 2.58 s | 62 |
+| full `repair` | 62.4 s, 321 MB/s for each server | 0.85 s | 52 |
+| scrub | no valid result | | 14 |
+
+After the backup's return to service, I ran `maintain` on local paths for 100 s to shorten the rebuild of the indexes. That was outside the timed parts, but it hashed 97% of the second server before the first check.
+The scrub's cursor stayed at 0 bytes for the 80 s until the workload ended. Steps over HTTP at 40 ms, of which I interrupted two after 100 s, were still extending the inventory after four more minutes, at a load of up to 140.
+So a new inventory delays the hash by minutes at 20 GB. I did not see it end.
+
 ## Open
 
 - **Pushes miss twice their usual p99** after a return, and **four clients miss three links.** See above.
