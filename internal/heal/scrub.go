@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -302,10 +303,11 @@ func checkWitnesses(ctx context.Context, m *replica.Member) error {
 	if err := m.CheckCachedEntries(ctx); err != nil {
 		return err
 	}
-	keeper := m
-	if peer := getSource(m); peer != nil {
-		keeper = peer
-	}
+	return CheckNewestWitnesses(ctx, m, cmp.Or(getSource(m), m))
+}
+
+// CheckNewestWitnesses reports a loss unless m has the position of each ref's newest witness in the last MiB of the file of keeper.
+func CheckNewestWitnesses(ctx context.Context, m, keeper *replica.Member) error {
 	positions, err := keeper.Files.ReadWitnessedPositions(ctx, m)
 	if err != nil && keeper != m {
 		return catchup.WrapSourceError(err)

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/replica"
@@ -17,6 +20,8 @@ const (
 	witnessBatchSize = 1 << 20
 	// maxStepWitnessSize is the end of the witness file that a bounded step checks.
 	maxStepWitnessSize = 64 << 10
+	// maxNamedRefCount bounds the refs that the warning of lost pushes names.
+	maxNamedRefCount = 10
 )
 
 // positionHandler has the signature of Member.CheckPosition.
@@ -76,4 +81,54 @@ func (t *task) scrubEarlierEntries(ctx context.Context, m *replica.Member) error
 		t.healer.needsNewEpochs = true
 		return nil
 	})
+}
+
+// listRefsWithLostPush returns the refs whose newest recent witness has a position that each of members lacks. It reports no loss, and a
+// failed read only shortens the result, so it cannot prevent a return to service.
+func listRefsWithLostPush(ctx context.Context, members []*replica.Member) []commitlog.RefID {
+	var mutex sync.Mutex
+	missingCounts := map[commitlog.RefID]int{}
+	countMissing := func(_ context.Context, ref commitlog.RefID, _ commitlog.Position) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		missingCounts[ref]++
+		return nil
+	}
+	for _, m := range members {
+		newest := map[commitlog.RefID]commitlog.Position{}
+		for _, keeper := range members {
+			_ = keeper.RunMonitored(ctx, func(ctx context.Context, keeper *replica.Member) error {
+				positions, err := keeper.Files.ReadWitnessedPositions(ctx, m)
+				for ref, position := range positions {
+					if position.Offset > newest[ref].Offset {
+						newest[ref] = position
+					}
+				}
+				return err
+			})
+		}
+		_ = m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error {
+			return replica.RunParallel(ctx, sortRefs(newest), func(ctx context.Context, ref commitlog.RefID) error {
+				return checkPositions(ctx, m, ref, []commitlog.Position{newest[ref]}, countMissing)
+			})
+		})
+	}
+	return slices.DeleteFunc(sortRefs(missingCounts), func(ref commitlog.RefID) bool { return missingCounts[ref] < len(members) })
+}
+
+// warnOfLostPushes names the result of listRefsWithLostPush. A witness has only the digest of its ref, so the name comes from the record on m.
+func (t *task) warnOfLostPushes(ctx context.Context, m *replica.Member, refs []commitlog.RefID) {
+	var names []string
+	for _, ref := range refs[:min(len(refs), maxNamedRefCount)] {
+		var record replica.Record
+		_ = m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) (err error) { // The digest suffices.
+			record, err = m.ReadRecord(ctx, ref)
+			return err
+		})
+		names = append(names, cmp.Or(record.Name, "record "+ref.Digest.String()))
+	}
+	if len(refs) > 0 {
+		t.session.Config.Environment.OnWarning(fmt.Sprintf("every server has lost the entry of a saved push to %s (%d in all); "+
+			"run `bkv repair` in each clone that has made such a push", strings.Join(names, ", "), len(refs)))
+	}
 }

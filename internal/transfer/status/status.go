@@ -54,6 +54,10 @@ func (r Reporter) readStatus(ctx context.Context, expected []backend.Head, maxRe
 		if err == nil {
 			err = s.CheckLosses(ctx)
 		}
+		if isSample = len(refs.ListNames()) > maxRefCount; err == nil && !isSample {
+			// Each server's own witnesses suffice, since CheckLosses finds a disk that has lost those too.
+			err = s.RunAll(ctx, func(ctx context.Context, m *replica.Member) error { return heal.CheckNewestWitnesses(ctx, m, m) })
+		}
 		if err == nil {
 			err = r.compareRefs(ctx, refs, statuses)
 		}
@@ -61,7 +65,6 @@ func (r Reporter) readStatus(ctx context.Context, expected []backend.Head, maxRe
 			return err
 		}
 		listings := make([]packListing, len(s.Members))
-		isSample = len(refs.ListNames()) > maxRefCount
 		err = cmp.Or(s.RunOn(ctx, s.ListReachable(), func(ctx context.Context, m *replica.Member) (err error) {
 			index := slices.Index(s.Members, m)
 			status := &statuses[index]
