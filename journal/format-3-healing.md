@@ -58,6 +58,8 @@ A test counts the bytes that are read from a store of 11 MB: 91 KB for one short
 - **A repair's backward move was copied to the intact server.**
 - **A position of the old epoch counted as a loss in the new one,** if its check ended just after the snapshot had been read. That flagged a repaired server in 5 of 1,500 runs of one test, and now in none of 1,800.
 - **A backward read of a record omitted its first entry** if a range ended in the first 192 bytes. Only some lengths of author names show it.
+- **The status checked only the newest witness,** so a record that every server had lost was `ok` once another ref had moved. It now checks each ref's newest witness, for at most 1 MiB and one read
+  for each ref on each server. Maintenance warns before that evidence is forgotten, but only if both members are stale: a check in every return to service would add those reads to all healing.
 - The first outage benchmark took 90 s. It deleted the files of *mirrored* moves, which makes the copy look for each slice on the target first.
 
 ## Open

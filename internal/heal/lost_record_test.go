@@ -1,6 +1,7 @@
 package heal_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -122,5 +123,23 @@ func TestKnownIssueMaintenanceOmitsAPushWhoseLossesAreFoundSeparately(t *testing
 			err = fmt.Errorf("no warning names the lost push: %q", warnings)
 		}
 		knownissue.ExpectFailure(t, "found separately", "no warning names the lost push", err)
+	})
+}
+
+func TestKnownIssueStatusOmitsALostRecordThatPrecedesTheLastMiBOfWitnesses(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.pushTwoBranches()
+		for index := range f.Servers {
+			MustSucceed(os.Remove(f.getRecordPath(index, "older")))
+			editFile(f.listFiles(index, "feeds/witness-")[0], func(data []byte) []byte {
+				return append(data, bytes.Repeat(data[len(data)-commitlog.WitnessSize:], 1<<20/commitlog.WitnessSize)...)
+			})
+		}
+		f.verify(false, bkv.ErrCorrupt)
+		var err error
+		if status := MustReturn(newOperator(f.Remote).GetRemoteStatus(t.Context(), ""))[0]; status.Health != bkv.ServerLost {
+			err = fmt.Errorf("the server is %s, expected %s", status.Health, bkv.ServerLost)
+		}
+		knownissue.ExpectFailure(t, "of an old witness", "the server is ok", err)
 	})
 }
