@@ -157,7 +157,7 @@ func (t *task) returnBoth(ctx context.Context, step backend.Step) (err error) {
 	}
 	t.duration = 0
 	// The new epochs void the witnesses, which can be the only evidence of a lost push.
-	defer t.warnOfLostPushes(ctx, members[0], listRefsWithLostPush(ctx, members))
+	defer warnOfLostPushes(ctx, t.session, members[0], listRefsWithLostPush(ctx, members))
 	if err = t.heal(ctx, members); len(t.problems) > 0 && step.Kind != backend.StepComplete {
 		members[0].Files.Warnf("stays out of service: %s", t.problems[0].Message)
 		t.problems = nil

@@ -117,7 +117,7 @@ func listRefsWithLostPush(ctx context.Context, members []*replica.Member) []comm
 }
 
 // warnOfLostPushes names the result of listRefsWithLostPush. A witness has only the digest of its ref, so the name comes from the record on m.
-func (t *task) warnOfLostPushes(ctx context.Context, m *replica.Member, refs []commitlog.RefID) {
+func warnOfLostPushes(ctx context.Context, session *replica.Session, m *replica.Member, refs []commitlog.RefID) {
 	var names []string
 	for _, ref := range refs[:min(len(refs), maxNamedRefCount)] {
 		var record replica.Record
@@ -128,7 +128,7 @@ func (t *task) warnOfLostPushes(ctx context.Context, m *replica.Member, refs []c
 		names = append(names, cmp.Or(record.Name, "record "+ref.Digest.String()))
 	}
 	if len(refs) > 0 {
-		t.session.Config.Environment.OnWarning(fmt.Sprintf("every server has lost the entry of a saved push to %s (%d in all); "+
+		session.Config.Environment.OnWarning(fmt.Sprintf("every server has lost the entry of a saved push to %s (%d in all); "+
 			"run `bkv repair` in each clone that has made such a push", strings.Join(names, ", "), len(refs)))
 	}
 }
