@@ -103,8 +103,8 @@ func TestStormAlternatesProgramsOverOpenSSH(t *testing.T) {
 	}
 	phases := regexp.MustCompile(`round \d \w+|check \w+`).FindAllString(output, -1)
 	expected := []string{
-		"round 1 floor", "round 1 git", "round 1 baseline", "round 1 push",
-		"round 2 push", "round 2 baseline", "round 2 git", "round 2 floor", "check baseline", "check push",
+		"round 1 git", "round 1 baseline", "round 1 push", "round 1 floor",
+		"round 2 floor", "round 2 push", "round 2 baseline", "round 2 git", "check baseline", "check push",
 	}
 	if !slices.Equal(phases, expected) {
 		t.Errorf("phases = %q; expected %q", phases, expected)
