@@ -116,3 +116,13 @@ Where does the time of F1 go at full size, beside its floor? And does a lab that
 Both need the queues of 3,000 connections, which one machine cannot hold. [where-the-time-goes.md](where-the-time-goes.md) has the answers.
 
 The last cluster repeats F1, F2 and F4 on the code of the final check, with a server's power loss, and pushes the watchers past their peak.
+
+## The last cluster
+
+Commit 23bbe289; [performance.md](../docs/performance.md#3000-labs) has the figures. Three runs before it were void: one server's host was so slow that the floor's and the watchers' first logins took over two minutes, so that machine was replaced.
+
+- **The watchers did not collapse.** Offered 2,500 commits a second, the labs made 1,976 and saved them in 1,020 syncs a second, with the servers 68 to 75% busy and their links at 149 of 200 Mbit/s. A higher load was not offered, so the peak is not known.
+- **At 100 commits a second the p99 is a fault's time.** The typical save takes 0.22 s, and one with a fault 0.72 s. Faults hit 4.4% of the syncs, so a p99 of 0.5 s needs a black hole to cost under 0.3 s, which its detection and its confirmation by TCP already take.
+- **The power loss lost nothing.** The first server listed each of the 791 pushes that had exited 0, and one more push saved the other 2,209 within 17 s on each machine.
+
+Both clusters together used about 255 core-hours.
