@@ -180,12 +180,19 @@ Commit 70bdbc10 ran 25,006 schedules. Three of its 7 failures name a promise, an
 | 9800040003807 | A date gave a head 3.07 s early | The author's clock stepped back by 1.99 s, which still agrees with a server's. The entry was in transit for 1.41 s, and landed at 3.07 s. Its latest time was rounded down to 1, and the last second of a short interval is not refused, so the date 0 gave that head | trace, expected-failure test |
 | 7000040100884 | **I9.** A server returned to service without a saved head | A killed healer's entry landed between a second healer's barrier and its read. The second took the ref as copied, although its fsync had not covered that entry, and a power loss removed it | directed test, replay |
 | 9000040100179 | **Promise 1.** A sync with nothing to send exited 0, and one server had no accepted entry of its head | Bit rot in that record came between two syncs of one clone. It appears to be the kind of 7000040002064 | trace |
-| 7000040200102 | **Promise 3.** A branch of a member in service moved to a commit that is no descendant | One healer merged the stale member's unsaved head, and returned it to service. The other member had moved on, so a second healer had decided to replace that merge. It kept it under `recovered/`, and sent its move 0.45 s after it had read the new snapshot behind a receipt. Open: a check before the move would still miss an entry in transit | trace |
-| 9500040100797 | I3: a server returned to service with a slice that was not durable | A push had replaced its delayed append by a side file. The server then got another disk, evidently without that file, and the append landed, without an acknowledgement. The return came 16 s later, and rewrote nothing. Open | trace |
+| 7000040200102 | **Promise 3.** A branch of a member in service moved to a commit that is no descendant | One healer merged the stale member's unsaved head, and returned it to service. The other member had moved on, so a second healer had decided to replace that merge. It kept it under `recovered/`, and sent its move 0.45 s after it had read the new snapshot behind a receipt. Open: a check before the move would still miss an entry in transit | trace, expected-failure test |
+| 9500040100797 | I3: a server returned to service with a slice that was not durable | A push had replaced its delayed append by a side file. The server then got another disk, evidently without that file, and the append landed, without an acknowledgement. The return came 16 s later, and rewrote nothing. Open | trace, expected-failure test |
 | 6000040101370 | Liveness: an intact server was reported as having lost an entry | The saved entry that ends at 2,530 landed in four pieces, with two fences between them. It appears to be the witness of a split entry, as among the unexpected errors | trace |
 
 **The return to service.** On a stale member, a healer now counts another's entry only after a read shows its own barrier behind it (`replica.SyncRecord`). The same kind had two more cases. The plan of a ref ignored the read after its barrier,
 so it missed a power loss just before that barrier, which the directed test also reproduces. The settlement of a divergence had the seed's race, by reasoning. Without a race, none of them sends a further request.
+
+**The late replacement.** In seed 7000040200102 the healer ignored the `ErrChanged` of a receipt, and reused a base from the old snapshot. Returning that error would pass the seed, and leave the fault: the test's entry is
+already in transit at the return. A fence before the last snapshot misses a base that is taken after it, and a fence after that snapshot comes too late. So a fix needs a snapshot that forbids replacements, then a fence of every record, then the return.
+That changes the format, and was not tried.
+
+**The late append.** The return writes only the slice of each last move again, and the listings count any other bytes of a data file. It could also write again, or sync, the data files that have changed within the writeback delay,
+as it syncs the recent directories. That adds requests to every return after recent pushes, and needs a long run of seeds, so it was not tried.
 
 **The repeated push.** A push could read from the base of the cached entry, at about 400 more bytes for each server and ref, and append a repeat if that entry is no longer accepted. The whole kind also includes a sync with nothing to send, and a saved tag,
 for which a push sends no request. That changes the cost of every idle sync, and needs a long run of seeds, so it was not tried. The directed test's recovery restores the entry.
