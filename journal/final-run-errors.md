@@ -42,3 +42,22 @@ which promises that the sync has published nothing. The simulator does not expec
 One `remote gc` read the unsynced entry of a killed push. A power loss removed the entry, and a second `remote gc` rightly deleted the upload. The first then missed a slice that the
 entry had reached, and stopped before any delete. A fix would read the records again, and restart if an entry has vanished.
 `TestKnownIssueCollectionFailsAfterAnotherDeletesAProvisionalUpload` reproduces it.
+
+## Later batches
+
+Four more seeds failed other checks at the same commit. All are open [known issues](../docs/known-issues.md), without a directed test. No check or exemption was changed.
+
+**9000040200084, promise 1: a dependent of a discarded upload.** One push sent branches `a` and `b`, and the upload of `b` linked to that of `a`. The only writable server lost a part of `a` before the entries.
+The other server's return to service then expired both uploads. The push read them back, discarded that of `a`, and sent it again. But `State.DiscardDependents` skips an expired upload, so the push repeated the entry of `b`,
+which still reached the lost part, and reported a partial success. The server had every object, but only through `a`. Without the condition `!u.IsExpired`, the replay gives `b` a new slice too, and passes.
+That change was not made: it also applies to every other excluded base after an expiry, and has had neither a directed test nor a run of seeds.
+
+**8000040200058, report: an unsynced entry.** A restore of the only server had removed a saved head. Its author uploaded it again below a new commit, and was killed before the fsync of that entry.
+`remote status` read the entry 10 s later, and succeeded. The check requires a durable entry, or one that is older than `replica.WritebackDelay`. The record is present, so the report of lost records (504959b8) does not apply.
+
+**9000040200840, liveness: a saved move to a slice that is listed as broken.** A restore removed an upload from one server, and the push's entry landed afterwards. A healer listed that slice in `absent`, and removed the unsaved branch.
+The push was still running. It wrote the same slices as side files, appended a new move to the listed address, and was saved. Every walk skips a listed move, so `verify` reported the commit as missing on that server,
+and 255 maintenance steps changed nothing. In a replay with an added `repair`, that gave the head a new slice on both servers, and the schedule passed. A push should treat its own upload as discarded if a server lists it.
+
+**9700040201146, gc: bytes without an entry.** Two commands in turn were killed at the entry of one head on the second server, and a power loss followed each. The slices were durable there, and the first server had the entry.
+`gc` read an object back from both servers, as documented, and freed it. The check also requires that an accepted move of each server reaches the object, and `gc` had not established that.
