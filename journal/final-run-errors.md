@@ -48,12 +48,12 @@ entry had reached, and stopped before any delete. A fix would read the records a
 Four more seeds failed other checks at the same commit. All are open [known issues](../docs/known-issues.md), without a directed test. No check or exemption was changed.
 
 **9000040200084, promise 1: a dependent of a discarded upload.** One push sent branches `a` and `b`, and the upload of `b` linked to that of `a`. The only writable server lost a part of `a` before the entries.
-The other server's return to service then expired both uploads. The push read them back, discarded that of `a`, and sent it again. But `State.DiscardDependents` skips an expired upload, so the push repeated the entry of `b`,
+The other server's return to service then expired both uploads. The push read them back, discarded that of `a`, and sent it again. But `State.DiscardDependents` skipped an expired upload, so the push repeated the entry of `b`,
 which still reached the lost part, and reported a partial success. The server had every object, but only through `a`. Without the condition `!u.IsExpired`, the replay gives `b` a new slice too, and passes.
-That change was not made: it also applies to every other excluded base after an expiry, and has had neither a directed test nor a run of seeds.
+That is the fix, with `TestDependentOfADiscardedUploadIsDiscardedAfterItsExpiry`. It also applies to every other excluded base after an expiry, where it can only cause a needless upload.
 
 **8000040200058, report: an unsynced entry.** A restore of the only server had removed a saved head. Its author uploaded it again below a new commit, and was killed before the fsync of that entry.
-`remote status` read the entry 10 s later, and succeeded. The check requires a durable entry, or one that is older than `replica.WritebackDelay`. The record is present, so the report of lost records (504959b8) does not apply.
+`remote status` read the entry 10 s later, and succeeded. The check requires a durable entry, or one that is older than `replica.WritebackDelay`. The record is present, so the report of lost records (4358185e) does not apply.
 
 **9000040200840, liveness: a saved move to a slice that is listed as broken.** A restore removed an upload from one server, and the push's entry landed afterwards. A healer listed that slice in `absent`, and removed the unsaved branch.
 The push was still running. It wrote the same slices as side files, appended a new move to the listed address, and was saved. Every walk skips a listed move, so `verify` reported the commit as missing on that server,

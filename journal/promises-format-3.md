@@ -306,3 +306,16 @@ Then 18 cases deleted, truncated or zeroed a pack, a record, `state` or derived 
 **One wrong answer, which is [open](../docs/known-issues.md#losses-and-wrong-results).** The status reads only the newest witness, so it says `ok` if every server has lost the record of another branch.
 One URL of a pair whose record was truncated also gave an old head for a date, with `--allow-partial`. That is a [documented limit](../docs/guarantees.md#limits).
 The guide to a move did not say that the old servers keep answering with exit code 0, so that an offsite copy silently stops growing. It now does.
+
+## The final run
+
+Commit 70bdbc10, with new seeds, at a load of about 70.
+
+| part | result |
+|---|---|
+| recorded histories over OpenSSH | 6 of 7 pass, and the control fails as required. The other is [a false report of the checker](history-checker.md), by one diagnosis |
+| storms with faults; fault sweeps; the demo and the month of 40 labs | 3, 5 and 2 pass |
+| reproduction scripts | 190 pass, 2 give their known results, 3 have Go tests, and 7 do not apply |
+| simulation | 16 of 75,018 schedules fail, in 7.8 core-hours: [broken promises](format-3-seeds.md), and [other errors](final-run-errors.md). The aim was 200,000 |
+
+The commits after it fix five of those seeds, and what two reviews and a tester found. The remaining seeds are in [known-issues.md](../docs/known-issues.md), apart from one false report of the auditor.

@@ -115,7 +115,7 @@ func (s *State) Expire() {
 // to excluded. It also discards an upload that has sent commits again without a verdict, since only a new move makes that reachable.
 func (s *State) DiscardDependents(excluded map[slice.Address]bool) {
 	for _, u := range s.Unsaved {
-		isDependent := !u.IsExpired && slices.ContainsFunc(u.Bases, func(base Source) bool { return excluded[base.Link.Address] })
+		isDependent := slices.ContainsFunc(u.Bases, func(base Source) bool { return excluded[base.Link.Address] })
 		if isDependent || len(u.Replaced) > 0 && !u.IsReported {
 			u.discard()
 		}
