@@ -171,17 +171,17 @@ A run of 100 restore schedules failed for lack of a saved status, which that kin
 
 ## The final run: promises
 
-Commit 70bdbc10 ran 25,006 schedules. Three of its 7 failures name a promise, an invariant or a date. None has lost a commit or a value, and none of those is fixed, nor exempted from a check. Later batches found the other five, of which I9 is fixed here.
+Commit 70bdbc10 ran 25,006 schedules. Three of its 7 failures name a promise, an invariant or a date. None has lost a commit or a value, and none is exempted from a check. Later batches found the other five. I9, the date and both cases of promise 1 are fixed.
 
 | seed | failure | cause | evidence |
 |---|---|---|---|
-| 7000040002064 | **Promise 1.** A repeated push exited 0, and one server had no accepted entry of its head | Bit rot before that push began at offset 391 of the record, and hid the last entry at 876. The clone had cached that entry, and read only from the anchor of its own last append, at 1,262, which was intact | trace, expected-failure test |
+| 7000040002064 | **Promise 1.** A repeated push exited 0, and one server had no accepted entry of its head | Bit rot before that push began at offset 391 of the record, and hid the last entry at 876. The clone had cached that entry, and read only from the anchor of its own last append, at 1,262, which was intact | directed test, replay |
 | 9000040000761 | I5: a slice is missing on a repaired server | A false alarm, and no restore in place. Bit rot changed the window descriptor of a zstd frame in a columnar record from `00` to `08`. The record decodes to the same object, so every read and `verify` accept it. The auditor compares bytes | a replay that printed the one differing byte, and no error of `slice.Verify` |
-| 9800040003807 | A date gave a head 3.07 s early | The author's clock stepped back by 1.99 s, which still agrees with a server's. The entry was in transit for 1.41 s, and landed at 3.07 s. Its latest time was rounded down to 1, and the last second of a short interval is not refused, so the date 0 gave that head | trace, expected-failure test |
+| 9800040003807 | A date gave a head 3.07 s early | The author's clock stepped back by 1.99 s, which still agrees with a server's. The entry was in transit for 1.41 s, and landed at 3.07 s. Its latest time was rounded down to 1, and the last second of a short interval is not refused, so the date 0 gave that head | directed test, replay |
 | 7000040100884 | **I9.** A server returned to service without a saved head | A killed healer's entry landed between a second healer's barrier and its read. The second took the ref as copied, although its fsync had not covered that entry, and a power loss removed it | directed test, replay |
-| 9000040100179 | **Promise 1.** A sync with nothing to send exited 0, and one server had no accepted entry of its head | Bit rot in that record came between two syncs of one clone. It appears to be the kind of 7000040002064 | trace |
 | 7000040200102 | **Promise 3.** A branch of a member in service moved to a commit that is no descendant | One healer merged the stale member's unsaved head, and returned it to service. The other member had moved on, so a second healer had decided to replace that merge. It kept it under `recovered/`, and sent its move 0.45 s after it had read the new snapshot behind a receipt. Open: a check before the move would still miss an entry in transit | trace, expected-failure test |
 | 9500040100797 | I3: a server returned to service with a slice that was not durable | A push had replaced its delayed append by a side file. The server then got another disk, evidently without that file, and the append landed, without an acknowledgement. The return came 16 s later, and rewrote nothing. Open | trace, expected-failure test |
+| 9000040100179 | **Promise 1.** A sync with nothing to send exited 0, and one server had no accepted entry of its head | Bit rot in that record came between two syncs of one clone. It is the kind of 7000040002064 | directed test, replay |
 | 6000040101370 | Liveness: an intact server was reported as having lost an entry | The saved entry that ends at 2,530 landed in four pieces, with two fences between them. It appears to be the witness of a split entry, as among the unexpected errors | trace |
 
 **The return to service.** On a stale member, a healer now counts another's entry only after a read shows its own barrier behind it (`replica.SyncRecord`). The same kind had two more cases. The plan of a ref ignored the read after its barrier,
@@ -196,7 +196,14 @@ as it syncs the recent directories. That adds requests to every return after rec
 
 **The repeated push.** A push could read from the base of the cached entry, at about 400 more bytes for each server and ref, and append a repeat if that entry is no longer accepted. The whole kind also includes a sync with nothing to send, and a saved tag,
 for which a push sends no request. That changes the cost of every idle sync, and needs a long run of seeds, so it was not tried. The directed test's recovery restores the entry.
+**The repeated push.** A sync's fetch, and a push whose head the server should already have, now begin their read at the base of the cached entry. That is one entry more for each server, about 400 bytes, in the same request.
+If the reply lacks that entry, a second read confirms it, and the command reports a loss, as the scrub does. A push of a new commit reads what it did before. A separate read would have added a round trip to every idle sync.
+A saved tag still gets no request, since a push can have thousands; that case is listed as a known issue.
 
 **The zstd frame.** Only blobs are compressed, and a delta has a digest of its bytes. So such a change cannot make `slice.Verify` accept commit records that fail the header's digest. The auditor could decode a record that differs, and compare its hash.
 
-**The date.** Refusing the last second of an interval would remove 1 s of the error, but would also refuse the second in which an ordinary push began, whenever that push ends in the next. It was not tried.
+**The date.** The latest time of a move now follows the upper bound of an agreeing server's clock, if that is later than the client's corrected time. It is then less than 1 s behind that server, whose file times are rounded down.
+With its own rounding and the last second of an interval, the error stays below 3 s, which is the check's unchanged tolerance. A strict 2 s would need the refusal of that last second, and so of the second in which an ordinary push began,
+whenever that push ends in the next. That was not tried.
+
+The expected-failure test was wrong: it held only the entry, and the push was saved without that request, 1.3 s after the date. The test now hangs the server, and requires that no entry has landed earlier. It fails without the fix.

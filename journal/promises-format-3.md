@@ -318,4 +318,4 @@ Commit 70bdbc10, with new seeds, at a load of about 70.
 | reproduction scripts | 190 pass, 2 give their known results, 3 have Go tests, and 7 do not apply |
 | simulation | 16 of 75,018 schedules fail, in 7.8 core-hours: [broken promises](format-3-seeds.md), and [other errors](final-run-errors.md). The aim was 200,000 |
 
-The commits after it fix five of those seeds, and what two reviews and a tester found. The remaining seeds are in [known-issues.md](../docs/known-issues.md), apart from one false report of the auditor.
+The commits after it fix eight of those seeds, and what two reviews and a tester found. The remaining seeds are in [known-issues.md](../docs/known-issues.md), apart from one false report of the auditor.

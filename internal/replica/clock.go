@@ -211,6 +211,10 @@ func (s *Session) GetArrivalTime(move commitlog.Move, isOwnMove bool) int64 {
 	if !isOwnMove && latest+MaxClockSkew < move.EarliestTime+move.ClockLead && time.Duration(move.ClockLead)*time.Second < minSettledDispute {
 		return commitlog.UnknownTime
 	}
+	// A clock that agrees can still be slow, and a date's tolerance is used up by the rounding of times to seconds.
+	if clocks := s.listServerClocks(); len(clocks) > 0 && clocks[0].agrees() {
+		latest = max(latest, s.now().Add(clocks[0].high).Unix())
+	}
 	// Move.BoundTime may subtract the lead from such a time, and must not get less than a server's.
 	if move.ClockLead > MaxClockSkew && latest >= move.EarliestTime+move.ClockLead {
 		for _, clock := range s.listServerClocks() {

@@ -123,13 +123,28 @@ func (m *Member) CheckCachedEntries(ctx context.Context) error {
 		return cached.entry.Start == 0 || !cached.isDurable()
 	})
 	return RunParallel(ctx, slices.SortedFunc(maps.Keys(cache), commitlog.RefID.Compare), func(ctx context.Context, ref commitlog.RefID) error {
-		entry := cache[ref].entry
-		entries, err := m.Files.readEntries(ctx, ref, entry.Base.Offset, entry.Base.Offset+commitlog.WindowSize)
-		if err == nil && len(entries) == 0 {
-			err = m.reportLostAppend(m.describeRef(ref), entry.End)
-		}
-		return err
+		return CheckEntry(ctx, m, Record{Ref: ref, view: logView{tail: cache[ref].tail}})
 	})
+}
+
+// CheckEntry reports a loss if m no longer has the synced entry of record. It sends no request if the read of record has included that entry.
+func CheckEntry(ctx context.Context, m *Member, record Record) error {
+	entry := record.view.entry
+	if entry.Start == 0 || !record.view.isDurable() || len(record.view.contents.Accepted) > 0 {
+		return nil
+	}
+	entries, err := m.Files.readEntries(ctx, record.Ref, entry.Base.Offset, entry.Base.Offset+commitlog.WindowSize)
+	if err == nil && len(entries) == 0 {
+		err = m.reportLostAppend(m.describeRef(record.Ref), entry.End)
+	}
+	return err
+}
+
+type entryCheckKey struct{}
+
+// WithEntryCheck makes each Member.ReadRecord of ref include CheckEntry. That lengthens its read, and adds no request for an intact entry.
+func WithEntryCheck(ctx context.Context, ref commitlog.RefID) context.Context {
+	return context.WithValue(ctx, entryCheckKey{}, ref)
 }
 
 // maxWitnessReadSize bounds the bytes at the end of the witness file that ReadWitnessedPositions reads.

@@ -146,6 +146,8 @@ type logRead struct {
 	known tail
 	// tailOffset probably precedes the last entry, by a listing or a note. It saves a read from the known entry that would end before that.
 	tailOffset int64
+	// rereadsEntry extends the read back to the base of the known entry, even if that is durable.
+	rereadsEntry bool
 	// appended is an append that precedes the read in the batch, and nonce is its nonce.
 	appended []byte
 	nonce    codec.ID
@@ -156,7 +158,11 @@ func (r logRead) listRequests() []transport.Request {
 	if r.known.own.IsZero() && r.appended == nil && r.tailOffset > offset+tailReadSize-listedTailSize {
 		offset = r.tailOffset
 	}
-	return []transport.Request{newLogRead(r.path, offset, tailReadSize+int64(len(r.appended))), newOptionalStat(r.path)}
+	end := offset + tailReadSize + int64(len(r.appended))
+	if r.rereadsEntry && r.known.isDurable() && r.known.entry.Start > 0 {
+		offset = max(0, r.known.entry.Base.Offset-commitlog.AnchorSize)
+	}
+	return []transport.Request{newLogRead(r.path, offset, end-offset), newOptionalStat(r.path)}
 }
 
 // newAppend returns the request for r.appended. An accepted entry shows that its author has synced the directory.

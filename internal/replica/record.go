@@ -129,11 +129,16 @@ func (m *Member) GetCachedRecord(ref commitlog.RefID) Record {
 // ReadRecord returns the current record of ref. That takes one round trip, or two if the record is absent or has grown by several entries.
 func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, error) {
 	read := m.newRecordRead(ref)
+	read.rereadsEntry = ctx.Value(entryCheckKey{}) == ref
 	replies, err := m.Files.RunBatch(ctx, 0, read.listRequests()...)
 	if err != nil {
 		return Record{}, err
 	}
-	return m.finishRecordRead(ctx, ref, read, replies)
+	record, err := m.finishRecordRead(ctx, ref, read, replies)
+	if err == nil && read.rereadsEntry {
+		err = CheckEntry(ctx, m, record)
+	}
+	return record, err
 }
 
 // TakeBase returns the current record of ref with a Base, or ErrChanged if the snapshot that follows the base is a new one.

@@ -177,7 +177,7 @@ func (s *Sync) Fetch(ctx context.Context, fetch func(context.Context) error) err
 			})
 		}
 	}
-	err := fetch(ctx)
+	err := fetch(replica.WithEntryCheck(ctx, commitlog.GetRefID(s.name))) // ConfirmSaved relies on this read
 	// Those requests take up to two round trips, and a fetch may take one. A sync that misses a pending offer races its leader.
 	for position, m := range s.session.Members {
 		if err != nil || m.GetError() != nil {

@@ -100,7 +100,7 @@ func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
 	savedHead := a.session.State.SavedHeads[r.Name]
 	wasCompleted := savedHead == r.Commit || a.state.Partial[r.Name] == partialPush{r.Commit, s.index}
 	if id := commitlog.GetRefID(r.Name); wasCompleted || s.GetSeenMove(r.Name).Head == r.Commit {
-		current.record, err = s.ReadRecord(ctx, id)
+		current.record, err = s.ReadRecord(replica.WithEntryCheck(ctx, id), id)
 	} else {
 		current.record, err = s.TakeBase(ctx, id, a.early == nil)
 	}
@@ -108,6 +108,9 @@ func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
 		current.relation, err = a.compareHead(ctx, s, r, current.record.GetMove())
 	}
 	wasCompleted = wasCompleted || current.record.IsConfirmed || savedHead == current.record.GetMove().Head
+	if err == nil && current.relation == containsHead && wasCompleted {
+		err = replica.CheckEntry(ctx, s.Member, current.record)
+	}
 	current.isRead, current.isDone = err == nil, err == nil && current.relation == containsHead && wasCompleted
 	return err
 }
