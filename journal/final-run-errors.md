@@ -61,3 +61,18 @@ and 255 maintenance steps changed nothing. In a replay with an added `repair`, t
 
 **9700040201146, gc: bytes without an entry.** Two commands in turn were killed at the entry of one head on the second server, and a power loss followed each. The slices were durable there, and the first server had the entry.
 `gc` read an object back from both servers, as documented, and freed it. The check also requires that an accepted move of each server reaches the object, and `gc` had not established that.
+
+## The run on 6c581cb0
+
+Two of 6,004 schedules failed at commit 6c581cb0. Neither lost a saved commit or value. Both are open [known issues](../docs/known-issues.md#losses-and-wrong-results), without a directed test. No check or exemption was changed.
+
+**8000041000505, promise 1: the parts of an expired upload are not checked after the entry.** A new snapshot expired a running push's upload, which a move already reached. The push read its seven parts back from the first server.
+A restore then removed them and the commit's slice, but kept the branch's record. The push copied that slice from the second server, repeated its entry, checked only that slice's trailer, and reported the head as saved.
+`completeOwnUploads` does not follow a slice that the record's move names, and `readBackUnsaved` omits an expired upload from `unchecked`, because `remote gc` may delete it. The second server had every part.
+A fix must check the parts of an expired upload that the head's move reaches. Without the condition `!u.IsExpired` the seed passes, but its schedule changes before the restore, so that proves nothing. The seed also fails at 7c3075a7.
+
+**9700041000151, unexpected error: a lazy repair discards a needed object.** A fault corrupted a lazy clone's only copy of a value, which no slice ever had. `repair` discarded it as unreferenced, and succeeded.
+The next sync downloaded two objects, and then failed on that value in `objectSelector.flushUnloaded`, while it uploaded an unsaved commit. So a ref did need it, and `repair` should have failed.
+The cause is inferred from the code: `referenceChecker.checkVersion` walks only the local store, and its walk of a commit ends at the first absent tree node, which is no problem in a lazy clone.
+`discardUnreferencedObjects` treats every object that the walk has not reached as unreferenced. A fix must download those nodes for the unsaved commits, or discard nothing after an incomplete walk of one.
+The seed passes at 7c3075a7, which changes neither function.
