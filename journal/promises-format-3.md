@@ -319,3 +319,6 @@ Commit 70bdbc10, with new seeds, at a load of about 70.
 | simulation | 16 of 75,018 schedules fail, in 7.8 core-hours: [broken promises](format-3-seeds.md), and [other errors](final-run-errors.md). The aim was 200,000 |
 
 The commits after it fix eight of those seeds, and what two reviews and a tester found. The remaining seeds are in [known-issues.md](../docs/known-issues.md), apart from one false report of the auditor.
+
+It was repeated on 7c3075a7, the last change of the code, at a load of about 105 and without the simulation. All 7 histories, the storms, the month and the demo pass, and the scripts give the same results.
+One sweep fails: `maintain` on a full disk exits 6 instead of 1, which is the known issue of `repair --admit`.
