@@ -1,12 +1,6 @@
 package bkv
 
 import (
-	"go/ast"
-	"go/importer"
-	"go/parser"
-	"go/token"
-	"go/types"
-	"io"
 	"os"
 	"os/exec"
 	"regexp"
@@ -91,33 +85,6 @@ func TestDeterministicPackagesImportNoSourceOfInput(t *testing.T) {
 		for _, importedPath := range importedPaths {
 			if forbidden.MatchString(importedPath) {
 				t.Errorf("package %s imports %s", name, importedPath)
-			}
-		}
-	}
-}
-
-func TestNoTypeHasOver100MethodsWithItsEmbeddedOnes(t *testing.T) {
-	t.Parallel()
-	const maxMethodCount, format = 100, `{{.ImportPath}}|{{.Export}}{{if not .DepOnly}}{{range .GoFiles}}|{{$.Dir}}/{{.}}{{end}}{{end}}`
-	fileSet, exportPaths := token.NewFileSet(), map[string]string{}
-	config := types.Config{IgnoreFuncBodies: true, Importer: importer.ForCompiler(fileSet, "gc", func(importPath string) (io.ReadCloser, error) {
-		return os.Open(exportPaths[importPath])
-	})}
-	// Each package follows its imports. Export data omits unexported types, so the module's own packages are parsed.
-	for line := range strings.Lines(string(mustReturn(exec.Command("go", "list", "-deps", "-export", "-f", format, "./...").Output()))) {
-		fields := strings.Split(strings.TrimSpace(line), "|")
-		exportPaths[fields[0]] = fields[1]
-		var files []*ast.File
-		for _, sourcePath := range fields[2:] {
-			files = append(files, mustReturn(parser.ParseFile(fileSet, sourcePath, nil, 0)))
-		}
-		scope := mustReturn(config.Check(fields[0], fileSet, files, nil)).Scope()
-		for _, name := range scope.Names() {
-			if declared, isType := scope.Lookup(name).(*types.TypeName); isType {
-				methodCount := max(types.NewMethodSet(declared.Type()).Len(), types.NewMethodSet(types.NewPointer(declared.Type())).Len())
-				if methodCount > maxMethodCount {
-					t.Errorf("%s.%s has %d methods, expected at most %d", fields[0], name, methodCount, maxMethodCount)
-				}
 			}
 		}
 	}

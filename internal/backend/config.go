@@ -125,7 +125,8 @@ type Environment struct {
 // Probe checks that a server's storage has the semantics of package transport. Unsafe storage is transport.ErrRejected.
 type Probe func(ctx context.Context, client *reliable.Client) error
 
-// Sizes are thresholds in bytes. A zero field selects the default; tests choose small ones.
+// Sizes are the thresholds above which a large remote runs other code, in bytes unless a name says otherwise. A threshold may change a
+// cost, never an answer. A zero field selects the default; tests choose small ones, and each seed of the simulation draws its own.
 type Sizes struct {
 	// Part is the size at which an upload is split into another slice.
 	Part int
@@ -143,6 +144,40 @@ type Sizes struct {
 	ReturnHash int64
 	// StatusMoveCount is the number of moves whose slices a status looks for.
 	StatusMoveCount int64
+	// QuickStatusRefCount is the number of refs above which a quick status samples a quarter of that number.
+	QuickStatusRefCount int
+	// EveryPassRefCount is the number of refs up to which a complete step also runs the passes that are not due.
+	EveryPassRefCount int
+	// SweptItemCount is the number of locks and records that adds one lock timeout to the pause between sweeps.
+	SweptItemCount int
+	// StepNoteCount is the number of unread notes beyond which a step lists the records instead.
+	StepNoteCount int
+	// StepWitnesses and StatusWitnesses are the ends of the witness file that a bounded step and a status check.
+	StepWitnesses, StatusWitnesses int64
+	// ListedDirectoryCount is the number of pack directories up to which a quick verification lists all.
+	ListedDirectoryCount int
+	// DirectoryBatchCount is the number of pack directories that are compared at once.
+	DirectoryBatchCount int
+	// ComparedMoveCount is the number of a ref's common moves that a bounded step compares in a return to service.
+	ComparedMoveCount int64
+	// WindowMoveCount is the number of moves that a catch-up plans at once.
+	WindowMoveCount int
+	// ScannedMoveCount is the difference in sequences up to which two heads are compared by their records.
+	ScannedMoveCount int64
+	// WalkMoveCount is the number of moves whose slices a walk visits together.
+	WalkMoveCount int
+	// InventoryMoveCount is the first batch of an update of the inventory.
+	InventoryMoveCount int
+	// HashBatch is the first batch of a hash pass.
+	HashBatch int64
+	// CopyWithoutLease is the backlog that a step copies beside the holder of the copy lease.
+	CopyWithoutLease int64
+	// AncestryObjectCount is the number of objects from which a pair has the ancestry and key indexes.
+	AncestryObjectCount int64
+	// AncestryLagCount is the number of pushes after which those indexes are updated.
+	AncestryLagCount int64
+	// MaxStepDuration shortens the time limit of each part of a bounded step.
+	MaxStepDuration time.Duration
 }
 
 // WithDefaults returns e with its timeouts, Random, Now, OnProgress and OnWarning set.

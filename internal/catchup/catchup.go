@@ -105,7 +105,7 @@ type Copier struct {
 // New returns a Copier. source is nil if it cannot be used. It performs no I/O.
 func New(session *replica.Session, source, target *replica.Member) *Copier {
 	return &Copier{
-		WindowSize: defaultWindowSize, MaxLeaseWait: defaultMaxLeaseWait, leaseName: CopyLease, Blocked: map[commitlog.RefID]error{},
+		WindowSize: cmp.Or(session.GetSizes().WindowMoveCount, defaultWindowSize), MaxLeaseWait: defaultMaxLeaseWait, leaseName: CopyLease, Blocked: map[commitlog.RefID]error{},
 		session: session, source: source, target: target, isComplete: map[slice.Address]bool{}, isMirrored: map[slice.Address]bool{},
 	}
 }
@@ -289,7 +289,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 // containsMove reports whether last, the last move of ref on m, descends from other, that of the other server.
 func (c *Copier) containsMove(ctx context.Context, m *replica.Member, ref commitlog.RefID, last, other commitlog.Move) (isDescendant, isInRecord bool, _ error) {
 	// The moves of a short outage are in one read, while a search takes several.
-	if count := last.Sequence - other.Sequence; count > 0 && count <= maxScannedMoveCount {
+	if count := last.Sequence - other.Sequence; count > 0 && count <= cmp.Or(c.session.GetSizes().ScannedMoveCount, maxScannedMoveCount) {
 		for move, err := range m.IterateExpectedMoves(ctx, ref, last.Sequence, count+2) {
 			if err != nil || move.Sequence < other.Sequence {
 				break

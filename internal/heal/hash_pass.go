@@ -98,7 +98,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 		}
 	}
 	byteCount := int64(len(refs)) * listedFileSize
-	for continues, batchSize := true, int64(minHashBatchSize); err == nil && continues && progress.IsHashing; batchSize = min(2*batchSize, maxHashBatchSize) {
+	for continues, batchSize := true, cmp.Or(t.session.GetSizes().HashBatch, minHashBatchSize); err == nil && continues && progress.IsHashing; batchSize = min(2*batchSize, maxHashBatchSize) {
 		batchSize = min(batchSize, max(getBudget()/2, 1))
 		if len(progress.Pending) == 0 {
 			if err := progress.takeMoves(ctx, m, c, refs, sizes, batchSize); err != nil {

@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -103,7 +104,7 @@ func (v *inventory) update(ctx context.Context, session *replica.Session, m *rep
 		}
 	}
 	byteCount = int64(len(sizes)) * listedFileSize
-	for moveCount := max(minInventoryBatchCount, int(v.getSize()/scrubbedMoveSize)); len(outdated) > 0; moveCount = min(2*moveCount, moveBatchSize) {
+	for moveCount := max(cmp.Or(session.GetSizes().InventoryMoveCount, minInventoryBatchCount), int(v.getSize()/scrubbedMoveSize)); len(outdated) > 0; moveCount = min(2*moveCount, getMoveBatchSize(m)) {
 		batch := outdated[:min(len(outdated), moveCount)]
 		roots, err := advanceCursors(ctx, m, batch, sizes, int64(moveCount/len(batch)))
 		if err != nil {

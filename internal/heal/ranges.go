@@ -22,8 +22,10 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// directoryBatchSize is the number of pack directories that are compared at once.
-const directoryBatchSize = replica.MaxParallelCount
+// getDirectoryBatchSize returns the number of pack directories that are compared at once.
+func (t *task) getDirectoryBatchSize() int {
+	return cmp.Or(t.session.GetSizes().DirectoryBatchCount, replica.MaxParallelCount)
+}
 
 // comparison is what the listings of some pack directories show on a target and on its source.
 type comparison struct {

@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -16,8 +17,8 @@ import (
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
-// moveBatchSize is the number of moves whose slices are visited together.
-const moveBatchSize = 1 << 14
+// getMoveBatchSize returns the number of moves whose slices are visited together.
+func getMoveBatchSize(m *replica.Member) int { return cmp.Or(m.Files.GetSizes().WalkMoveCount, 1<<14) }
 
 // visitor is catchup.Walk.Visit.
 type visitor = func(context.Context, []slice.Address) ([]*slice.Header, error)
@@ -100,7 +101,7 @@ func (w *storeWalk) forEachBatch(ctx context.Context, records []replica.Record, 
 				batch = append(batch, slice.Link{Address: move.Slice})
 			}
 		}
-		if len(batch) >= moveBatchSize {
+		if len(batch) >= getMoveBatchSize(w.member) {
 			batch, err = nil, visit(batch)
 		}
 		return err

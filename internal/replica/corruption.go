@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -155,7 +156,8 @@ func (m *ServerFiles) ReadWitnessedPositions(ctx context.Context, subject *Membe
 	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
 	var extent commitlog.Extent
 	if err == nil {
-		extent, err = m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-maxWitnessReadSize), maxWitnessReadSize)
+		size := cmp.Or(m.GetSizes().StatusWitnesses, maxWitnessReadSize)
+		extent, err = m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-size), size)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -144,7 +145,7 @@ func (r *reading) findFastForwards(ctx context.Context, m *replica.Member, heads
 			pairs, moveCount = append(pairs, [2]object.Hash{seen.Head, move.Head}), moveCount+move.Sequence-seen.Sequence
 		}
 	}
-	if moveCount > maxScannedMoveCount {
+	if moveCount > cmp.Or(r.GetSizes().ScannedMoveCount, maxScannedMoveCount) {
 		r.history.findFastForwards(ctx, pairs)
 	}
 }

@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -39,7 +40,7 @@ func (u *update) readAncestryFile(ctx context.Context, name string, offset, leng
 
 func (u *update) needsAncestry() bool {
 	losses, _ := u.session.Config.Local.Graph.GetLosses().ListEntries() // No descendant of a lost commit can be indexed.
-	return len(u.session.GetSnapshot().Members) == 2 && u.index.GetStats().EntryCount >= minAncestryEntryCount && !slices.ContainsFunc(losses, loss.Entry.IsGap)
+	return len(u.session.GetSnapshot().Members) == 2 && u.index.GetStats().EntryCount >= cmp.Or(u.session.GetSizes().AncestryObjectCount, minAncestryEntryCount) && !slices.ContainsFunc(losses, loss.Entry.IsGap)
 }
 
 // extendAncestry adds a segment to the ancestry index if one is due, or removes the corrupt ones. It reports whether work remains.
@@ -116,7 +117,7 @@ func (u *update) writeSegment(ctx context.Context, manifest []byte) (next []byte
 	}
 	state, isContinued := catalog.DecodeBatch(builder.Progress, 0)
 	if len(state.Refs) == 0 { // New notes wait for the end of a backlog.
-		if lag, err := state.MeasureLag(ctx, u.member); err != nil || isContinued && lag < minAncestryLag*commitlog.NoteSize {
+		if lag, err := state.MeasureLag(ctx, u.member); err != nil || isContinued && lag < cmp.Or(u.session.GetSizes().AncestryLagCount, minAncestryLag)*commitlog.NoteSize {
 			return nil, false, err
 		} else if err := state.ReadFeeds(ctx, u.member, !isContinued); err != nil {
 			return nil, false, err
