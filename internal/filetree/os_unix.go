@@ -12,6 +12,7 @@ import (
 // file that became a symbolic link is not followed.
 const (
 	readOpenFlags      = os.O_RDONLY | syscall.O_NOFOLLOW | syscall.O_NONBLOCK
+	syncOpenFlags      = readOpenFlags
 	directoryOpenFlags = os.O_RDONLY | syscall.O_DIRECTORY
 	// O_NONBLOCK has no effect on a new regular file, and saves package os four fcntl calls.
 	createOpenFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL | syscall.O_NONBLOCK

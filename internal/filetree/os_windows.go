@@ -7,6 +7,7 @@ import (
 
 const (
 	readOpenFlags      = os.O_RDONLY
+	syncOpenFlags      = os.O_WRONLY // FlushFileBuffers requires write access
 	directoryOpenFlags = os.O_RDONLY
 	createOpenFlags    = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 )

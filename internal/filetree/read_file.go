@@ -143,7 +143,7 @@ func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, e
 }
 
 func (r *fileReader) describeFile(info fs.FileInfo, ref value.Ref) File {
-	return File{Entry: tree.Entry{Key: []byte(r.key), Value: ref}, Size: info.Size(), ImportedSize: ref.Size}
+	return File{Entry: tree.Entry{Key: []byte(r.key), Value: ref}, Path: r.path, Size: info.Size(), ImportedSize: ref.Size, info: info}
 }
 
 // ReadAt implements io.ReaderAt. Its errors are skipErrors, unlike those of the object store.

@@ -77,9 +77,9 @@ func (i *importer) readDirectory(ctx context.Context, directory string) (err err
 	if prefix := i.options.Prefix; prefix != "" && !strings.HasSuffix(prefix, "/") {
 		i.addWarning(fmt.Sprintf(`the prefix does not end in "/", so the key of a file "a.csv" is %q`, prefix+"a.csv"))
 	}
-	for file, err := range d.source.Read(ctx) {
+	for files, err := range pipeline.Group(d.source.Read(ctx), filesPerSync, pipeline.CountOne) {
 		if err == nil {
-			err = d.addFile(file)
+			err = d.addDurableFiles(ctx, files)
 		}
 		if err != nil {
 			return err
