@@ -88,13 +88,19 @@ func TestPushIsNotUpToDateIfItCannotReadTheSnapshotOfARepair(t *testing.T) {
 func TestRepeatedPushSucceedsIfARepairOverlapsIt(t *testing.T) {
 	forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 		operator := w.addClone(false)
-		w.landKilledPush(w.startPush(lab, 1))
+		address := w.landKilledPush(w.startPush(lab, 1))
 		p := w.startCommand(lab, "push", pushBranch)
 		if held := hold(p); held != nil {
 			w.runWhilePaused(p, func() { w.runCommand(operator, "repair --admit", runRepair(bkv.RepairOptions{Admit: true})) })
 			w.deliverRequest(held, delivery{})
 		}
-		w.requireStatus(p, bkv.PushUpToDate)
+		w.waitForExit(p)
+		// A push that meets the new epoch sends its upload again, in a new move.
+		expected, entries := bkv.PushUpToDate, w.servers[0].auditor.getVisible().listEntries(sharedRef)
+		if entries[len(entries)-1].update.GetLastMove().Slice != address {
+			expected = bkv.PushSaved
+		}
+		w.requireStatus(p, expected)
 	})
 }
 

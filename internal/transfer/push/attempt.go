@@ -48,7 +48,7 @@ type ref struct {
 	isFinal bool
 	// mayCreate is set for a tag once no member in service can have another value.
 	mayCreate bool
-	// resent are commits of the head whose upload has lost bytes. The ref then needs a new move, even if it has the head.
+	// resent are commits of the head whose upload has lost bytes or expired. The ref then needs a new move, even if it has the head.
 	resent []object.Hash
 	// found are values whose loss has been accepted. They need a new move too. restored is push.restored at the start of the attempt.
 	found, restored []object.Reference
@@ -94,6 +94,9 @@ func (a *attempt) run(ctx context.Context) error {
 			}
 		}
 		if err := a.runRound(ctx, a.servers, checkSlices, waitsForPeer); err != nil {
+			return err
+		}
+		if err := a.runRound(ctx, a.servers, a.checkResent, waitsForPeer); err != nil {
 			return err
 		}
 		if err := a.session.CheckLosses(ctx); err != nil {
@@ -173,7 +176,7 @@ func newAttempt(ctx context.Context, p *push) (*attempt, error) {
 		if s := (&server{Member: m, index: m.GetIndex(), refs: make([]serverRef, len(a.refs))}); s.index >= 0 {
 			a.servers = append(a.servers, s)
 			destinations[s.index] = upload.Server{
-				Packs: m.Files.GetPacks(), Prepare: m.Files.ProbeStorage, UseReserve: m.Files.UseReserve, ListUnreadable: a.newReadBack(m),
+				Packs: m.Files.GetPacks(), Prepare: m.Files.ProbeStorage, UseReserve: m.Files.UseReserve, ListUnreadable: a.newReadBack(m), CheckSlices: m.CheckSlices,
 				StartClockReading: func() func(time.Time) {
 					observeClock := m.StartClockReading()
 					return func(modTime time.Time) { observeClock(modTime); a.hasClock.Store(true) }

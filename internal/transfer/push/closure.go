@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,7 +43,7 @@ func (a *attempt) ensureClosures(ctx context.Context, s *server) error {
 		err = a.checkLostNodes(ctx, s, uploads)
 	}
 	if errors.Is(err, upload.ErrIncomplete) {
-		return a.restart(err)
+		return cmp.Or(a.discardIncomplete(ctx, s), a.restart(err))
 	}
 	a.reduceUnchecked(s)
 	s.hasClosures = err == nil

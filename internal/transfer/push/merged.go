@@ -17,7 +17,9 @@ func (p *Pusher) RecordMerged(ctx context.Context, head backend.Head, isSaved bo
 	isIncluded := func(commit object.Hash) bool { return p.isMerged(ctx, commit, head.Commit) }
 	p.state.Unsaved = slices.DeleteFunc(p.state.Unsaved, func(u *upload.Upload) bool {
 		isMerged := isIncluded(u.Head)
-		u.IsReported = u.IsReported || isMerged
+		if isMerged {
+			p.state.MarkReported(u)
+		}
 		return isMerged && isSaved
 	})
 	if isSaved {

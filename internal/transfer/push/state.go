@@ -51,6 +51,7 @@ func readState(config backend.Config) *state {
 			s = &state{}
 		}
 	}
+	s.ConvertExpired()
 	return s
 }
 

@@ -154,9 +154,8 @@ func (u *Uploader) Narrow(ctx context.Context, upload *Upload, heads []object.Ha
 
 // checkDependents reads back from t the bases of the deltas of upload, and the objects of its changed values that it omits.
 func (u *Uploader) checkDependents(ctx context.Context, t *target, upload *Upload) error {
-	const batchSize = 1024
 	listed := objectSet{}
-	var bases, batch []object.Hash
+	var bases []object.Hash
 	err := u.readTables(ctx, u.listSlices(upload), t, func(_ *WrittenSlice, entries []pack.Entry) {
 		for _, entry := range entries {
 			if listed.addObject(entry.Hash, object.Hash{}); !entry.Base.IsZero() {
@@ -167,8 +166,29 @@ func (u *Uploader) checkDependents(ctx context.Context, t *target, upload *Uploa
 	if err != nil {
 		return err
 	}
+	commits, err := u.ListCommits(ctx, upload)
+	if err != nil {
+		return err
+	}
+	err = u.checkObjects(ctx, bases, commits, listed, func(hashes []object.Hash) ([]object.Hash, error) { return u.listUnreadable(ctx, t, hashes) })
+	if err == nil {
+		u.recordReadBack(getObjectsDigest([]object.Hash{upload.Head}), t.index)
+	}
+	return err
+}
+
+// CheckCommits returns ErrIncomplete if listUnreadable returns one of commits, or an object of a value that they change.
+func (u *Uploader) CheckCommits(ctx context.Context, commits []object.Hash, listUnreadable func([]object.Hash) ([]object.Hash, error)) error {
+	return u.checkObjects(ctx, commits, commits, objectSet{}, listUnreadable)
+}
+
+// checkObjects passes required, and the objects of the values that commits change, to listUnreadable in batches. It omits those in listed.
+func (u *Uploader) checkObjects(ctx context.Context, required, commits []object.Hash, listed objectSet, listUnreadable func([]object.Hash) ([]object.Hash, error),
+) (err error) {
+	const batchSize = 1024
+	var batch []object.Hash
 	flush := func() error {
-		unreadable, err := u.listUnreadable(ctx, t, batch)
+		unreadable, err := listUnreadable(batch)
 		if batch = nil; err == nil && len(unreadable) > 0 {
 			return failure.Errorf(ErrIncomplete, "%v: object %s is unreadable", ErrIncomplete, unreadable[0])
 		}
@@ -184,20 +204,16 @@ func (u *Uploader) checkDependents(ctx context.Context, t *target, upload *Uploa
 		}
 		return flush()
 	}
-	commits, err := u.ListCommits(ctx, upload)
-	for index := 0; err == nil && index < len(bases); index++ {
-		err = require(bases[index], object.KindBlob)
+	for index := 0; err == nil && index < len(required); index++ {
+		err = require(required[index], object.KindBlob)
 	}
 	for index := 0; err == nil && index < len(commits); index++ {
 		err = objectwalk.WalkChangedValues(ctx, u.Local.Reader, commits[index], value.IgnoreReplaced(require), require)
 	}
-	if err == nil {
-		err = flush()
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		u.recordReadBack(getObjectsDigest([]object.Hash{upload.Head}), t.index)
-	}
-	return err
+	return flush()
 }
 
 // readTables calls visit, one call at a time and in order, with the table of each of written that is readable. It reads from only, or if

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/slice"
@@ -137,10 +139,10 @@ func addServer(set ServerSet, index int) ServerSet {
 
 // writeOn makes the slice of w durable on t: by one append, or else as a side file.
 func (u *Uploader) writeOn(t *target, w *write) (isAppended bool, _ error) {
-	address, validLength := w.slice.Address, int64(0)
+	address, validLength, reported := w.slice.Address, int64(0), slice.Address{}
 	if w.pack != nil {
 		u.mutex.Lock()
-		validLength = w.pack.ValidLengths[t.index]
+		validLength, reported = w.pack.ValidLengths[t.index], u.state.ReportedSlices[t.index]
 		u.mutex.Unlock()
 	}
 	err := t.Prepare(t.ctx)
@@ -160,8 +162,14 @@ func (u *Uploader) writeOn(t *target, w *write) (isAppended bool, _ error) {
 	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected) || t.ctx.Err() != nil {
 		return false, cmp.Or(context.Cause(t.ctx), err)
 	}
+	// An append at its planned offset shows that the pack has kept its length. Without one, that needs a read before the pack is retired (I9a).
+	var check errgroup.Group
+	if t.CheckSlices != nil && reported.Pack == address.Pack {
+		check.Go(func() error { return t.CheckSlices(t.ctx, []slice.Address{reported}) })
+	}
 	u.acquireWindow(t, w, len(w.slice.Data)/2) // A replace sends nothing in the second of its two round trips.
 	err = t.Packs.WriteSideFileWithSizer(t.ctx, address, w.slice.Data, t.sizer)
+	err = cmp.Or(check.Wait(), err)
 	// While a server is down, the other one keeps the pack. Otherwise each push of the outage would have its own.
 	if w.pack != nil && err == nil {
 		u.mutex.Lock()
