@@ -162,6 +162,8 @@ type Sizes struct {
 	ComparedMoveCount int64
 	// WindowMoveCount is the number of moves that a catch-up plans at once.
 	WindowMoveCount int
+	// FirstWindow is the slices that a bounded catch-up copies before it appends their moves, until it has measured the link.
+	FirstWindow int64
 	// ScannedMoveCount is the difference in sequences up to which two heads are compared by their records.
 	ScannedMoveCount int64
 	// WalkMoveCount is the number of moves whose slices a walk visits together.

@@ -1,7 +1,7 @@
 // Package catchup brings the refs of one server of a remote, the target, up to those of the other, the source.
 //
 // A Copier copies slices verbatim, after verifying every byte, into files whose names determine their content. It deletes nothing,
-// so any number of clients may run it at once, and may be killed or paused at any point. The files on the target are its progress.
+// so any number of clients may run it at once, and may be killed or paused at any point. The target's moves and files are its progress.
 // It appends a move only after every slice that the move reaches is durable there. docs/format/remote.md gives the rules.
 package catchup
 
@@ -47,8 +47,10 @@ const (
 
 // Copier copies to one target under one snapshot. Its methods are not safe for concurrent use, unless their comment says so.
 type Copier struct {
-	// WindowSize is about the number of moves that are copied before their entries are appended. It bounds the memory.
+	// WindowSize is about the number of moves that are in memory, and so the most that are copied before their entries are appended.
 	WindowSize int
+	// WindowDuration, if not 0, is about how long the copy of one window takes, and so does the planning before it.
+	WindowDuration time.Duration
 	// A lease keeps the clients from all copying the same backlog after an outage. MaxLeaseWait is how long a push waits for its holder,
 	// and is 0 for maintenance.
 	MaxBytesWithoutLease int64
@@ -67,11 +69,12 @@ type Copier struct {
 	ReportsLoss bool
 	// Rebuild, if not nil, is called concurrently for a slice without an intact copy. It returns the slice's bytes, or nil.
 	Rebuild func(context.Context, slice.Address) ([]byte, error)
-	// AfterWindow, if not nil, is called with about the number of moves that remain, at the start and after each window.
+	// AfterWindow, if not nil, is called with about the number of moves that remain, after each planning and at a stop.
 	AfterWindow func(ctx context.Context, missedCount int64)
 	// EditMoves, if not nil, is called concurrently with the next moves of a ref, before their entries. Its error is the source's.
 	EditMoves func(context.Context, commitlog.RefID, []commitlog.Move) error
-	// ShouldStop, if not nil, is called concurrently before each run of slices.
+	// ShouldStop, if not nil, is called concurrently before each run of slices, and after each window. It counts only once the call
+	// has made progress, so that any series of calls ends.
 	ShouldStop func() bool
 	// ReserveSpace, if not nil, is called concurrently before each write of slices, and can refuse it.
 	ReserveSpace func(byteCount int64) error
@@ -80,6 +83,8 @@ type Copier struct {
 
 	// The totals of all calls.
 	CopiedBytes, MovedRefCount atomic.Int64
+	// CaughtUp has the target's last move of each ref that the last CatchUp has found or made complete.
+	CaughtUp map[commitlog.RefID]commitlog.Move
 	// Diverged are the refs whose heads neither contain the other, and the tags that differ. CatchUp leaves them as they are.
 	Diverged []commitlog.RefID
 	// Blocked has an ErrNoCopy for each ref whose last move could not be copied.
@@ -87,9 +92,17 @@ type Copier struct {
 
 	session        *replica.Session
 	source, target *replica.Member
-	// mutex guards Diverged, Blocked and backlogs while refs are planned.
-	mutex    sync.Mutex
-	backlogs []*backlog
+	// mutex guards CaughtUp, Diverged, Blocked, backlogs and unplanned while refs are planned.
+	mutex     sync.Mutex
+	backlogs  []*backlog
+	unplanned map[commitlog.RefID]bool
+	// progressCount counts the entries appended, and the refs added to CaughtUp.
+	progressCount atomic.Int64
+	// initialBytes is CopiedBytes at the start of the current call.
+	initialBytes int64
+	// windowBytes is the weight of the next window, or 0. copiedHeaders has the durable slices of the moves that an earlier one has left.
+	windowBytes   int64
+	copiedHeaders map[slice.Address]*slice.Header
 	// isComplete has the slices whose closure is durable on the target, and isMirrored those that it has acknowledged to their writer.
 	isComplete, isMirrored map[slice.Address]bool
 	pacer                  Pacer
@@ -107,6 +120,7 @@ func New(session *replica.Session, source, target *replica.Member) *Copier {
 	return &Copier{
 		WindowSize: cmp.Or(session.GetSizes().WindowMoveCount, defaultWindowSize), MaxLeaseWait: defaultMaxLeaseWait, leaseName: CopyLease, Blocked: map[commitlog.RefID]error{},
 		session: session, source: source, target: target, isComplete: map[slice.Address]bool{}, isMirrored: map[slice.Address]bool{},
+		copiedHeaders: map[slice.Address]*slice.Header{},
 	}
 }
 
@@ -125,6 +139,8 @@ type backlog struct {
 	// takenCount of moves are in the current window. isOvertaken is set if another client has moved the ref on the target.
 	takenCount  int
 	isOvertaken bool
+	// isOutdated is set if an earlier call has read last.
+	isOutdated bool
 }
 
 // NewLink returns the link to the slice of a move of ref.
@@ -139,47 +155,30 @@ func (c *Copier) CatchUp(ctx context.Context, refs []commitlog.RefID) error {
 		return WrapSourceError(failure.ErrUnreachable)
 	}
 	defer c.releaseLease()
-	isPlanned := map[commitlog.RefID]bool{}
-	for _, b := range c.backlogs {
-		isPlanned[b.ref] = true
-	}
+	c.CaughtUp, c.unplanned = map[commitlog.RefID]commitlog.Move{}, map[commitlog.RefID]bool{}
 	for _, ref := range refs {
+		c.unplanned[ref] = true
 		delete(c.Blocked, ref)
 	}
-	for unplanned := slices.DeleteFunc(slices.Clone(refs), func(ref commitlog.RefID) bool { return isPlanned[ref] }); ; {
+	for _, b := range c.backlogs {
+		b.isOutdated = true
+		delete(c.unplanned, b.ref)
+	}
+	c.initialBytes = c.CopiedBytes.Load()
+	for initialCount := c.progressCount.Load(); ; {
 		// 1. Find the last common move of each ref.
-		err := replica.RunParallel(ctx, unplanned, c.planRef)
+		err := c.planRefs(ctx)
 		if c.HasReadRecords = false; err != nil {
 			return err
-		} else if c.reportProgress(ctx); len(c.backlogs) == 0 {
+		} else if c.reportProgress(ctx); len(c.backlogs)+len(c.unplanned) == 0 {
 			break
-		}
-		// 2. Take the oldest missed moves of all refs together, since their slices link to each other.
-		var absentRead errgroup.Group
-		absentRead.Go(func() error { return c.loadAbsent(ctx) })
-		roots, isLast, err := c.takeWindow(ctx)
-		for err == nil && !isLast && 2*len(roots) < c.WindowSize { // The links are idle between two windows.
-			roots, isLast, err = c.takeWindow(ctx)
-		}
-		if err = cmp.Or(absentRead.Wait(), err); err != nil {
+		} else if err := c.runWindow(ctx); err != nil {
 			return err
 		}
-		// 3. Copy their slices and what those reach, up to the moves that the target has.
-		closure, err := c.copyClosure(ctx, roots)
-		if err != nil {
-			return err
+		if len(c.backlogs)+len(c.unplanned) > 0 && c.mustStop(c.progressCount.Load() > initialCount) {
+			c.reportProgress(ctx)
+			return ErrStopped
 		}
-		// 4. Append the moves.
-		if err := replica.RunParallel(ctx, c.backlogs, func(ctx context.Context, b *backlog) error { return c.appendWindow(ctx, b, closure) }); err != nil {
-			return err
-		}
-		unplanned = nil
-		c.backlogs = slices.DeleteFunc(c.backlogs, func(b *backlog) bool {
-			if b.isOvertaken {
-				unplanned = append(unplanned, b.ref)
-			}
-			return b.isOvertaken || (len(b.moves) == 0 && b.readSequence == b.last.Sequence)
-		})
 	}
 	for _, ref := range refs {
 		if err := c.Blocked[ref]; err != nil {
@@ -189,8 +188,53 @@ func (c *Copier) CatchUp(ctx context.Context, refs []commitlog.RefID) error {
 	return nil
 }
 
+// runWindow copies the oldest moves of c.backlogs, and removes the backlogs that end.
+func (c *Copier) runWindow(ctx context.Context) error {
+	if len(c.backlogs) == 0 {
+		return nil
+	}
+	// 2. Take the oldest missed moves of all refs together, since their slices link to each other.
+	var absentRead errgroup.Group
+	absentRead.Go(func() error { return c.loadAbsent(ctx) })
+	takenCount, isLast, err := c.takeWindow(ctx)
+	for err == nil && !isLast && 2*takenCount < c.WindowSize { // The links are idle between two windows.
+		takenCount, isLast, err = c.takeWindow(ctx)
+	}
+	if err = cmp.Or(absentRead.Wait(), err); err != nil {
+		return err
+	}
+	// 3. Copy their slices and what those reach, up to the moves that the target has.
+	roots, weight := c.limitWindow()
+	start := time.Now()
+	closure, deferredWeight, err := c.copyWindow(ctx, roots)
+	if err != nil {
+		return err
+	}
+	c.resizeWindow(weight-deferredWeight, time.Since(start))
+	// 4. Append the moves.
+	if err := replica.RunParallel(ctx, c.backlogs, func(ctx context.Context, b *backlog) error { return c.appendWindow(ctx, b, closure) }); err != nil {
+		return err
+	}
+	c.backlogs = slices.DeleteFunc(c.backlogs, func(b *backlog) bool {
+		hasEnded := len(b.moves) == 0 && b.readSequence == b.last.Sequence
+		// A stale member needs no move that is newer than its snapshot, so later pushes cannot prolong its catch-up.
+		if isComplete := hasEnded && b.head == b.last.Head && c.Blocked[b.ref] == nil; b.isOvertaken || (isComplete && b.isOutdated && c.target.GetError() == nil) {
+			c.unplanned[b.ref] = true
+		} else if isComplete {
+			_ = c.finishRef(b.ref, b.last, nil)
+		}
+		return b.isOvertaken || hasEnded
+	})
+	return nil
+}
+
+// mustStop applies ShouldStop. Finding earlier copies is no progress. It is safe for concurrent use.
+func (c *Copier) mustStop(hasOtherProgress bool) bool {
+	return c.ShouldStop != nil && (hasOtherProgress || c.CopiedBytes.Load() > c.initialBytes) && c.ShouldStop()
+}
+
 func (c *Copier) reportProgress(ctx context.Context) {
-	var missedCount int64
+	missedCount := int64(len(c.unplanned))
 	for _, b := range c.backlogs {
 		missedCount += b.last.Sequence - b.readSequence + int64(len(b.moves))
 	}
@@ -221,7 +265,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 	}
 	head, last := own.GetMove(), record.GetMove()
 	if err != nil || last.Head.IsZero() || last.Kind == commitlog.MoveRemoval {
-		return err
+		return c.finishRef(ref, head, err)
 	}
 	last.IsMirrored = last.IsMirrored && !c.IsForeign
 	b := &backlog{ref: ref, name: record.Name, head: head.Head, generation: head.Generation, last: last, readSequence: head.Sequence, moveSequence: head.Sequence}
@@ -255,7 +299,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 	// A stale member must not return with the entry of another healer, which may be unsynced.
 	if isAhead && c.target.GetError() != nil && !own.IsOwn && own.Epoch == c.target.GetMembership().Epoch {
 		if synced, err := replica.SyncRecord(ctx, c.target, ref); err != nil || synced.GetMove().Head == head.Head {
-			return err
+			return c.finishRef(ref, head, err)
 		}
 		return c.planRef(ctx, ref) // A power loss may have removed the entry.
 	}
@@ -271,6 +315,9 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 	if c.ReportsLoss && isBehind && record.IsConfirmed && head.Kind != commitlog.MoveHealing && c.target.GetError() == nil {
 		return c.target.ReportLoss(commitlog.StaleLoss, "%s lacks the saved commit %.12s", b.name, last.Head)
 	}
+	if err == nil && isAhead {
+		return c.finishRef(ref, head, nil)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
@@ -280,10 +327,21 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 		return WrapSourceError(err)
 	case isBehind:
 		c.backlogs = append(c.backlogs, b)
-	case !isAhead && !head.Head.IsZero():
+	case !head.Head.IsZero() && !slices.Contains(c.Diverged, ref):
 		c.Diverged = append(c.Diverged, ref)
 	}
 	return nil
+}
+
+// finishRef adds ref, whose last move on the target is last, to c.CaughtUp unless err is set. It returns err.
+func (c *Copier) finishRef(ref commitlog.RefID, last commitlog.Move, err error) error {
+	if err == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.CaughtUp[ref] = last
+		c.progressCount.Add(1)
+	}
+	return err
 }
 
 // containsMove reports whether last, the last move of ref on m, descends from other, that of the other server.
@@ -317,12 +375,12 @@ func (c *Copier) confirmTag(ctx context.Context, record replica.Record) (isConfi
 	return isConfirmed, err
 }
 
-// takeWindow reads more moves of each backlog, and takes those that precede the first unread one. It returns links to their slices.
+// takeWindow reads more moves of each backlog, and takes those that precede the first unread one. It returns their number.
 // Unless isLast is set, another call takes more: it doubles the moves of the ref that has limited this one.
-func (c *Copier) takeWindow(ctx context.Context) (roots []slice.Link, isLast bool, _ error) {
+func (c *Copier) takeWindow(ctx context.Context) (takenCount int, isLast bool, _ error) {
 	slices.SortFunc(c.backlogs, func(a, b *backlog) int { return a.ref.Compare(b.ref) })
 	if err := replica.RunParallel(ctx, c.backlogs, c.readMoves); err != nil {
-		return nil, false, WrapSourceError(err)
+		return 0, false, WrapSourceError(err)
 	}
 	horizon := int64(math.MaxInt64) // A wrong time only makes the walk follow more links.
 	for _, b := range c.backlogs {
@@ -336,17 +394,19 @@ func (c *Copier) takeWindow(ctx context.Context) (roots []slice.Link, isLast boo
 			b.takenCount--
 		}
 		for _, move := range b.moves[:b.takenCount] {
-			roots = append(roots, slice.Link{Address: move.Slice})
 			c.isMirrored[move.Slice] = move.IsMirrored && c.target.GetError() == nil // a stale member may have lost what it acknowledged
 		}
-		b.readCount = min(2*b.takenCount, c.WindowSize)
+		b.readCount, takenCount = min(2*b.takenCount, c.WindowSize), takenCount+b.takenCount
 		c.selectLeasedRef(b.ref.Digest, b.last.Sequence)
 	}
-	return roots, horizon == math.MaxInt64, nil
+	return takenCount, horizon == math.MaxInt64, nil
 }
 
 func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 	count := int64(max(b.readCount, c.WindowSize/len(c.backlogs), 4) - len(b.moves))
+	if count < int64(len(b.moves)) && b.readCount <= len(b.moves) { // A small window takes a few moves of each ref.
+		count = 0
+	}
 	for ; count > 0 && b.readSequence < b.last.Sequence; count *= 2 { // sequences can have gaps
 		end := b.readSequence + min(count, b.last.Sequence-b.readSequence)
 		var read []commitlog.Move
@@ -471,6 +531,7 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 		if err == nil && needsSync {
 			record, err = replica.SyncRecord(ctx, c.target, b.ref)
 		} else if err == nil && next != nil {
+			c.progressCount.Add(1)
 			if b.head, b.generation, moves = next.GetLastMove().Head, next.GetLastMove().Generation, moves[len(next.Moves):]; len(moves) == 0 && b.head == b.last.Head {
 				c.MovedRefCount.Add(1)
 			}

@@ -192,7 +192,7 @@ func TestStoppedCopyIsContinuedByAnotherClient(t *testing.T) {
 			break
 		}
 		ExpectError(t, err, ErrStopped)
-		f.expectMoves(mainRef)
+		f.expectMoves(mainRef, slices.DeleteFunc(slices.Clone(pushes), func(p testPush) bool { return p.Slice.GetEnd() > copiedBytes })...)
 	}
 	f.expectMoves(mainRef, pushes...)
 	if expected := pushes[7].Slice.GetEnd(); copiedBytes != expected {

@@ -19,7 +19,9 @@ import (
 // CopyClosure returns nil once the target provably has every slice that links reach. It appends no entry.
 func (c *Copier) CopyClosure(ctx context.Context, links []slice.Link) error {
 	defer c.releaseLease()
-	closure, err := c.copyClosure(ctx, links)
+	closure, err := c.walkClosure(ctx, Walk{SelectLinks: c.selectUnproven, Visit: func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		return c.copySlices(ctx, addresses, nil)
+	}}, links)
 	for _, link := range links {
 		if err == nil && !closure.IsComplete(link.Address) {
 			err = newNoCopyError(closure[link.Address])
@@ -37,14 +39,14 @@ func (c *Copier) loadAbsent(ctx context.Context) (err error) {
 	return err
 }
 
-func (c *Copier) copyClosure(ctx context.Context, roots []slice.Link) (Closure, error) {
+func (c *Copier) walkClosure(ctx context.Context, walk Walk, roots []slice.Link) (Closure, error) {
 	if err := c.loadAbsent(ctx); err != nil {
 		return nil, err
 	}
 	if len(c.isComplete) > 4*c.WindowSize {
 		clear(c.isComplete) // the target's records are the evidence
 	}
-	closure, err := Walk{SelectLinks: c.selectUnproven, Visit: c.copySlices}.Run(ctx, roots)
+	closure, err := walk.Run(ctx, roots)
 	for address := range closure {
 		c.isComplete[address] = closure.IsComplete(address)
 	}
@@ -83,11 +85,13 @@ func SelectUnproven(ctx context.Context, m *replica.Member, absent *Absent, link
 // follows no link, and returns the headers as RewriteRun does.
 func (c *Copier) CopySlices(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 	defer c.releaseLease()
-	return c.copySlices(ctx, addresses)
+	c.initialBytes = c.CopiedBytes.Load()
+	return c.copySlices(ctx, addresses, nil)
 }
 
-// copySlices makes each of addresses durable on the target, and returns its header, or nil if it has no intact copy.
-func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+// copySlices makes each of addresses durable on the target, and returns its header, or nil if it has no intact copy. A copy that
+// can stop begins with the lowest ranks.
+func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address, ranks map[slice.Address]int) ([]*slice.Header, error) {
 	headers, err := c.findMirrored(ctx, addresses)
 	if err != nil {
 		return nil, err
@@ -96,15 +100,18 @@ func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address) ([]*
 	if err != nil {
 		return nil, err
 	}
-	// Clients that copy the same backlog draw different orders, and find each other's files.
-	for index, run := range runs {
-		other := int(c.target.Random.DrawDuration(1<<62)) % (index + 1)
-		runs[index], runs[other] = runs[other], run
+	if c.ShouldStop != nil {
+		slices.SortStableFunc(runs, func(a, b Run) int { return ranks[a.Addresses[0]] - ranks[b.Addresses[0]] })
+	} else { // Clients that copy the same backlog draw different orders, and find each other's files.
+		for index, run := range runs {
+			other := int(c.target.Random.DrawDuration(1<<62)) % (index + 1)
+			runs[index], runs[other] = runs[other], run
+		}
 	}
 	onProgress := c.session.Config.Environment.OnProgress
 	onProgress(0, byteCount)
 	err = c.pacer.ForEachRun(ctx, runs, func(run Run) error {
-		if onProgress(0, -run.GetLength()); c.ShouldStop != nil && c.ShouldStop() { // each read announces its own bytes
+		if onProgress(0, -run.GetLength()); c.mustStop(false) { // each read announces its own bytes
 			return ErrStopped
 		}
 		c.startedBytes.Add(run.GetLength())

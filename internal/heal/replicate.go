@@ -15,11 +15,18 @@ import (
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-// movesPerSecond sizes the windows of a bounded step, so that a typical link completes one.
+// movesPerSecond bounds the moves that a bounded step reads ahead by what a fast link copies.
 const movesPerSecond = 800
 
 // catchUp brings refs on m up to the other member, and settles those that have diverged. It returns the refs that a lost slice blocks.
 func (t *task) catchUp(ctx context.Context, m *replica.Member, refs []commitlog.RefID) (blocked []commitlog.RefID, _ error) {
+	return t.catchUpAndReport(ctx, m, refs, func(context.Context, map[commitlog.RefID]commitlog.Move) {})
+}
+
+// catchUpAndReport is catchUp, and passes catchup.Copier.CaughtUp to afterWindow while work remains.
+func (t *task) catchUpAndReport(ctx context.Context, m *replica.Member, refs []commitlog.RefID,
+	afterWindow func(context.Context, map[commitlog.RefID]commitlog.Move),
+) (blocked []commitlog.RefID, _ error) {
 	c, err := t.getCopier(ctx, m)
 	if err == nil {
 		err = copyAbsent(ctx, m, c)
@@ -27,12 +34,15 @@ func (t *task) catchUp(ctx context.Context, m *replica.Member, refs []commitlog.
 	if err != nil {
 		return nil, err
 	}
-	isExpired, copiedBytes, movedCount := t.startTimer(), c.CopiedBytes.Load(), c.MovedRefCount.Load()
-	// A step that has only found earlier copies has made no progress.
-	c.ShouldStop = func() bool { return isExpired() && c.CopiedBytes.Load() > copiedBytes }
-	c.AfterWindow = newProgressWriter(t.session, m)
-	if t.duration > 0 {
+	movedCount, writeProgress := c.MovedRefCount.Load(), newProgressWriter(t.session, m)
+	c.AfterWindow = func(ctx context.Context, missedCount int64) {
+		if writeProgress(ctx, missedCount); missedCount > 0 {
+			afterWindow(ctx, c.CaughtUp)
+		}
+	}
+	if c.WindowDuration = 0; t.duration > 0 {
 		c.WindowSize = min(c.WindowSize, max(int(movesPerSecond*t.duration/time.Second), 256))
+		c.ShouldStop, c.WindowDuration = t.startTimer(), max(t.duration/2, 1)
 	}
 	if err = c.CatchUp(ctx, refs); errors.Is(err, reliable.ErrAbsentOnServer) && !errors.Is(err, catchup.ErrSourceFailed) {
 		// Some backup programs omit empty directories.
@@ -134,6 +144,8 @@ func (t *task) replicateAll(ctx context.Context, targets []*replica.Member) erro
 			sizes, err := listRecordSizes(ctx, m.GetPeer())
 			if err != nil {
 				return catchup.WrapSourceError(err)
+			} else if t.duration > 0 && isStale(m) {
+				return t.continueCatchUp(ctx, m, sortRefs(sizes))
 			}
 			_, err = t.catchUp(ctx, m, sortRefs(sizes))
 			return err

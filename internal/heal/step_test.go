@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/heal"
 	"github.com/cuvela/bkv/internal/protocol"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -451,8 +452,9 @@ func TestStatusShowsTheProgressAndTheTimeLeftOfAFill(t *testing.T) {
 		for hasMore := true; hasMore && progress.ReplicatedPercent == 0; progress = f.readProgress(1) {
 			hasMore = MustReturn(session.RunStep(t.Context(), backend.Step{Duration: time.Millisecond}))
 		}
-		if progress.ReplicatedPercent != 100*256/300 || progress.RemainingSeconds == 0 {
-			t.Errorf("the progress after one window is %+v, expected 256 of 300 moves and a time", progress)
+		moveCount := f.countMoves(1, "main")
+		if moveCount == 300 || progress.ReplicatedPercent != 100*moveCount/300 || progress.RemainingSeconds == 0 {
+			t.Errorf("the progress after one window is %+v, expected %d of 300 moves and a time", progress, moveCount)
 		}
 	})
 }
@@ -493,4 +495,14 @@ func TestScrubStartsAgainIfItsFileNamesAnImpossibleSlice(t *testing.T) {
 		f.runSteps()
 		expectAtMost(t, "MissingCommitCount", int64(f.readProgress(0).MissingCommitCount), 0)
 	})
+}
+
+// countMoves returns the sequence of the last move of branch on the server at index.
+func (f *fixture) countMoves(index int, branch string) (moveCount int) {
+	f.withSession(func(ctx context.Context, session *replica.Session) error {
+		record, err := session.Members[index].ReadRecord(ctx, commitlog.GetRefID("heads/"+branch))
+		moveCount = int(record.GetMove().Sequence)
+		return err
+	})
+	return moveCount
 }

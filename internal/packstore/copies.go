@@ -49,13 +49,15 @@ func (s Store) FindCopies(ctx context.Context, addresses []slice.Address) ([]*sl
 		return nil, err
 	}
 	files := selectRangeFiles(first.Pack, strings.Split(string(replies[0].Data), "\n"))
+	// A copy of a run begins with its first slice, so only a run that has begun is worth a request for each side file.
+	hasBegun := len(replies[1].Data) > 0
 	var indexes []int
 	var requests []transport.Request
 	for index, address := range addresses {
 		filePath, offset := s.GetSidePath(address), int64(0)
 		if found := slices.IndexFunc(files, func(f RangeFile) bool { return f.From <= address.Offset && address.GetEnd() <= f.To }); found >= 0 {
-			filePath, offset = s.GetRangePath(files[found]), address.Offset-files[found].From
-		} else if len(replies[1].Data) == 0 {
+			filePath, offset, hasBegun = s.GetRangePath(files[found]), address.Offset-files[found].From, true
+		} else if !hasBegun {
 			continue
 		}
 		indexes = append(indexes, index)
