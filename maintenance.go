@@ -81,6 +81,9 @@ func (r *remoteAccess) newMaintenanceRunner(remoteName string) *maintenance.Runn
 		RunSession: func(ctx context.Context, run sessionFunc) error {
 			return r.runSession(ctx, remoteName, agent.Background, run)
 		},
+		RunForegroundSession: func(ctx context.Context, run sessionFunc) error {
+			return r.runSession(ctx, remoteName, agent.Foreground, run)
+		},
 		ListTracked: func(urls []string) ([]backend.Head, error) {
 			heads, err := tracking.ListHeads(r.store, remoteName)
 			if err != nil {
@@ -142,7 +145,7 @@ func (r *remoteAccess) runMaintenanceLoop(ctx context.Context, remoteName string
 	}
 	runner := r.newMaintenanceRunner(target.Name)
 	r.scheduler.RunLoop(ctx, target.Name, func() bool {
-		hasMore, err := runner.RunSteps(ctx)
+		hasMore, err := runner.RunReservedSteps(ctx)
 		if err != nil && ctx.Err() == nil && onFailure != nil {
 			onFailure(err)
 		}

@@ -28,8 +28,8 @@ type limits struct {
 	drainTimeout time.Duration
 	// requestTimeout frees a dead connection whose lease never ends. Package reliable gives up much earlier.
 	requestTimeout time.Duration
-	// idleTimeout closes a connection that is not leased.
-	idleTimeout time.Duration
+	// idleTimeout closes a connection that is not leased, and backgroundIdleTimeout one of the class Background.
+	idleTimeout, backgroundIdleTimeout time.Duration
 	// maxAge bounds the use of a withdrawn key. Connections retire at a random 1/2 to 5/6 of it.
 	maxAge time.Duration
 	// renewalMargin is how long before its retirement, or after the start of a lease, a kept connection
@@ -42,21 +42,22 @@ type limits struct {
 
 func getDefaultLimits() limits {
 	return limits{
-		keptCount:         2,
-		checkInterval:     time.Second,
-		keepaliveInterval: 20 * time.Second,
-		loginStallTimeout: time.Second,
-		stallWindow:       10 * time.Second,
-		loginDelayStep:    time.Second,
-		minProbeTimeout:   150 * time.Millisecond,
-		recoveryTime:      3 * time.Second,
-		drainTimeout:      4 * time.Second,
-		requestTimeout:    5 * time.Minute,
-		idleTimeout:       5 * time.Minute,
-		maxAge:            30 * time.Minute,
-		renewalMargin:     time.Minute,
-		agentTimeout:      500 * time.Millisecond,
-		agentRetryDelay:   time.Minute,
+		keptCount:             2,
+		checkInterval:         time.Second,
+		keepaliveInterval:     20 * time.Second,
+		loginStallTimeout:     time.Second,
+		stallWindow:           10 * time.Second,
+		loginDelayStep:        time.Second,
+		minProbeTimeout:       150 * time.Millisecond,
+		recoveryTime:          3 * time.Second,
+		drainTimeout:          4 * time.Second,
+		requestTimeout:        5 * time.Minute,
+		idleTimeout:           5 * time.Minute,
+		backgroundIdleTimeout: 10 * time.Second,
+		maxAge:                30 * time.Minute,
+		renewalMargin:         time.Minute,
+		agentTimeout:          500 * time.Millisecond,
+		agentRetryDelay:       time.Minute,
 	}
 }
 
@@ -97,7 +98,7 @@ func (c *connection) checkLimits() error {
 		return nil
 	case isBusy && idleTime >= limits.drainTimeout:
 		return errors.New("no reply to the requests of an ended lease")
-	case idleTime >= limits.idleTimeout && !c.isKept():
+	case idleTime >= limits.idleTimeout && !c.isKept(), idleTime >= limits.backgroundIdleTimeout && c.key.Class == Background:
 		return errors.New("the connection is unused")
 	}
 	return nil

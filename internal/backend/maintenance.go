@@ -12,6 +12,9 @@ type Maintainer interface {
 	// FinishTransfer follows the last operation of an exclusive session. It deletes the stored evidence of losses that have been
 	// repaired, and reports whether the operations call for a step. Only a session that has pushed or synced does that.
 	FinishTransfer(ctx context.Context) MaintenanceNeed
+	// ReserveStep reports whether this client may open a session for a StepBounded, which it then must do at once. It is for a session on
+	// the connections of the transfers. Of the clients that call it while nobody has the lease, one succeeds.
+	ReserveStep(ctx context.Context) bool
 	// RunStep reports whether another step should follow at once. Without write access it does nothing, and succeeds.
 	RunStep(ctx context.Context, step Step) (hasMore bool, err error)
 }
@@ -47,6 +50,27 @@ type Step struct {
 	MayWait bool
 	// LeaseContext is that of the lease's requests. Unlike the step's context, it does not end when the step yields to a transfer.
 	LeaseContext context.Context
+	// KeptLease, if not nil, gets the lease from a step that has yielded or has more to copy. The caller passes it to the next step
+	// of the session, or releases it.
+	KeptLease *KeptLease
 	// ListTracked returns RepairRequest.Tracked.
 	ListTracked func() ([]Head, error)
+}
+
+// KeptLease is the lease of a series of steps. The zero value has none.
+type KeptLease struct {
+	// URL is that of the server with the lease.
+	URL     string
+	release func()
+}
+
+// Keep stores the lease on the server at url, which release ends.
+func (l *KeptLease) Keep(url string, release func()) { l.URL, l.release = url, release }
+
+// Release ends the lease, if there is one.
+func (l *KeptLease) Release() {
+	if l.release != nil {
+		l.release()
+	}
+	*l = KeptLease{}
 }

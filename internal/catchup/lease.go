@@ -37,6 +37,9 @@ const (
 	minProbeSize, maxProbeSize = 128 << 10, 16 << 20
 )
 
+// A reservation is a claim whose rate is reservedRate. It lasts for reservationTimeout, and blocks only other reservations.
+const reservedRate, reservationTimeout = -1, 10 * time.Second
+
 // claim is one append to the file of a lease. It counts if it is the first, renews the holder's, or names the holder as its Predecessor.
 type claim struct {
 	ID, Predecessor codec.ID
@@ -76,6 +79,42 @@ func AcquireLease(ctx context.Context, session *replica.Session, m *replica.Memb
 	return l.acquire(ctx, codec.ID{})
 }
 
+// IsLeaseFree reports whether AcquireLease could succeed. It takes one read.
+func IsLeaseFree(ctx context.Context, session *replica.Session, m *replica.Member, name string) bool {
+	l := newLease(session, m, name)
+	return !l.isBlockedBy(l.readHolder(ctx))
+}
+
+// ReserveLease reports whether the lease name on m is free, and this client is the only one that prepares to acquire it.
+func ReserveLease(ctx context.Context, session *replica.Session, m *replica.Member, name string) bool {
+	l := newLease(session, m, name)
+	l.own.BytesPerSecond = reservedRate
+	return l.appendClaim(ctx, codec.ID{})
+}
+
+// isBlockedBy reports whether holder is the claim of another client, and has not expired.
+func (l *lease) isBlockedBy(holder claim) bool {
+	age := l.session.Config.Environment.Now().Sub(time.UnixMilli(holder.UnixMilli)).Abs()
+	if holder.BytesPerSecond == reservedRate && (l.own.BytesPerSecond != reservedRate || age >= reservationTimeout) {
+		return false
+	}
+	return !holder.ID.IsZero() && holder.ID != l.own.ID && age < l.timeout
+}
+
+// appendClaim reports whether the lease has no holder other than l or ousted.
+func (l *lease) appendClaim(ctx context.Context, ousted codec.ID) bool {
+	holder := l.readHolder(ctx)
+	// A claim that a reservation has overtaken does not count, so it is repeated.
+	for range 2 {
+		if l.own.Predecessor = holder.ID; holder.ID != ousted && l.isBlockedBy(holder) {
+			return false
+		} else if holder = l.readHolder(ctx, l.newAppend()); holder.ID == l.own.ID || holder.BytesPerSecond != reservedRate {
+			break
+		}
+	}
+	return holder.ID == ousted || !l.isBlockedBy(holder)
+}
+
 func (l *lease) newAppend() transport.Request {
 	l.own.UnixMilli = l.session.Config.Environment.Now().UnixMilli()
 	data, _ := binary.Append(nil, binary.BigEndian, l.own) // a claim has a fixed size
@@ -100,12 +139,7 @@ func (l *lease) readHolder(ctx context.Context, writes ...transport.Request) (ho
 
 // acquire returns nil if the lease has a holder other than ousted whose claim has not expired.
 func (l *lease) acquire(ctx context.Context, ousted codec.ID) (release func()) {
-	isBlocking := func(holder claim) bool {
-		age := l.session.Config.Environment.Now().Sub(time.UnixMilli(holder.UnixMilli))
-		return !holder.ID.IsZero() && holder.ID != l.own.ID && holder.ID != ousted && age.Abs() < l.timeout
-	}
-	holder := l.readHolder(ctx)
-	if l.own.Predecessor = holder.ID; isBlocking(holder) || isBlocking(l.readHolder(ctx, l.newAppend())) {
+	if !l.appendClaim(ctx, ousted) {
 		return nil
 	}
 	// A cancelled renewal could arrive after the deletion, so only the timeout of the release cancels one.

@@ -20,11 +20,13 @@ const (
 	// maxSeriesDuration is the time after which RunSteps starts no further step.
 	maxSeriesDuration = 10 * time.Minute
 
-	// A step is cancelled once it has overlapped a transfer for minOverlap. Each cancellation in a row
+	// A step is cancelled once it has overlapped a transfer for minOverlap. Each cancellation in a series
 	// doubles that, up to maxOverlap, so that frequent transfers do not starve maintenance.
 	minOverlap           = 500 * time.Millisecond
 	maxOverlap           = 8 * time.Second
 	transferPollInterval = 100 * time.Millisecond
+	// maxKeptDuration is how long a series that waits for a transfer keeps the remote's lease.
+	maxKeptDuration = 30 * time.Second
 )
 
 var errYielded = errors.New("maintenance has yielded the link to a transfer")
@@ -42,8 +44,13 @@ type Runner struct {
 	TransferLock string
 	// RunSession calls run with a session that needs no lock.
 	RunSession func(ctx context.Context, run func(context.Context, backend.Session) error) error
+	// RunForegroundSession is RunSession on the connections of the transfers. Only RunReservedSteps needs it.
+	RunForegroundSession func(ctx context.Context, run func(context.Context, backend.Session) error) error
 	// ListTracked returns the heads that the repository has seen on the remote. It fails unless that still has urls.
 	ListTracked func(urls []string) ([]backend.Head, error)
+
+	// lease is guarded by the Runner's lock.
+	lease backend.KeptLease
 }
 
 // getName returns the name of the Runner's lock and of its file.
@@ -60,10 +67,24 @@ func (r *Runner) ServeRequest(ctx context.Context) error {
 // transfers, and reports whether work still remains.
 func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 	err = r.runExclusively(ctx, func(ctx context.Context, session backend.Session) error {
-		hasMore, err = r.repeatStep(ctx, r.bindStep(ctx, session, backend.Step{Duration: backgroundDuration, MayWait: true}))
+		defer r.lease.Release()
+		hasMore, err = r.repeatStep(ctx, r.bindStep(ctx, session, backend.Step{Duration: backgroundDuration, MayWait: true, KeptLease: &r.lease}))
 		return err
 	})
 	return hasMore, err
+}
+
+// RunReservedSteps is RunSteps for one of many long-running clients, which may all want a step at once. It opens no connection for
+// the steps unless it is the one that may get the lease.
+func (r *Runner) RunReservedSteps(ctx context.Context) (hasMore bool, err error) {
+	isReserved := false
+	if err := r.RunForegroundSession(ctx, func(ctx context.Context, session backend.Session) error {
+		isReserved = session.ReserveStep(ctx)
+		return nil
+	}); err != nil || !isReserved {
+		return false, err
+	}
+	return r.RunSteps(ctx)
 }
 
 // RunInline runs one short step, for a caller that waits for it.
@@ -111,8 +132,6 @@ func (r *Runner) repeatStep(ctx context.Context, step stepFunc) (hasMore bool, e
 		if errors.Is(err, errYielded) {
 			overlap = min(2*overlap, maxOverlap)
 			hasMore, err = true, r.waitUntilIdle(ctx, deadline)
-		} else {
-			overlap = minOverlap
 		}
 		if !hasMore || ctx.Err() != nil || !time.Now().Before(deadline) {
 			return hasMore, err
@@ -144,7 +163,10 @@ func (r *Runner) runYielding(ctx context.Context, overlap time.Duration, step st
 
 // waitUntilIdle returns once no transfer is running, or at deadline.
 func (r *Runner) waitUntilIdle(ctx context.Context, deadline time.Time) error {
-	for r.isTransferRunning() && time.Now().Before(deadline) {
+	for start := time.Now(); r.isTransferRunning() && time.Now().Before(deadline); {
+		if time.Since(start) >= maxKeptDuration {
+			r.lease.Release()
+		}
 		if err := reliable.Sleep(ctx, transferPollInterval); err != nil {
 			return err
 		}
