@@ -50,8 +50,8 @@ type Step struct {
 	MayWait bool
 	// LeaseContext is that of the lease's requests. Unlike the step's context, it does not end when the step yields to a transfer.
 	LeaseContext context.Context
-	// KeptLease, if not nil, gets the lease from a step that has yielded or has more to copy. The caller passes it to the next step
-	// of the session, or releases it.
+	// KeptLease, if not nil, gets the lease from a step that has more to copy, or has yielded while it copied. The caller passes it to the
+	// next step of the session, or releases it.
 	KeptLease *KeptLease
 	// ListTracked returns RepairRequest.Tracked.
 	ListTracked func() ([]Head, error)
