@@ -178,6 +178,8 @@ type Sizes struct {
 	AncestryObjectCount int64
 	// AncestryLagCount is the number of pushes after which those indexes are updated.
 	AncestryLagCount int64
+	// MarkBatchCount is the number of refs whose marks a bounded step updates between two checks of its limits.
+	MarkBatchCount int
 	// MaxStepDuration shortens the time limit of each part of a bounded step.
 	MaxStepDuration time.Duration
 }

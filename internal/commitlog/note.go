@@ -66,12 +66,12 @@ func (n Note) Encode() []byte {
 
 // IterateNotes yields the valid notes of data, each after its offset there.
 func IterateNotes(data []byte) iter.Seq2[int, Note] {
-	return iterateFixed(data, NoteSize, func(fields *codec.Decoder) (n Note) {
+	return iterateFixed(data, NoteSize, func(fields *codec.Decoder) (n Note, isNote bool) {
 		n.Ref.Digest = fields.ReadID()
 		flags := fields.ReadUint8()
 		n.Ref.IsTag, n.IsAcknowledged = flags&flagTag != 0, flags&flagAcknowledged != 0
 		n.BaseOffset, n.Nonce = readOffset(fields), fields.ReadID()
-		return n
+		return n, true
 	})
 }
 
@@ -94,13 +94,14 @@ func (w Witness) Encode() []byte {
 
 // IterateWitnesses yields the valid witnesses of data, each after its offset there.
 func IterateWitnesses(data []byte) iter.Seq2[int, Witness] {
-	return iterateFixed(data, WitnessSize, func(fields *codec.Decoder) (w Witness) {
-		w.Ref = RefID{fields.ReadID(), fields.ReadUint8() != 0}
+	return iterateFixed(data, WitnessSize, func(fields *codec.Decoder) (w Witness, isWitness bool) {
+		digest, flags := fields.ReadID(), fields.ReadUint8()
+		w.Ref = RefID{digest, flags&flagTag != 0}
 		for index := range w.Positions {
 			w.Epochs[index], w.Positions[index].Offset = fields.ReadID(), readOffset(fields)
 			fields.ReadInto(w.Positions[index].Anchor[:])
 		}
-		return w
+		return w, flags&flagMark == 0
 	})
 }
 
@@ -120,7 +121,8 @@ func appendDigest(fields []byte) []byte {
 }
 
 // iterateFixed finds the items of size bytes that end with their digest. A torn item shifts the later ones, so it tries every offset.
-func iterateFixed[T any](data []byte, size int, decode func(*codec.Decoder) T) iter.Seq2[int, T] {
+// It omits an item that decode rejects.
+func iterateFixed[T any](data []byte, size int, decode func(*codec.Decoder) (T, bool)) iter.Seq2[int, T] {
 	return func(yield func(int, T) bool) {
 		for start := 0; start+size <= len(data); {
 			fields := data[start : start+size-codec.IDSize]
@@ -128,7 +130,7 @@ func iterateFixed[T any](data []byte, size int, decode func(*codec.Decoder) T) i
 				start++
 				continue
 			}
-			if !yield(start, decode(codec.NewDecoder(fields))) {
+			if item, isSelected := decode(codec.NewDecoder(fields)); isSelected && !yield(start, item) {
 				return
 			}
 			start += size

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -112,34 +111,30 @@ func TestMaintenanceRestoresRecordsThatOnlyOneServerHasLostWithoutAWarning(t *te
 	})
 }
 
-func TestKnownIssueMaintenanceOmitsAPushWhoseLossesAreFoundSeparately(t *testing.T) {
+func TestMaintenanceNamesAPushWhoseLossesAreFoundSeparately(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.pushTwoBranches()
 		MustSucceed(os.Remove(f.getRecordPath(0, "older")))
 		MustReturn(newOperator(f.Remote).GetRemoteStatus(t.Context(), ""))
 		MustSucceed(os.Remove(f.getRecordPath(1, "older")))
-		var err error
 		if warnings := f.collectMaintenanceWarnings() + f.collectMaintenanceWarnings(); !strings.Contains(warnings, lostPushWarning) {
-			err = fmt.Errorf("no warning names the lost push: %q", warnings)
+			t.Errorf("no warning names the lost push: %q", warnings)
 		}
-		knownissue.ExpectFailure(t, "found separately", "no warning names the lost push", err)
 	})
 }
 
-func TestKnownIssueStatusOmitsALostRecordThatPrecedesTheLastMiBOfWitnesses(t *testing.T) {
+func TestStatusReportsALostRecordThatPrecedesTheCheckedWitnesses(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.pushTwoBranches()
 		for index := range f.Servers {
 			MustSucceed(os.Remove(f.getRecordPath(index, "older")))
 			editFile(f.listFiles(index, "feeds/witness-")[0], func(data []byte) []byte {
-				return append(data, bytes.Repeat(data[len(data)-commitlog.WitnessSize:], 1<<20/commitlog.WitnessSize)...)
+				return append(data, bytes.Repeat(data[len(data)-commitlog.WitnessSize:], 2<<20/commitlog.WitnessSize)...)
 			})
 		}
 		f.verify(false, bkv.ErrCorrupt)
-		var err error
 		if status := MustReturn(newOperator(f.Remote).GetRemoteStatus(t.Context(), ""))[0]; status.Health != bkv.ServerLost {
-			err = fmt.Errorf("the server is %s, expected %s", status.Health, bkv.ServerLost)
+			t.Errorf("the server is %s, expected %s", status.Health, bkv.ServerLost)
 		}
-		knownissue.ExpectFailure(t, "of an old witness", "the server is ok", err)
 	})
 }

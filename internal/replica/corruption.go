@@ -148,15 +148,15 @@ func WithEntryCheck(ctx context.Context, ref commitlog.RefID) context.Context {
 	return context.WithValue(ctx, entryCheckKey{}, ref)
 }
 
-// maxWitnessReadSize bounds the bytes at the end of the witness file that ReadWitnessedPositions reads.
-const maxWitnessReadSize = 1 << 20
+// maxWitnessReadCount bounds the pushes at the end of the witness file that ReadWitnessedPositions reads.
+const maxWitnessReadCount = 1 << 14
 
 // ReadWitnessedPositions returns the position on subject, in its current epoch, of the newest recent witness of each ref on m.
 func (m *ServerFiles) ReadWitnessedPositions(ctx context.Context, subject *Member) (map[commitlog.RefID]commitlog.Position, error) {
 	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
 	var extent commitlog.Extent
 	if err == nil {
-		size := cmp.Or(m.GetSizes().StatusWitnesses, maxWitnessReadSize)
+		size := cmp.Or(m.GetSizes().StatusWitnesses, maxWitnessReadCount*m.GetWitnessStride())
 		extent, err = m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-size), size)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

@@ -67,7 +67,7 @@ func TestWarmPushTakesThreeRoundTrips(t *testing.T) {
 			MustSucceed(t, pushInSession(t.Context(), s, mainName, 6))
 			roundTripCount, byteCount := time.Since(start)/remote.RoundTripTime, s.GetCounters().IndexBytes
 			// The slice takes one more fsync, and up to 1 KB.
-			if syncCount = remote.Servers[0].SyncCount.Load() - syncCount; roundTripCount != 3 || byteCount > 3000 || syncCount != int64(4-serverCount) {
+			if syncCount = remote.Servers[0].SyncCount.Load() - syncCount; roundTripCount != 3 || byteCount > 3100 || syncCount != int64(4-serverCount) {
 				t.Errorf("%d servers: %d round trips, %d bytes, %d fsyncs on one", serverCount, roundTripCount, byteCount, syncCount)
 			}
 			t.Log(s.GetCounters())

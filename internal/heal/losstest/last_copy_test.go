@@ -32,6 +32,10 @@ func TestRollbacksKeepThePushesWhoseEntriesAreLost(t *testing.T) {
 		},
 	}
 	for name, lose := range losses {
+		expectedErr := bkv.ErrCorrupt     // The operator has not seen the lost pushes.
+		if name == "documented restore" { // It restores the marks too.
+			expectedErr = nil
+		}
 		for _, maintainsFirst := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " maintainsFirst=", maintainsFirst), func(t *testing.T) {
 				servers := startRemote(t, 1)
@@ -44,7 +48,7 @@ func TestRollbacksKeepThePushesWhoseEntriesAreLost(t *testing.T) {
 				if maintainsFirst {
 					_, _ = operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // It fails if it notices the loss.
 				}
-				expectRepair(t, operator, bkv.RepairOptions{}, nil)
+				expectRepair(t, operator, bkv.RepairOptions{}, expectedErr)
 				MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 				expectRepair(t, analyst, bkv.RepairOptions{}, nil)
 				expectValues(servers, "main", ReadAllValues(t, lab, "main"))

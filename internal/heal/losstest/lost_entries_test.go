@@ -183,7 +183,7 @@ func TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush(t *testing.T) 
 	SaveNewCommit(t, other, "later")
 	zeroEntries()
 
-	expectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt) // The entry of "later" has lost its base.
 	for index := range servers.URLs {
 		servers.ExpectHeads(index, map[string]bkv.Hash{"main": saved})
 	}

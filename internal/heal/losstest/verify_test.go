@@ -46,7 +46,7 @@ func TestVerifyNeedsNoWriteAccessAndToleratesDerivedDamage(t *testing.T) {
 	}
 	options := bkv.RemoteOptions{Token: "reader-token-0123456789"}
 	quick := MustReturn(bkv.VerifyRemote(ctx, urls, bkv.VerifyRemoteOptions{Quick: true}, options))
-	if *quick.Comparison != (bkv.Comparison{First: urls[0], Second: urls[1]}) || quick.IndexBytes > 16<<10 {
+	if *quick.Comparison != (bkv.Comparison{First: urls[0], Second: urls[1]}) || quick.IndexBytes > 24<<10 {
 		t.Errorf("comparison = %+v after %d bytes, expected equal sets after a few kilobytes", quick.Comparison, quick.IndexBytes)
 	}
 	for _, path := range slices.Concat(servers.GlobFiles(0, "buckets/*"), servers.GlobFiles(0, "buckets/objects/*")) {

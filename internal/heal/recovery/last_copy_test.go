@@ -40,7 +40,7 @@ func TestCollectionKeepsTheUploadOfALostRecord(t *testing.T) {
 			if freedBytes, err := operator.CollectRemoteGarbage(ctx, bkv.RemoteGCOptions{}); freedBytes != 0 || !errors.Is(err, bkv.ErrCorrupt) {
 				t.Fatalf("CollectRemoteGarbage = %d, %v; expected 0 and ErrCorrupt", freedBytes, err)
 			}
-			expectRepair(t, operator, bkv.RepairOptions{}, nil)
+			expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
 			if freedBytes := MustReturn(operator.CollectRemoteGarbage(ctx, bkv.RemoteGCOptions{})); freedBytes != 0 {
 				t.Fatalf("CollectRemoteGarbage after the repair has freed %d bytes, expected 0", freedBytes)
 			}

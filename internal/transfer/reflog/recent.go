@@ -44,7 +44,8 @@ func readTail(ctx context.Context, m *replica.Member, path string, length int64)
 // readWitnesses returns the ends of the last recentCount saved pushes on m, and for enough older ones that each feed has one, the last
 // end by ref.
 func readWitnesses(ctx context.Context, m *replica.Member, recentCount int) (recent []entryEnd, olderEnds map[commitlog.RefID]int64, _ error) {
-	extent, err := readTail(ctx, m, m.Files.GetWitnessPath(), int64(recentCount+2*witnessStepCount)*commitlog.WitnessSize)
+	stride := m.Files.GetWitnessStride()
+	extent, err := readTail(ctx, m, m.Files.GetWitnessPath(), int64(recentCount+2*witnessStepCount)*stride)
 	for err == nil {
 		recent, olderEnds = nil, map[commitlog.RefID]int64{}
 		for _, witness := range commitlog.IterateWitnesses(extent.Data) {
@@ -58,11 +59,11 @@ func readWitnesses(ctx context.Context, m *replica.Member, recentCount int) (rec
 		}
 		if len(feeds) == commitlog.FeedCount {
 			return recent, olderEnds, nil
-		} else if len(feeds) < commitlog.FeedCount/2 || extent.Offset == 0 || len(extent.Data) > maxWitnessCount*commitlog.WitnessSize {
+		} else if len(feeds) < commitlog.FeedCount/2 || extent.Offset == 0 || int64(len(extent.Data)) > maxWitnessCount*stride {
 			return nil, nil, errNeedsListing
 		}
 		var earlier commitlog.Extent
-		length := min(extent.Offset, witnessStepCount*commitlog.WitnessSize)
+		length := min(extent.Offset, witnessStepCount*stride)
 		earlier, err = m.Files.ReadExtent(ctx, m.Files.GetWitnessPath(), extent.Offset-length, length)
 		extent = commitlog.Extent{Offset: earlier.Offset, Data: append(earlier.Data, extent.Data...)}
 	}

@@ -12,8 +12,8 @@ import (
 // A lost push descends from each head that both servers had before the loss. The first server's entry precedes the second's, and
 // cannot show that. A witness does. Its absence only makes an earlier head the bound.
 
-// maxWitnessReadSize is the end of a witness file that is read: about 500,000 pushes.
-const maxWitnessReadSize = 32 << 20
+// maxWitnessReadCount is the number of pushes that are read from the end of a witness file.
+const maxWitnessReadCount = 1 << 19
 
 // entryEnd identifies an entry on one member.
 type entryEnd struct {
@@ -26,7 +26,7 @@ type entryEnd struct {
 func (r Reader) markWitnessed(ctx context.Context, servers map[*replica.Member]refMoves) error {
 	members := r.session.GetSnapshot().Members
 	return r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
-		extent, err := readTail(ctx, m, m.Files.GetWitnessPath(), maxWitnessReadSize)
+		extent, err := readTail(ctx, m, m.Files.GetWitnessPath(), maxWitnessReadCount*m.Files.GetWitnessStride())
 		if err != nil {
 			return err
 		}
