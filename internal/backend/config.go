@@ -172,6 +172,8 @@ type Sizes struct {
 	InventoryMoveCount int
 	// HashBatch is the first batch of a hash pass.
 	HashBatch int64
+	// ScrubBytesPerSecond sets the pause after a pass of the scrub: one second for as many bytes of that pass.
+	ScrubBytesPerSecond int64
 	// CopyWithoutLease is the backlog that a step copies beside the holder of the copy lease.
 	CopyWithoutLease int64
 	// AncestryObjectCount is the number of objects from which a pair has the ancestry and key indexes.
