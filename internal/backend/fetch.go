@@ -55,9 +55,8 @@ type FetchResult struct {
 // MissingHead is a head that the remote once had.
 type MissingHead struct {
 	Head
-	// WasSaved is set if this client has seen the head on every server. Without it, the head may still have been saved.
-	WasSaved bool
-	// WasDurable is set if the head was also durable, so that only a loss of data explains its absence.
+	// WasDurable is set if this client has seen the head durable on every server, so that only a loss of data explains its absence.
+	// Without it, the head may still have been saved.
 	WasDurable bool
 }
 

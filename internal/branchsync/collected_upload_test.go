@@ -2,22 +2,22 @@ package branchsync_test
 
 import (
 	"context"
-	"errors"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
 // startWithProvisionalHead returns a lazy clone with an unsaved commit, and a server that shows the entry of a killed push. Once that
-// clone has fetched the entry, its next read follows a power loss that removes the entry, and a collection that deletes its upload.
-func startWithProvisionalHead(t *testing.T) (server *Remote, lab *bkv.Repository, isCollected *atomic.Bool) {
+// clone has fetched the entry, or with interruptsFetch has read it, its next read follows a power loss that removes the entry, and a
+// collection that deletes its upload.
+func startWithProvisionalHead(t *testing.T, interruptsFetch bool) (server *Remote, lab *bkv.Repository, isCollected *atomic.Bool) {
 	server, isCollected = StartLocal(t, 1), &atomic.Bool{}
 	operator := server.CloneFrom()
 	SaveNewCommit(t, operator, "saved")
@@ -26,10 +26,10 @@ func startWithProvisionalHead(t *testing.T) (server *Remote, lab *bkv.Repository
 	var provisionalHead bkv.Hash
 	var collection sync.Once
 	var savedRecord []byte
-	lab = server.WithReadHook(0, func(string) error {
+	lab = server.WithReadHook(0, func(path string) error {
 		if provisionalHead.IsZero() {
 			return nil
-		} else if head, _, _ := GetStore(lab).Local.GetRef(tracking.GetPrefix("origin") + "main"); head == provisionalHead {
+		} else if head, _, _ := GetStore(lab).Local.GetRef(tracking.GetPrefix("origin") + "main"); head == provisionalHead || interruptsFetch && strings.HasSuffix(path, ".data") {
 			collection.Do(func() {
 				EditFile(recordPath, func([]byte) []byte { return savedRecord })
 				freedBytes := MustReturn(operator.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{IncludeRetained: true}))
@@ -61,16 +61,20 @@ func startWithProvisionalHead(t *testing.T) (server *Remote, lab *bkv.Repository
 	return server, lab, isCollected
 }
 
-// The first sync fails in its merge. The second reports the lost head, since the clone cannot tell whether that push was acknowledged.
+// The merge misses an object, and the next fetch finds that the head was never durable.
 func TestLazyCloneSavesItsCommitAfterTheUploadOfItsFetchedHeadIsCollected(t *testing.T) {
-	const maxFailureCount = 2
-	server, lab, isCollected := startWithProvisionalHead(t)
+	expectSyncAfterCollection(t, false)
+}
+
+func TestFetchRestartsAfterTheUploadOfAProvisionalHeadIsCollected(t *testing.T) {
+	expectSyncAfterCollection(t, true)
+}
+
+func expectSyncAfterCollection(t *testing.T, interruptsFetch bool) {
+	server, lab, isCollected := startWithProvisionalHead(t, interruptsFetch)
 	result, err := lab.Sync(t.Context(), bkv.SyncOptions{})
-	for failureCount := 0; failureCount < maxFailureCount && errors.Is(err, bkv.ErrCorrupt); failureCount++ {
-		result, err = lab.Sync(t.Context(), bkv.SyncOptions{})
-	}
 	if err != nil || result.Status != bkv.PushSaved || !isCollected.Load() {
-		t.Fatalf("the last sync = %q, %v, with isCollected = %t; expected a saved commit after a collection", result.Status, err, isCollected.Load())
+		t.Fatalf("the sync = %q, %v, with isCollected = %t; expected a saved commit after a collection", result.Status, err, isCollected.Load())
 	}
 	CommitKey(t, lab, "later", "2")
 	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
@@ -78,16 +82,6 @@ func TestLazyCloneSavesItsCommitAfterTheUploadOfItsFetchedHeadIsCollected(t *tes
 	ExpectValue(t, reader, "main", "result", "1")
 	ExpectValue(t, reader, "main", "later", "2")
 	server.ExpectIntact(reader)
-	ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 	ExpectValue(t, server.CloneFrom(), "main", "result", "1")
-}
-
-func TestKnownIssueLazySyncFailsAfterTheUploadOfItsFetchedHeadIsCollected(t *testing.T) {
-	_, lab, isCollected := startWithProvisionalHead(t)
-	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
-	if !isCollected.Load() {
-		t.Fatal("the upload was not deleted during the sync")
-	}
-	knownissue.ExpectFailure(t, "of a collected provisional head", "missing object", err)
 }

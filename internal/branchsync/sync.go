@@ -102,11 +102,16 @@ func (s *syncRun) reportEarlierPushes(err error) error {
 }
 
 func (s *syncRun) runRounds(ctx context.Context) error {
-	for refusalCounts, cancelCount := map[object.Hash]int{}, 0; ; {
+	for refusalCounts, cancelCount, hasRefetched := map[object.Hash]int{}, 0, false; ; {
 		mayOffer, err := false, s.remote.Fetch(ctx, s.Fetch)
 		ctx := s.tracker.Store.WithSession(ctx, s.tracker.Remote)
 		if err == nil {
 			mayOffer, err = s.Merge(ctx)
+			// The fetched entry may have been provisional, and its upload collected since. Only another fetch tells that from a loss.
+			if errors.Is(err, object.ErrMissing) && s.tracker.Store.IsLazy() && !hasRefetched {
+				hasRefetched = true
+				continue
+			}
 		}
 		if !s.isSavedBeforePull && (errors.Is(err, failure.ErrConflict) || (s.hasOffered && errors.Is(err, failure.ErrInvalid))) {
 			cancellation := s.remote.CancelOffers(ctx)

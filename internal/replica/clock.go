@@ -246,13 +246,13 @@ func (m *Member) NarrowTime(ctx context.Context, record Record) error {
 	latest, err := m.FindLatestTime(ctx, record)
 	if err != nil || latest == record.GetMove().LatestTime {
 		return err
-	} else if !m.isChecked(record) {
-		err = m.checkUpload(ctx, record.GetMove().Slice)
+	} else if !m.IsDurable(record, Record{}) { // A receipt is readable before its own fsync.
+		synced, err := m.TakeBase(ctx, record.Ref, false)
+		if err != nil || synced.view.entry.Nonce != record.view.entry.Nonce {
+			return err
+		}
 	}
-	if err == nil {
-		_, err = m.appendReceipt(ctx, record, latest)
-	}
-	return err
+	return m.appendCheckedReceipt(ctx, record, latest)
 }
 
 // getOrder returns the Move.Order of the current attempt at an operation. It exceeds that of every move and loss that the clone has seen.

@@ -19,7 +19,7 @@ func (s *Session) Fetch(ctx context.Context, patterns backend.Patterns) ([]backe
 	if !s.Store.IsLazy() {
 		s.Store.IndexRefs(ctx)
 	}
-	recovery := &recovery{Session: s, wasSaved: map[backend.Head]bool{}}
+	recovery := &recovery{Session: s, wasDurable: map[backend.Head]bool{}}
 	fetched, err := recovery.fetchAndRecover(ctx, patterns)
 	var corruptionErr error
 	if corrupt, isCorrupt := errors.AsType[*backend.CorruptRefsError](err); isCorrupt {

@@ -7,14 +7,13 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
 // A collection reads the unsynced entry of a killed push. Before it reads the upload, a power loss removes that entry, and another
 // collection deletes the upload.
-func TestKnownIssueCollectionFailsAfterAnotherDeletesAProvisionalUpload(t *testing.T) {
+func TestCollectionRestartsAfterAnotherDeletesAProvisionalUpload(t *testing.T) {
 	ctx, server, options := t.Context(), StartLocal(t, 1), bkv.RemoteGCOptions{IncludeRetained: true}
 	operator := server.CloneFrom()
 	SaveNewCommit(t, operator, "saved")
@@ -53,7 +52,9 @@ func TestKnownIssueCollectionFailsAfterAnotherDeletesAProvisionalUpload(t *testi
 	if freedBytes < UnsavedValueSize {
 		t.Fatalf("freedBytes = %d, expected at least %d", freedBytes, UnsavedValueSize)
 	}
-	knownissue.ExpectFailure(t, "of two concurrent collections", "what it reaches is unknown", err)
+	if err != nil {
+		t.Errorf("the collection has returned %v, expected nil", err)
+	}
 	MustReturn(collector.CollectRemoteGarbage(ctx, options))
 	server.ExpectIntact(operator)
 }

@@ -44,8 +44,8 @@ func (r *reading) compareHeads(ctx context.Context, expected []backend.Head) (re
 }
 
 // excludeIfCorrupt makes m unusable if err says that its history has no intact copy.
-func excludeIfCorrupt(m *replica.Member, err error) error {
-	if errors.Is(err, failure.ErrCorrupt) {
+func excludeIfCorrupt(ctx context.Context, m *replica.Member, err error) error {
+	if err = m.ExplainCorruption(ctx, err); errors.Is(err, failure.ErrCorrupt) {
 		m.SetError(err)
 	}
 	return err
@@ -82,15 +82,15 @@ func (r *reading) combineRefs(ctx context.Context, usable []*replica.Member, res
 		if isContained {
 			ref.Head, ref.SplitHead, result.common[index] = r.refs[newer][ref.Name].GetMove().Head, object.Hash{}, move.Head
 		}
-		return excludeIfCorrupt(newer, err)
+		return excludeIfCorrupt(ctx, newer, err)
 	})
 }
 
 // isFinal reports whether a tag that every usable server has can never name another commit. The second server of a pair gets an entry
-// once that is durable on the first. On a single server, a receipt or an acknowledgement shows that.
+// once that is durable on the first.
 func (r *reading) isFinal(name string) bool {
-	record := r.refs[r.GetPrimary()][name]
-	return r.IsEveryServerUsable() && (len(r.GetSnapshot().Members) == 2 || record.ArrivalTime != 0 || record.IsOwn)
+	m := r.GetPrimary()
+	return r.IsEveryServerUsable() && (len(r.GetSnapshot().Members) == 2 || m.IsDurable(r.refs[m][name], replica.Record{}))
 }
 
 // findMissingHeads checks expected, and the selected heads that every server has shown, against the current ones.
@@ -111,7 +111,7 @@ func (r *reading) findMissingHeads(ctx context.Context, usable []*replica.Member
 		for position, m := range usable {
 			if position == 0 || !r.hasOneHead(usable, heads[index].Name) {
 				if isContained, err = r.history.Contains(ctx, m, r.refs[m][heads[index].Name], heads[index].Commit, 0); err != nil {
-					return excludeIfCorrupt(m, err)
+					return excludeIfCorrupt(ctx, m, err)
 				}
 			}
 			if isContained {
@@ -123,7 +123,7 @@ func (r *reading) findMissingHeads(ctx context.Context, usable []*replica.Member
 	result.serverCounts = map[backend.Head]int{}
 	for index, head := range heads {
 		if result.serverCounts[head] = counts[index]; counts[index] == 0 {
-			result.missing = append(result.missing, backend.MissingHead{Head: head, WasSaved: r.State.WasCommon(head), WasDurable: r.WasDurable(head)})
+			result.missing = append(result.missing, backend.MissingHead{Head: head, WasDurable: r.WasDurable(head)})
 		}
 	}
 	if err == nil && len(result.missing) > 0 {

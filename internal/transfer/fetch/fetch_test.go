@@ -176,7 +176,7 @@ func TestSavedHeadsThatBothServersHaveLostAreReported(t *testing.T) {
 			return operator.FinishRepair(ctx, mustReturn(operator.BeginRepair(ctx, commitlog.StaleLoss, operator.Members...)), operator.Members...)
 		}))
 		lost := []backend.Head{{Name: mainName, Commit: head}, {Name: "tags/v1", Commit: head}}
-		expected := []backend.MissingHead{{Head: lost[0], WasSaved: true, WasDurable: true}, {Head: lost[1], WasSaved: true, WasDurable: true}}
+		expected := []backend.MissingHead{{Head: lost[0], WasDurable: true}, {Head: lost[1], WasDurable: true}}
 		if c.listRefs("*"); len(c.warnings) != 4 {
 			t.Errorf("the listing has warned %q, expected two heads on two servers", c.warnings)
 		}
@@ -275,7 +275,7 @@ func TestProvisionalHeadOfASingleServerWasNotDurable(t *testing.T) {
 	head, c := backend.Head{Name: mainName, Commit: f.pushValues(mainName, 1, 100)}, f.newClone(true)
 	c.mustFetch(mainName)
 	MustSucceed(t, os.Truncate(recordPath, size))
-	if result := mustReturn(c.fetch(backend.Patterns{mainName})); !slices.Equal(result.Missing, []backend.MissingHead{{Head: head, WasSaved: true}}) {
+	if result := mustReturn(c.fetch(backend.Patterns{mainName})); !slices.Equal(result.Missing, []backend.MissingHead{{Head: head}}) {
 		t.Errorf("%+v are missing, expected %v without WasDurable", result.Missing, head)
 	}
 }

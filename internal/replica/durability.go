@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// An accepted entry is provisional until an fsync is known to have covered it (I4). It may be fetched, but nobody frees data, or reports
+// health or corruption, because of it.
+
+// ErrProvisional means that an entry is not known to be durable, and that this client cannot write to its record.
+var ErrProvisional = failure.Errorf(failure.ErrRefused, "a power loss of the server can still remove an entry")
+
+// IsDurable reports whether an fsync is known to have covered the entry of record on m, which is in service. It is true without an
+// entry. peerRecord is that of the same ref on the other server, or zero.
+func (m *Member) IsDurable(record, peerRecord Record) bool {
+	// A return to service has synced the entries of earlier epochs, and an upgrade its own.
+	if record.IsSynced() || record.IsConfirmed || record.ArrivalTime != 0 || record.Epoch != m.GetMembership().Epoch {
+		return true
+	}
+	// The other server's entry says nothing about a copy of itself. The second server gets a tag only once that is durable on the first.
+	isShownByPeer := peerRecord.IsOnPeer || peerRecord.IsConfirmed || record.Ref.IsTag && m.GetIndex() == 0
+	return isShownByPeer && !record.IsOnPeer && peerRecord.GetMove().Head == record.GetMove().Head
+}
+
+// SyncEntries makes the selected entries of refs durable on each usable member, and sends no request for one that IsDurable accepts. It
+// returns ErrChanged if one has vanished. Without write access to a recent one it returns ErrProvisional, and the member stays usable.
+func (s *Session) SyncEntries(ctx context.Context, refs Refs, isSelected func(*Member, Record) bool) error {
+	provisionalErrs := make([]error, len(s.Members))
+	err := s.RunAll(ctx, func(ctx context.Context, m *Member) error {
+		var records []Record
+		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
+			if record := refs[m][name]; isSelected(m, record) && !m.IsDurable(record, refs[m.GetPeer()][name]) {
+				records = append(records, record)
+			}
+		}
+		if len(records) == 0 {
+			return nil
+		}
+		err := m.Files.ProbeStorage(ctx)
+		if err == nil {
+			err = RunParallel(ctx, records, m.syncEntry)
+		}
+		if !errors.Is(err, transport.ErrRejected) && !errors.Is(err, transport.ErrNoSpace) && !errors.Is(err, failure.ErrInvalid) {
+			return err
+		}
+		if index := slices.IndexFunc(records, func(record Record) bool { return !m.isWrittenBack(record) }); index >= 0 {
+			provisionalErrs[slices.Index(s.Members, m)] = failure.Errorf(ErrProvisional,
+				"%s: %q is not known to be durable, so a power loss of the server can still remove it", m.URL, records[index].Name)
+		}
+		return nil
+	})
+	return cmp.Or(err, cmp.Or(provisionalErrs...))
+}
+
+// isWrittenBack reports whether the file of record has been unchanged for WritebackDelay.
+func (m *Member) isWrittenBack(record Record) bool {
+	return !record.ModTime.IsZero() && m.session.now().Sub(record.ModTime) > WritebackDelay
+}
+
+// syncEntry appends a barrier behind the entry of read.
+func (m *Member) syncEntry(ctx context.Context, read Record) error {
+	record, err := m.TakeBase(ctx, read.Ref, false)
+	if err != nil {
+		return err
+	} else if record.view.entry.Nonce == read.view.entry.Nonce {
+		if m.session.Config.IsExclusive || m.IsDurable(Record{Ref: record.Ref, Entry: record.Entry}, Record{}) {
+			return nil
+		}
+		// This session stores no position, so without a receipt each later command would append another barrier.
+		return m.appendCheckedReceipt(ctx, record, commitlog.UnknownTime)
+	}
+	// The base of a later entry has synced it, unless a power loss has removed it before.
+	move, err := m.FindMove(ctx, read.Ref, read.GetMove().Sequence)
+	if err == nil && move.Head != read.GetMove().Head {
+		return ErrChanged
+	}
+	return err
+}
+
+// appendCheckedReceipt appends a receipt for another client's entry. Readers take it to show that the slices were present after that entry.
+func (m *Member) appendCheckedReceipt(ctx context.Context, record Record, unixTime int64) (err error) {
+	if !m.isChecked(record) {
+		err = m.checkUpload(ctx, record.GetMove().Slice)
+	}
+	if err == nil {
+		_, err = m.appendReceipt(ctx, record, unixTime)
+	}
+	return err
+}
+
+// ExplainCorruption returns err, unless that reports corrupt or missing bytes, and m shows a collection that began during the attempt. It
+// then returns ErrChanged: an entry that the attempt has read may have been provisional, and every deletion follows a new collection count.
+func (m *Member) ExplainCorruption(ctx context.Context, err error) error {
+	isCorruption := errors.Is(err, failure.ErrCorrupt) && !errors.Is(err, failure.ErrServerLost) && !errors.Is(err, errOtherRemote)
+	if !isCorruption || m.GetError() != nil || m.GetIndex() < 0 || m.readSnapshot(ctx) != nil {
+		return err
+	}
+	defer m.Files.lock()()
+	if m.snapshot.CollectionCount > m.session.snapshot.CollectionCount {
+		return ErrChanged
+	}
+	return err
+}
