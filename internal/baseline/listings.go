@@ -69,12 +69,32 @@ func (x *Index) UnlistForeignDirectories(ctx context.Context, r *Record, l Listi
 		}
 	}
 	statuses, err := x.checkDirectories(ctx, l.mapping, names, unrecorded)
+	if err != nil {
+		return err
+	}
+	// A directory that was renamed has the marker that the binding of its earlier path expects.
+	namesByMarker := map[filetree.Marker][]string{}
 	for _, status := range statuses {
 		if status.token == (filetree.Marker{}) {
-			l.entries[status.name] = unlistedEntry
+			namesByMarker[status.Marker] = append(namesByMarker[status.Marker], status.name)
 		}
 	}
-	return err
+	if len(namesByMarker) == 0 {
+		return nil
+	}
+	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(bindingPrefix)) {
+		if err != nil {
+			return err
+		}
+		own := decodeFromRef[binding](entry.Value)
+		maps.DeleteFunc(namesByMarker, func(marker filetree.Marker, _ []string) bool { return own.isExpected(marker) })
+	}
+	for _, foreign := range namesByMarker {
+		for _, name := range foreign {
+			l.entries[name] = unlistedEntry
+		}
+	}
+	return nil
 }
 
 // RecordListing records that a command has seen every entry of the directory of mapping, except those of skippedKeys.
@@ -107,6 +127,17 @@ func (x *Index) RecordListing(ctx context.Context, mapping Mapping, before Listi
 			}
 		}
 		edits[mapping.subdirectory] = listedEntry
+		record.Listings, err = tree.Apply(ctx, x.Objects, record.Listings, iterateEdits(edits))
+		return err
+	})
+}
+
+// RecordUnlisted records the paths that are not listed in before, for a command that has seen only some entries. It may have marked
+// a foreign directory, which UnlistForeignDirectories then no longer finds.
+func (x *Index) RecordUnlisted(ctx context.Context, mapping Mapping, before Listings) error {
+	edits := maps.Clone(before.entries)
+	maps.DeleteFunc(edits, func(_ string, entry value.Ref) bool { return entry != unlistedEntry })
+	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) (err error) {
 		record.Listings, err = tree.Apply(ctx, x.Objects, record.Listings, iterateEdits(edits))
 		return err
 	})

@@ -90,10 +90,16 @@ func (s *metricSet) addClone(ctx context.Context, repository *bkv.Repository) er
 	s.addTime("last_save", "When a push of this clone last ended as saved.", status.LastSavedAt, branch)
 	s.add("staged_changes", "Changes that are not committed.", float64(status.StagedCount), branch)
 	s.add("lost_servers", "Servers on which this clone has seen a loss of data.", float64(len(status.LostServers)), nil)
-	report := readJobsReport(repository.Directory())
+	report := readJobsReport(ctx, repository, "")
 	s.addFlag("watch_healthy", "1 unless watch.toml is invalid, or one of its jobs fails or is stale.", report.IsHealthy, nil)
 	for _, job := range report.Jobs {
 		labels := metricLabels{"kind": job.Kind, "directory": job.Directory, "prefix": job.Prefix, "branch": job.Branch}
+		if job.Repetition > 0 {
+			labels["repetition"] = strconv.Itoa(job.Repetition)
+		}
+		if job.UnsavedFiles != nil && job.ListingError == "" {
+			s.add("job_unsaved_files", "Files under the directory of the import that are neither saved nor excluded.", float64(job.Count), labels)
+		}
 		s.addFlag("job_failing", "1 if the last run of the import or export has failed.", job.Error != "", labels)
 		s.addFlag("job_stale", "1 if the import or export has missed three runs.", job.IsStale, labels)
 		s.addTime("job_last_success", "When the import or export last succeeded.", job.LastSuccessAt, labels)

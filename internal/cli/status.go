@@ -14,19 +14,20 @@ func newStatusCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "status [REMOTE]",
 		Short: "Show the current branch, its staged changes and its unsaved commits",
-		Long:  "Show the current branch, its staged changes, its unsaved commits, and the jobs of .bkv/watch.toml. No server is contacted.",
+		Long:  "Show the current branch, its staged changes, its unsaved commits, the jobs of .bkv/watch.toml, and their unsaved files. No server is contacted.",
 		Example: `  bkv status
   bkv status --json | jq .unsaved_commit_count`,
 		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
 		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-			status, err := repository.GetStatus(ctx, getArgument(args, 0, ""))
+			remoteName := getArgument(args, 0, "")
+			status, err := repository.GetStatus(ctx, remoteName)
 			if err != nil {
 				return err
 			}
-			report := statusReport{status, getAge(status.OldestUnsavedAt), getAge(status.LastSavedAt), readJobsReport(repository.Directory())}
+			report := statusReport{status, getAge(status.OldestUnsavedAt), getAge(status.LastSavedAt), readJobsReport(ctx, repository, remoteName)}
 			return a.printResult(report, nil, func() {
-				a.printStatus(status)
+				a.printStatus(status, report.AreFilesSaved)
 				a.printJobs(report.jobsReport)
 			})
 		}),
@@ -71,12 +72,16 @@ func (a *app) printSaveStatus(status bkv.SaveStatus) {
 	}
 }
 
-func (a *app) printStatus(status bkv.Status) {
+func (a *app) printStatus(status bkv.Status, areFilesSaved bool) {
 	if status.Commit.IsZero() {
 		a.printf("On branch %s, which has no commits yet\n", status.Branch)
 	} else {
 		a.printf("On branch %s at %.12s\n", status.Branch, status.Commit)
-		a.printSaveStatus(status.SaveStatus)
+		if status.IsSaved && !areFilesSaved { // the word "Saved" permits deleting the files
+			a.printf("Not every file is saved, although each commit is on %s\n", status.Remote)
+		} else {
+			a.printSaveStatus(status.SaveStatus)
+		}
 	}
 	if status.StagedCount == 0 {
 		a.printText("Nothing is staged\n")

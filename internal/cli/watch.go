@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -60,9 +62,9 @@ type watcher struct {
 	savedCommits map[string]bkv.Hash
 	// partialHeads are the earlier branches whose push was partial. A partial sync retries only the first.
 	partialHeads []bkv.Ref
-	// lastHeartbeat is the last one that was sent, at heartbeatTime.
-	lastHeartbeat heartbeat
-	heartbeatTime time.Time
+	// lastHeartbeat is the last one that was attempted. An equal one is due at nextHeartbeatTime.
+	lastHeartbeat     heartbeat
+	nextHeartbeatTime time.Time
 }
 
 func (a *app) newLogger(isVerbose bool) *slog.Logger {
@@ -113,13 +115,16 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	if w.options.Merge, err = mergeFlags.readOptions(); err != nil {
 		return err
 	}
-	w.service = labservice.Service{Repository: w.repository, Remote: remote, Interval: w.interval, Logger: w.logger}
-	if w.service.Config, err = labservice.ReadConfig(w.repository.Directory()); err != nil {
+	w.service = labservice.Service{Repository: w.repository, Remote: remote, Interval: w.interval, Logger: w.logger, PrepareJobs: limitServiceMemory}
+	if config, err := labservice.ReadConfig(w.repository.Directory()); err != nil {
 		return err
-	}
-	if w.service.Config.HasJobs() {
+	} else if config.HasJobs() {
 		limitServiceMemory()
 	}
+	// A write to a log whose reader has ended then fails, instead of ending the process.
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE)
+	defer signal.Stop(brokenPipes)
 	w.logger.Info("started", "directory", w.repository.Directory(), "interval_seconds", w.interval.Seconds())
 	if w.storeChanges, err = watchStoreChanges(ctx, w.repository.Directory()); err != nil {
 		w.logger.Warn("warning", "detail", "a commit may wait for a second, as file notifications fail: "+err.Error())
@@ -134,11 +139,12 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 			return err
 		}
 		delay, isIdle := w.interval, w.hasSynced && w.failureCount == 0 && len(w.savedCommits) == 1 && w.savedCommits[head.Name] == head.Commit
-		if !poller.RunIfChanged(ctx, head.Name, isIdle, func() bool {
+		if !poller.RunIfChanged(ctx, head.Name, isIdle && !w.service.NeedsSync(), func() bool {
 			delay = w.syncOnce(ctx, head.Name)
 			return w.failureCount == 0
 		}) {
 			w.logger.Debug("unchanged", "branch", head.Name)
+			w.sendHeartbeat(ctx, head.Name, nil)
 		}
 		w.waitForCommit(ctx, head, labservice.AddJitter(delay))
 	}
@@ -210,6 +216,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	if err != nil && ctx.Err() != nil {
 		return 0
 	}
+	w.service.FinishSync(ctx, startTime, err)
 	report := newSyncReport(result, err)
 	logger := w.logger.With("branch", branch, "status", report.Status, "merge_status", report.MergeStatus,
 		"object_count", report.ObjectCount, "data_bytes", report.DataBytes, "index_bytes", report.IndexBytes,
@@ -247,7 +254,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	return delay
 }
 
-// waitForCommit returns after delay, or once the current branch is no longer head.
+// waitForCommit returns after delay, once the current branch is no longer head, or once a job needs a sync.
 func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Duration) {
 	timeout := time.After(delay)
 	for {
@@ -260,7 +267,7 @@ func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Du
 		case <-time.After(commitPollInterval):
 		}
 		current, err := w.getCurrentBranch()
-		if errors.Is(err, bkv.ErrReplaced) || (err == nil && current != head && !w.isRejected) {
+		if errors.Is(err, bkv.ErrReplaced) || (err == nil && current != head && !w.isRejected) || (w.failureCount == 0 && w.service.NeedsSync()) {
 			return
 		}
 	}

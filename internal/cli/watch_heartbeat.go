@@ -1,36 +1,42 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
 
 const (
 	heartbeatInterval = time.Hour
+	// heartbeatRetryFactor is the number of intervals after a failed heartbeat. A watcher without write access must not try after each sync.
+	heartbeatRetryFactor = 10
 	// heartbeatTimeout bounds the delay that a heartbeat adds to the next sync.
 	heartbeatTimeout = 5 * time.Second
 )
 
 // heartbeat has the facts whose change is reported at once.
 type heartbeat struct {
-	branch   string
-	exitCode int
+	branch        string
+	exitCode      int
+	hasFailingJob bool
 }
 
-// sendHeartbeat follows a sync. It lets `remote status --branches` tell an idle lab from a stopped or failing one.
+// sendHeartbeat follows a sync or a poll. It lets `remote status --branches` tell an idle lab from a stopped or failing one.
 func (w *watcher) sendHeartbeat(ctx context.Context, branch string, syncErr error) {
-	next := heartbeat{branch: branch}
+	jobErr := w.service.GetJobError()
+	next := heartbeat{branch: branch, hasFailingJob: jobErr != nil}
 	if syncErr != nil {
 		next.exitCode = getExitCode(syncErr)
 	}
-	if w.isRejected || next.exitCode == exitUnreachable || (next == w.lastHeartbeat && time.Since(w.heartbeatTime) < heartbeatInterval) {
+	if w.isRejected || next.exitCode == exitUnreachable || (next == w.lastHeartbeat && time.Now().Before(w.nextHeartbeatTime)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	// A watcher without write access must not try again after each sync.
-	if err := w.repository.SendHeartbeat(ctx, w.options.Remote, branch, syncErr); err != nil {
+	delay := heartbeatInterval
+	if err := w.repository.SendHeartbeat(ctx, w.options.Remote, branch, cmp.Or(syncErr, jobErr)); err != nil {
 		w.logger.Debug("heartbeat failed", "error", err.Error())
+		delay = min(heartbeatRetryFactor*w.interval, delay)
 	}
-	w.lastHeartbeat, w.heartbeatTime = next, time.Now()
+	w.lastHeartbeat, w.nextHeartbeatTime = next, time.Now().Add(delay)
 }

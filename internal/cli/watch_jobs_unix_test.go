@@ -72,6 +72,31 @@ func TestStatusShowsFailingAndStaleJobs(t *testing.T) {
 	shell.waitForOutput(`echo 'typo = 1' >> lab/.bkv/watch.toml; bkv -C lab sync --watch; echo $?; bkv -C lab status | grep -c 'unknown setting'`, "2\n1\n")
 }
 
+func TestWatcherFollowsEditsOfItsConfigAndReportsFailingImports(t *testing.T) {
+	t.Parallel()
+	shell := newLabShell(t, `min-age = "0s"`)
+	const printHeartbeatError = `bkv -C admin remote status origin --branches --json | grep -c '"error":"the import of'`
+	shell.runScript("echo 1 > runs/a.csv")
+	shell.startWatchProcess("lab", 200*time.Millisecond)
+	shell.waitForOutput("bkv -C lab status | grep '^Saved'", "Saved on origin\n")
+	shell.runScript(`sed 's/"\*.tmp"/"*.env"/' lab/.bkv/watch.toml > edited; mv edited lab/.bkv/watch.toml; echo secret > runs/a.env; echo 2 > runs/b.tmp; ln -s .. runs/link`)
+	shell.waitForOutput(listSavedFiles, `{"key":"lab/17/a.csv","value":"1\n"}`+"\n"+`{"key":"lab/17/b.tmp","value":"2\n"}`+"\n")
+	shell.waitForOutput(printHeartbeatError, "1\n")
+	shell.waitForOutput(`bkv -C lab status | grep -o '^Saved\|^Not every file\|not saved: "[a-z.]*"'`, "Not every file\nnot saved: \"link\"\n")
+	shell.waitForOutput(`bkv -C lab metrics | grep '^bkv_job_unsaved_files' | sed 's/.* //'`, "1\n")
+	shell.runScript("rm runs/link")
+	shell.waitForOutput(printHeartbeatError, "0\n")
+}
+
+func TestWatcherOutlivesTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	shell := newLabShell(t, `min-age = "0s"`)
+	shell.runScript(`mkfifo log; bkv -C lab sync --watch --interval 200ms > /dev/null 2> log & watcher=$!
+trap 'kill $watcher; wait $watcher' EXIT
+head -n 1 log > /dev/null; echo 1 > runs/a
+until bkv -C lab get lab/17/a --at origin/lab/17 > /dev/null 2>&1; do kill -0 $watcher || exit 1; sleep 0.05; done`)
+}
+
 // Every commit must hold a prefix of the log's lines, and nothing may stay staged or conflict.
 func TestKilledWatchersSaveEveryLineOfARotatedLog(t *testing.T) {
 	t.Parallel()

@@ -56,6 +56,12 @@ func (r *fileReader) readSegments(ctx context.Context, info fs.FileInfo) (File, 
 	}
 	objects := r.source.target.Objects
 	if length > keptLength {
+		if err := r.reserveSpace(info, length-keptLength); err != nil {
+			return File{}, err
+		}
+		if !r.source.target.Losses.IsEmpty() {
+			r.hashAndRestore(ctx, keptLength, length-keptLength, io.Discard)
+		}
 		appended := io.TeeReader(io.NewSectionReader(r, keptLength, length-keptLength), firstChecksum)
 		ref, err := value.Write(objects, pipeline.NewContextReader(ctx, appended))
 		if err != nil {
@@ -71,11 +77,17 @@ func (r *fileReader) readSegments(ctx context.Context, info fs.FileInfo) (File, 
 	if length > 0 {
 		manifest = segment.EncodeManifest(content)
 	}
+	if file.Value, err = value.WriteBytes(objects, manifest); err != nil {
+		return File{}, err
+	}
+	r.hasLostObject = r.hasLostObject || r.source.target.Losses.IsLost(file.Value.Hash)
 	if file.ImportedSize = length; length == info.Size() {
-		file.StatDigest = statDigest
+		file.StatDigest = r.confirmStatDigest(statDigest)
 	}
 	file.IsGrowing = length < info.Size()
-	file.Value, err = value.WriteBytes(objects, manifest)
+	if len(obsolete) > 0 && r.source.options.FindsDroppedLines {
+		file.DropsLines, err = r.dropsStoredLines(ctx)
+	}
 	return file, err
 }
 
@@ -90,7 +102,7 @@ func (r *fileReader) matchSegments(ctx context.Context, size int64, checksum *xx
 		extended := *checksum
 		if len(obsolete) == 0 && entry.Value.Size > 0 && entry.Value.Size <= size-length && bytes.Equal(entry.Key, segment.GetKey(r.key, length)) &&
 			!target.Losses.IsLost(entry.Value.Hash) &&
-			hashContent(ctx, io.TeeReader(io.NewSectionReader(r, length, entry.Value.Size), &extended)) == entry.Value {
+			r.hashAndRestore(ctx, length, entry.Value.Size, &extended) == entry.Value {
 			length, *checksum = length+entry.Value.Size, extended
 		} else if segment.IsKey(entry.Key) {
 			obsolete = append(obsolete, tree.Entry{Key: entry.Key})

@@ -32,6 +32,10 @@ type fileReader struct {
 	sourceFile
 	source *Source
 	file   *os.File
+	// previous is set once isRecent has found the file younger than MinAge.
+	previous *sightings
+	// hasLostObject is set by hashAndRestore.
+	hasLostObject bool
 }
 
 // readIfStable returns errChanging if the file is within its stable period, or changes during the read.
@@ -40,7 +44,7 @@ func (r *fileReader) readIfStable(ctx context.Context) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	if r.source.options.SkipsRecent && r.isTooRecent(info) {
+	if r.isLeftUnread(info) {
 		return File{}, r.newTooRecentError()
 	}
 	if !r.isAppendOnly() && !r.isTooRecent(info) && getRemainingStablePeriod(info) > 0 {
@@ -110,10 +114,6 @@ func (r *fileReader) checkFile() (fs.FileInfo, error) {
 	return info, nil
 }
 
-func (r *fileReader) isTooRecent(info fs.FileInfo) bool {
-	return r.source.options.MinAge > 0 && getAge(info) < r.source.options.MinAge
-}
-
 func (r *fileReader) newTooRecentError() *skipError {
 	return &skipError{SkipTooRecent, fmt.Sprintf("it was modified less than %v ago", r.source.options.MinAge)}
 }
@@ -130,7 +130,7 @@ func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, e
 		return r.readGrowing(ctx, r.hashPrefix(ctx, 0), errIncompleteLine)
 	}
 	statDigest := r.getReliableStatDigest(info)
-	ref, err := r.source.target.StoreUnlessKnown(ctx, r.knownValue, r, info.Size())
+	ref, err := r.storeContent(ctx, info, r, info.Size())
 	if err != nil {
 		return File{}, err
 	}
@@ -138,7 +138,10 @@ func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, e
 		return File{}, errChanging
 	}
 	file := r.describeFile(info, ref)
-	file.StatDigest = statDigest
+	if statDigest != (StatDigest{}) && !r.source.target.Losses.IsEmpty() {
+		r.hashAndRestore(ctx, 0, ref.Size, io.Discard)
+	}
+	file.StatDigest = r.confirmStatDigest(statDigest)
 	return file, r.checkUnchanged(info)
 }
 

@@ -159,7 +159,7 @@ func TestExcludePatterns(t *testing.T) {
 		{"day/*.raw", "old/day/a.raw", false, false},
 		{"Z\u00fcrich", "Zu\u0308rich", true, true},
 	} {
-		list, err := parseExcludeList(directory, "exclude", []string{test.pattern})
+		list, err := parseExcludeList("", directory, "exclude", []string{test.pattern})
 		if err != nil || (list.findMatch(test.path, test.isDirectory) != "") != test.isExcluded {
 			t.Errorf("%+v: wrong result, error %v", test, err)
 		}

@@ -21,6 +21,9 @@ const (
 	SkipChanging       SkipCause = "changing"
 	SkipUnreadable     SkipCause = "unreadable"
 	SkipInvalidName    SkipCause = "invalid-name"
+	SkipDeferred       SkipCause = "deferred"
+	SkipNoSpace        SkipCause = "no-space"
+	SkipUnavailable    SkipCause = "unavailable"
 )
 
 // SkippedFile is a file or directory that is not imported.
@@ -50,6 +53,9 @@ var (
 	errEmptyDirectory = &skipError{SkipEmptyDirectory,
 		"it is empty, as an unmounted disk is, so its keys are kept; remove the directory to delete them"}
 )
+
+// ErrUnavailable is the reason of SkipUnavailable.
+var ErrUnavailable error = &skipError{SkipUnavailable, "this lazy clone must first read the entry or the history of its key from a server"}
 
 // newAccessError converts the error of opening or reading an entry to a skipError.
 func newAccessError(err error) error {

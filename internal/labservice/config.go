@@ -5,6 +5,7 @@
 package labservice
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,13 +19,17 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-const defaultMinAge = 5 * time.Second
+const (
+	configFileName = "watch.toml"
+	defaultMinAge  = 5 * time.Second
+)
 
 // Config is the content of watch.toml.
 type Config struct {
@@ -34,12 +39,24 @@ type Config struct {
 	Exports []ExportConfig `toml:"export"`
 
 	maxSize int64
+	source  configSource
+}
+
+// configSource is the result of one read of watch.toml. An absent file is an empty one.
+type configSource struct{ text, readError string }
+
+func readConfigSource(repositoryDirectory string) configSource {
+	data, err := os.ReadFile(getStorePath(repositoryDirectory, configFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return configSource{readError: err.Error()}
+	}
+	return configSource{text: string(data)}
 }
 
 // HasJobs reports whether c gives the watcher anything to do beside its syncs.
 func (c Config) HasJobs() bool { return len(c.Imports)+len(c.Exports) > 0 || c.maxSize > 0 }
 
-// ImportConfig is one [[import]] table. Its fields are the flags of `bkv import`.
+// ImportConfig is one [[import]] table. Its fields, except Branch, are the flags of `bkv import`.
 type ImportConfig struct {
 	Directory   string   `toml:"directory"`
 	Prefix      string   `toml:"prefix"`
@@ -47,8 +64,19 @@ type ImportConfig struct {
 	AppendOnly  []string `toml:"append-only"`
 	MinAge      *string  `toml:"min-age"`
 	IsExclusive bool     `toml:"exclusive"`
+	// Branch, unless it is empty, replaces the branch to which the job is bound.
+	Branch string `toml:"branch"`
 
 	minAge time.Duration
+	// writtenDirectory is Directory before it was made absolute, and so outlasts a move of the repository.
+	writtenDirectory string
+}
+
+func (c *ImportConfig) getOptions(repositoryDirectory string) bkv.ImportOptions {
+	return bkv.ImportOptions{
+		Prefix: c.Prefix, Exclude: c.Exclude, AppendOnly: c.AppendOnly, PatternDirectory: repositoryDirectory, MinAge: c.minAge, Exclusive: c.IsExclusive,
+		UseStatCache: true, KeepReplacedLines: true, CommitMessage: "Import " + cmp.Or(c.Prefix, "files"),
+	}
 }
 
 // ExportConfig is one [[export]] table. Branch is a branch of the watcher's remote.
@@ -67,17 +95,15 @@ func getStorePath(repositoryDirectory, name string) string {
 // ReadConfig returns the configuration of a repository, with absolute directories. It is empty if the file is absent,
 // and a mistake is ErrInvalid.
 func ReadConfig(repositoryDirectory string) (config Config, _ error) {
-	path := getStorePath(repositoryDirectory, "watch.toml")
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return config, nil
-	}
-	if err == nil {
-		config, err = parseConfig(data, repositoryDirectory)
+	source := readConfigSource(repositoryDirectory)
+	config, err := parseConfig([]byte(source.text), repositoryDirectory)
+	if source.readError != "" {
+		err = errors.New(source.readError)
 	}
 	if err != nil {
-		return Config{}, failure.Errorf(failure.ErrInvalid, "%s: %w", path, err)
+		return Config{source: source}, failure.Errorf(failure.ErrInvalid, "%s: %w", getStorePath(repositoryDirectory, configFileName), err)
 	}
+	config.source = source
 	return config, nil
 }
 
@@ -131,6 +157,12 @@ func (c *ImportConfig) validate(repositoryDirectory string) (err error) {
 			return fmt.Errorf(`min-age is %q; expected a duration such as "10s"`, *c.MinAge)
 		}
 	}
+	if c.Branch != "" {
+		if err := refname.Validate(c.Branch); err != nil {
+			return err
+		}
+	}
+	c.writtenDirectory = filepath.Clean(c.Directory)
 	if err := validateMapping(repositoryDirectory, &c.Directory, c.Prefix); err != nil {
 		return err
 	}

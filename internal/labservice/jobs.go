@@ -3,16 +3,12 @@ package labservice
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/refname"
-	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 const (
@@ -23,107 +19,6 @@ const (
 	// recheckFactor is that multiple for the comparison of exported files whose branch has not moved. It has no upper limit.
 	recheckFactor = 100
 )
-
-// Service runs the jobs of one repository.
-type Service struct {
-	Repository *bkv.Repository
-	Config     Config
-	Remote     bkv.Remote
-	// Interval is the period of each export, and the shortest time between two imports of a file that keeps growing.
-	Interval time.Duration
-	Logger   *slog.Logger
-}
-
-// Run repeats each job until ctx is done. A failure is logged and stored, and the job is retried.
-func (s *Service) Run(ctx context.Context) {
-	states := &stateFile{path: getStatePath(s.Repository.Directory()), jobs: s.Config.ReadStates(s.Repository.Directory())}
-	var jobs sync.WaitGroup
-	for index, config := range s.Config.Imports {
-		job := &importJob{Service: s, config: config}
-		jobs.Go(func() { s.repeatJob(ctx, states, index, job.importFiles) })
-	}
-	for index, config := range s.Config.Exports {
-		job := &exportJob{Service: s, config: config, poller: Poller{Repository: s.Repository, RemoteName: s.Remote.Name}}
-		jobs.Go(func() { s.repeatJob(ctx, states, len(s.Config.Imports)+index, job.exportFiles) })
-	}
-	if s.Config.maxSize > 0 {
-		job := &gcJob{Service: s}
-		jobs.Go(func() { s.repeatJob(ctx, states, len(s.Config.Imports)+len(s.Config.Exports), job.limitSize) })
-	}
-	jobs.Wait()
-}
-
-// runResult describes one run of a job.
-type runResult struct {
-	// commit is zero unless the run has imported into a new commit, or has exported that one.
-	commit bkv.Hash
-	delay  time.Duration
-	err    error
-}
-
-func (s *Service) repeatJob(ctx context.Context, states *stateFile, index int, run func(context.Context) runResult) {
-	job := states.getJob(index)
-	job.Error = "" // a new process logs a failure again
-	logger := s.Logger.With("directory", job.Directory)
-	for {
-		startTime := time.Now()
-		result := run(ctx)
-		if ctx.Err() != nil {
-			return
-		}
-		previousError := job.Error
-		job.recordRun(result, startTime, s.Interval)
-		if job.Error != previousError && result.err != nil { // a failure that persists is logged once
-			level := slog.LevelError
-			if errors.Is(result.err, bkv.ErrPartial) || errors.Is(result.err, bkv.ErrUnreachable) || errors.Is(result.err, errOverLimit) {
-				level = slog.LevelWarn
-			}
-			logger.Log(ctx, level, job.Kind+" failed", "error", job.Error)
-		} else if job.Error != previousError {
-			logger.Info(job.Kind + " recovered")
-		}
-		if err := states.storeJob(index, job); err != nil {
-			logger.Warn("warning", "detail", "cannot store the state for `bkv status`: "+err.Error())
-		}
-		if reliable.Sleep(ctx, result.delay) != nil {
-			return
-		}
-	}
-}
-
-type importJob struct {
-	*Service
-	config ImportConfig
-	// growthTime is the start of the last scan that has read the files that are still growing.
-	growthTime time.Time
-	// growthErr is the failure of such a file in that scan. The other scans do not read it.
-	growthErr error
-}
-
-func (j *importJob) importFiles(ctx context.Context) runResult {
-	startTime := time.Now()
-	options := bkv.ImportOptions{
-		Prefix: j.config.Prefix, Exclude: j.config.Exclude, AppendOnly: j.config.AppendOnly, MinAge: j.config.minAge, Exclusive: j.config.IsExclusive,
-		SkipRecent: startTime.Sub(j.growthTime) < j.Interval, UseStatCache: true, CommitMessage: "Import " + cmp.Or(j.config.Prefix, "files"),
-	}
-	result, err := j.Repository.ImportDirectory(ctx, j.config.Directory, options)
-	if index := slices.IndexFunc(result.Skipped, func(file bkv.SkippedFile) bool { return file.Cause.IsFailure() }); index >= 0 {
-		err = fmt.Errorf("skipped %q: %s", result.Skipped[index].Path, result.Skipped[index].Reason)
-	}
-	if !options.SkipRecent {
-		j.growthTime, j.growthErr = startTime, err
-	} else if err == nil && slices.ContainsFunc(result.Skipped, func(file bkv.SkippedFile) bool { return file.Cause == bkv.SkipTooRecent }) {
-		err = j.growthErr
-	}
-	if !result.Commit.IsZero() {
-		j.Logger.Info("imported", "directory", j.config.Directory, "commit", result.Commit, "added_count", result.AddedCount,
-			"modified_count", result.ModifiedCount, "duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
-		for _, warning := range result.Warnings {
-			j.Logger.Warn("warning", "detail", warning)
-		}
-	}
-	return runResult{commit: result.Commit, err: err, delay: min(max(minScanDelay, pauseFactor*time.Since(startTime)), j.Interval)}
-}
 
 type exportJob struct {
 	*Service
@@ -182,36 +77,4 @@ func (j *exportJob) exportCommit(ctx context.Context, commit bkv.Hash) error {
 		j.recheckTime = time.Now().Add(recheckFactor * time.Since(startTime))
 	}
 	return nil
-}
-
-// errOverLimit usually ends by itself, once the watcher has saved its commits.
-var errOverLimit = errors.New("the clone exceeds max-size, and its unsaved data, commits and current lists of keys cannot be freed")
-
-type gcJob struct {
-	*Service
-	// lastErr is the failure of the last collection, which is not repeated before retryTime.
-	lastErr   error
-	retryTime time.Time
-}
-
-// limitSize collects once the clone exceeds seven eighths of max-size, which leaves room for the imports meanwhile. It frees another
-// quarter, since each collection reads the whole history.
-func (j *gcJob) limitSize(ctx context.Context) runResult {
-	maxSize, startTime := j.Config.maxSize, time.Now()
-	if j.Repository.MeasureSize() <= maxSize-maxSize/8 {
-		j.lastErr = nil
-	} else if startTime.After(j.retryTime) {
-		result, err := j.Repository.CollectGarbage(ctx, bkv.GCOptions{MaxSize: maxSize - 3*maxSize/8})
-		if result.FreedBytes > 0 {
-			j.Logger.Info("collected", "freed_bytes", result.FreedBytes, "size", result.Size, "unreachable_count", result.UnreachableCount,
-				"evicted_count", result.EvictedCount, "duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
-		}
-		if j.lastErr = err; err == nil && result.Size > maxSize {
-			j.lastErr = errOverLimit
-		}
-		if err != nil || result.Size > maxSize-maxSize/8 { // a repetition at once would free no more
-			j.retryTime = time.Now().Add(min(pauseFactor*time.Since(startTime), missedRunCount*j.Interval))
-		}
-	}
-	return runResult{err: j.lastErr, delay: min(minScanDelay, j.Interval)}
 }

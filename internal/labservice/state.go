@@ -25,6 +25,8 @@ type JobName struct {
 	Directory string `json:"directory"`
 	Prefix    string `json:"prefix"`
 	Branch    string `json:"branch,omitempty"`
+	// Repetition counts the earlier jobs whose other fields are the same.
+	Repetition int `json:"repetition,omitempty"`
 }
 
 // JobState is the result of the latest runs of a job.
@@ -33,8 +35,10 @@ type JobState struct {
 	// Commit is the last one that the job has created or fully exported.
 	Commit bkv.Hash `json:"commit,omitzero"`
 	// Error is empty if the last run has succeeded.
-	Error         string    `json:"error,omitempty"`
-	LastSuccessAt time.Time `json:"last_success_at,omitzero"`
+	Error string `json:"error,omitempty"`
+	// FailedFiles has the first files, by path, that the last scan of an import could not take.
+	FailedFiles   []bkv.SkippedFile `json:"failed_files,omitempty"`
+	LastSuccessAt time.Time         `json:"last_success_at,omitzero"`
 	// LastRunAt is the end of the last run. If no other has ended by StaleAt, the watcher has stopped or hangs.
 	LastRunAt time.Time `json:"last_run_at,omitzero"`
 	StaleAt   time.Time `json:"stale_at,omitzero"`
@@ -46,7 +50,7 @@ func (s JobState) IsStale(now time.Time) bool {
 }
 
 func (s *JobState) recordRun(result runResult, startTime time.Time, interval time.Duration) {
-	s.LastRunAt, s.Error = time.Now(), ""
+	s.LastRunAt, s.Error, s.FailedFiles = time.Now(), "", result.failedFiles
 	s.StaleAt = s.LastRunAt.Add(missedRunCount * (interval + s.LastRunAt.Sub(startTime)))
 	if !result.commit.IsZero() {
 		s.Commit = result.commit
@@ -64,11 +68,15 @@ func getStatePath(repositoryDirectory string) string {
 
 // ReadStates returns the stored state of each job of c: the imports, the exports, and then the collection. A job that has none is stale.
 func (c Config) ReadStates(repositoryDirectory string) (jobs []JobState) {
+	counts := map[JobName]int{}
 	for _, job := range c.Imports {
-		jobs = append(jobs, JobState{JobName: JobName{"import", job.Directory, job.Prefix, ""}})
+		name := JobName{Kind: "import", Directory: job.Directory, Prefix: job.Prefix}
+		counts[name]++
+		name.Repetition = counts[name] - 1
+		jobs = append(jobs, JobState{JobName: name})
 	}
 	for _, job := range c.Exports {
-		jobs = append(jobs, JobState{JobName: JobName{"export", job.Directory, job.Prefix, job.Branch}})
+		jobs = append(jobs, JobState{JobName: JobName{Kind: "export", Directory: job.Directory, Prefix: job.Prefix, Branch: job.Branch}})
 	}
 	if c.maxSize > 0 {
 		jobs = append(jobs, JobState{JobName: JobName{Kind: "gc", Directory: getStorePath(repositoryDirectory, "")}})
@@ -90,12 +98,14 @@ type stateFile struct {
 	path  string
 	mutex sync.Mutex
 	jobs  []JobState
+	// isUnwritten is set if the last write has failed.
+	isUnwritten bool
 }
 
-func (f *stateFile) getJob(index int) JobState {
+func (f *stateFile) listJobs() []JobState {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.jobs[index]
+	return slices.Clone(f.jobs)
 }
 
 // storeJob writes the file, unless only the times of job have changed, and the stored ones are recent enough.
@@ -104,7 +114,8 @@ func (f *stateFile) storeJob(index int, job JobState) error {
 	defer f.mutex.Unlock()
 	stored := f.jobs[index]
 	refreshTime := stored.LastRunAt.Add(min(stateRefreshPeriod, stored.StaleAt.Sub(stored.LastRunAt)/missedRunCount))
-	if job.Error == stored.Error && job.Commit == stored.Commit && job.LastRunAt.After(stored.LastRunAt) && job.LastRunAt.Before(refreshTime) {
+	if !f.isUnwritten && job.Error == stored.Error && job.Commit == stored.Commit && slices.Equal(job.FailedFiles, stored.FailedFiles) &&
+		job.LastRunAt.After(stored.LastRunAt) && job.LastRunAt.Before(refreshTime) {
 		return nil
 	}
 	f.jobs[index] = job
@@ -112,5 +123,7 @@ func (f *stateFile) storeJob(index int, job JobState) error {
 	if err != nil {
 		return err
 	}
-	return vfs.ReplaceFile(vfs.OS, f.path, data, false)
+	err = vfs.ReplaceFile(vfs.OS, f.path, data, false)
+	f.isUnwritten = err != nil
+	return err
 }

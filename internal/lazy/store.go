@@ -97,6 +97,9 @@ func WithoutDownloads(ctx context.Context) context.Context {
 	return context.WithValue(ctx, offlineKey{}, true)
 }
 
+// IsWithoutDownloads reports whether ctx descends from a result of WithoutDownloads.
+func IsWithoutDownloads(ctx context.Context) bool { return ctx.Value(offlineKey{}) != nil }
+
 // Read implements object.Reader.
 func (s *Store) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
 	kind, body, err := s.Local.Read(ctx, hash)

@@ -63,15 +63,66 @@ func (t Target) GetKnownValues(ctx context.Context, keys []string) (map[string]v
 // If content does not have size bytes, the result's Size differs from size.
 func (t Target) StoreUnlessKnown(ctx context.Context, knownValue value.Ref, content io.ReaderAt,
 	size int64) (value.Ref, error) {
-	openContent := func() io.Reader { return pipeline.NewContextReader(ctx, io.NewSectionReader(content, 0, size+1)) }
-	if t.movableSizes[size] || (!knownValue.IsZero() && knownValue.Size == size) {
-		hasher := &lossDetector{losses: t.Losses, target: t}
-		ref, err := value.Write(hasher, openContent())
-		if err != nil || ((ref == knownValue || t.movableValues[ref]) && !hasher.hasLostObject.Load()) {
-			return ref, err
-		}
+	if ref, isKnown, err := t.CompareWithKnown(ctx, knownValue, content, size); err != nil || isKnown {
+		return ref, err
 	}
-	return value.Write(t.Objects, openContent())
+	return t.StoreContent(ctx, content, size)
+}
+
+// CompareWithKnown is the first step of StoreUnlessKnown. Its Ref is valid only with isKnown.
+func (t Target) CompareWithKnown(ctx context.Context, knownValue value.Ref, content io.ReaderAt, size int64) (_ value.Ref, isKnown bool, _ error) {
+	if !t.movableSizes[size] && (knownValue.IsZero() || knownValue.Size != size) {
+		return value.Ref{}, false, nil
+	}
+	hasher := &lossDetector{losses: t.Losses, target: t}
+	ref, err := value.Write(hasher, openContent(ctx, content, size))
+	return ref, (ref == knownValue || t.movableValues[ref]) && !hasher.hasLostObject.Load(), err
+}
+
+// StoreContent is the second step of StoreUnlessKnown.
+func (t Target) StoreContent(ctx context.Context, content io.ReaderAt, size int64) (value.Ref, error) {
+	return value.Write(t.Objects, openContent(ctx, content, size))
+}
+
+func openContent(ctx context.Context, content io.ReaderAt, size int64) io.Reader {
+	return pipeline.NewContextReader(ctx, io.NewSectionReader(content, 0, size+1))
+}
+
+// writerFunction implements object.Writer with a function that also receives the hash.
+type writerFunction func(hash object.Hash, kind object.Kind, body []byte) error
+
+func (write writerFunction) Write(kind object.Kind, body []byte) (object.Hash, error) {
+	hash := object.ComputeHash(kind, body)
+	return hash, write(hash, kind, body)
+}
+
+// MeasureNewBytes returns the size of those objects of the value content that the store lacks.
+func (t Target) MeasureNewBytes(content io.Reader) (int64, error) {
+	var byteCount atomic.Int64
+	_, err := value.Write(writerFunction(func(hash object.Hash, _ object.Kind, body []byte) error {
+		isLocal, err := t.HasLocalObject(hash)
+		if !isLocal {
+			byteCount.Add(int64(len(body)))
+		}
+		return err
+	}), content)
+	return byteCount.Load(), err
+}
+
+// StoreLostObjects stores those objects of the value content that are in Losses. It returns a zero Ref after any error.
+func (t Target) StoreLostObjects(content io.Reader) (_ value.Ref, hasLostObject bool) {
+	var isFound atomic.Bool
+	ref, err := value.Write(writerFunction(func(hash object.Hash, kind object.Kind, body []byte) (err error) {
+		if t.Losses.IsLost(hash) {
+			isFound.Store(true)
+			_, err = t.Objects.Write(kind, body)
+		}
+		return err
+	}), content)
+	if err != nil {
+		ref = value.Ref{}
+	}
+	return ref, isFound.Load()
 }
 
 // lossDetector is a Hasher that records whether an object is in losses. It writes the objects that target has locally,

@@ -16,7 +16,7 @@ import (
 const retiredLength = 1 << 34
 
 // CompactPacks frees the bytes that have no index entry. It copies the indexed records of a pack, and then deletes the pack, so it
-// needs free space for one pack's records. It skips a pack that a writer is using.
+// needs free space for one pack's records. It skips a pack that a writer is using, or whose copy does not fit.
 //
 // A pack is copied if that frees at least 1/minFreedRatio of it. Any gain suffices while the store exceeds maxSize and can reach it,
 // or if maxSize is 0 and the pack is small.
@@ -65,6 +65,9 @@ func (s *Store) CompactPacks(ctx context.Context, maxSize int64) error {
 		isNeeded := (maxSize == 0 && usedSizes[number] <= smallPackSize) || (canReachMaxSize && s.Files.MeasureSize() > maxSize)
 		if !isNeeded && getUsedPart(number) > 1-1.0/minFreedRatio {
 			continue
+		}
+		if freeBytes, totalBytes := vfs.ReadSpace(s.Files.directory); totalBytes > 0 && usedSizes[number] > freeBytes {
+			continue // its copy would fill the disk
 		}
 		if err := s.retirePack(ctx, number); errors.Is(err, failure.ErrCorrupt) {
 			corruptErr = err // the pack stays, since the record may be the last copy

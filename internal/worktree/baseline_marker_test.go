@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	. "github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/baseline"
@@ -211,6 +212,22 @@ func TestEditUnderARemovedMarkerNeedsOneDeclaration(t *testing.T) {
 	w.importFiles(ImportOptions{})
 	w.replaceDirectory(".", copied)
 	w.importFiles(ImportOptions{}, "notes:conflict")
+}
+
+func TestLaterBatchOfAForeignSubdirectoryRestoresNoDeletedKey(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"first": "1"})}
+	w.commitValue("day/deleted", "1")
+	mustSucceed(w.repository.Delete(t.Context(), "day/deleted"))
+	w.commitStaged()
+	w.importFiles(ImportOptions{CommitMessage: "scan"})
+	mustSucceed(os.Mkdir(filepath.Join(w.path, "day"), 0o777))
+	w.writeFile("day/deleted", "1")
+	w.writeFile("day/new", "1")
+	mustReturn(mustInit(t).ImportDirectory(t.Context(), filepath.Join(w.path, "day"), ImportOptions{}))
+	w.importFiles(ImportOptions{CommitMessage: "scan", ReserveSpace: func(path string, _ int64, _ time.Time) error {
+		return map[string]error{"day/deleted": ErrBatchFull}[path]
+	}}, "day/deleted:deferred")
+	w.importFiles(ImportOptions{CommitMessage: "scan"}, "day/deleted:conflict")
 }
 
 func TestSubdirectoryThatAnotherCloneImportedRestoresNoDeletedKey(t *testing.T) {

@@ -19,21 +19,26 @@ import (
 
 // ImportOptions has the fields of bkv.ImportOptions, which documents them.
 type ImportOptions struct {
-	Prefix         string
-	DeleteMissing  bool
-	MaxDeleteCount *int64
-	Force          bool
-	AddNew         bool
-	Exclusive      bool
-	Exclude        []string
-	MinAge         time.Duration
-	MaxSize        int64
-	AppendOnly     []string
-	SkipRecent     bool
-	UseStatCache   bool
-	CommitMessage  string
-	ReportSkipped  func(path string)
-	AddProgress    func(byteCount int64)
+	Prefix            string
+	DeleteMissing     bool
+	MaxDeleteCount    *int64
+	Force             bool
+	AddNew            bool
+	Exclusive         bool
+	Exclude           []string
+	MinAge            time.Duration
+	MaxSize           int64
+	AppendOnly        []string
+	SkipRecent        bool
+	UseStatCache      bool
+	CommitMessage     string
+	PatternDirectory  string
+	KeepReplacedLines bool
+	PrepareCommit     func(branch, message string) (string, error)
+	ReserveSpace      func(path string, byteCount int64, changeTime time.Time) error
+	IsLostFileSent    func(path string) bool
+	ReportSkipped     func(path string)
+	AddProgress       func(byteCount int64)
 }
 
 func (o ImportOptions) validate() error {
@@ -67,16 +72,24 @@ func (w *Worktree) ImportDirectory(ctx context.Context, directory string,
 	if options.MaxDeleteCount != nil && !options.DeleteMissing {
 		return ImportResult{}, failure.Errorf(failure.ErrInvalid, "a maximum number of deletions has no effect without --delete")
 	}
-	if options.UseStatCache && (options.DeleteMissing || options.Force) {
-		return ImportResult{}, failure.Errorf(failure.ErrInvalid, "UseStatCache cannot be combined with DeleteMissing or Force")
+	if (options.UseStatCache || options.ReserveSpace != nil) && (options.DeleteMissing || options.Force) {
+		return ImportResult{}, failure.Errorf(failure.ErrInvalid, "UseStatCache and ReserveSpace cannot be combined with DeleteMissing or Force")
 	}
-	return w.runImport(ctx, options, func(i *importer) error { return i.readDirectory(ctx, directory) })
+	result, err := w.runImport(ctx, options, func(i *importer) error { return i.readDirectory(ctx, directory, false) })
+	if w.needsDownload(ctx, err) { // the check of each file's nodes is slow, and rarely needed
+		result, err = w.runImport(ctx, options, func(i *importer) error { return i.readDirectory(ctx, directory, true) })
+	}
+	if w.needsDownload(ctx, err) {
+		err = failure.Errorf(failure.ErrUnreachable, "this lazy clone must first read part of its current commit from a server")
+	}
+	return result, err
 }
 
 // ImportJSONLines implements the method of package bkv that has the same name.
 func (w *Worktree) ImportJSONLines(ctx context.Context, input io.Reader, options ImportOptions) (ImportResult, error) {
 	if len(options.Exclude) > 0 || options.MinAge != 0 || options.MaxSize != 0 || options.Force || options.AddNew || options.Exclusive ||
-		len(options.AppendOnly) > 0 || options.SkipRecent || options.UseStatCache || options.CommitMessage != "" {
+		len(options.AppendOnly) > 0 || options.SkipRecent || options.UseStatCache || options.CommitMessage != "" || options.PatternDirectory != "" ||
+		options.KeepReplacedLines || options.PrepareCommit != nil || options.ReserveSpace != nil || options.IsLostFileSent != nil {
 		return ImportResult{}, failure.Errorf(failure.ErrInvalid,
 			"options other than --prefix, --delete and --max-delete apply to a directory, not to JSON Lines")
 	}

@@ -19,6 +19,11 @@ func (d *directoryImporter) stageSegments(ctx context.Context) error {
 		if current != file.Value {
 			continue
 		}
+		if file.DropsLines {
+			if err := d.keepReplacedLines(ctx, key, edits.Add); err != nil {
+				return err
+			}
+		}
 		// file.SegmentEdits applies to d.target.Root, and another command may have changed the staged tree since.
 		if err := segment.Replace(ctx, d.target.Objects, staged, d.target.Root, key, edits.Add); err != nil {
 			return err

@@ -5,21 +5,14 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/repo"
-	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
 
-const (
-	// filesPerHistorySearch is the number of files whose keys are looked up in one pass over the history.
-	filesPerHistorySearch = 1 << 16
-	// maxDownloadedTreeCount is the number of commits whose trees a lazy clone downloads for that search.
-	maxDownloadedTreeCount = 10_000
-)
+// filesPerHistorySearch is the number of files whose keys are looked up in one pass over the history.
+const filesPerHistorySearch = 1 << 16
 
 // checkNewFiles turns into a conflict each of outcomes that adds a file which may predate the deletion of its key, unless the
 // history shows that the key has never existed. A file at a listed path was created since the last import, and needs no search.
@@ -27,11 +20,10 @@ func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq
 	if d.options.Force || d.options.AddNew || d.batch.after.Commit.IsZero() {
 		return outcomes
 	}
-	listTrees := sync.OnceValues(func() ([]Hash, error) { return d.listHistoryTrees(ctx) })
 	return func(yield func(fileOutcome, error) bool) {
 		for group, err := range pipeline.Group(outcomes, filesPerHistorySearch, pipeline.CountOne) {
 			if err == nil {
-				err = d.skipDeletedKeys(ctx, group, listTrees)
+				err = d.skipDeletedKeys(ctx, group)
 			}
 			if err != nil {
 				yield(fileOutcome{}, err)
@@ -47,7 +39,7 @@ func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq
 }
 
 // skipDeletedKeys applies checkNewFiles to outcomes, in place.
-func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []fileOutcome, listTrees func() ([]Hash, error)) error {
+func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []fileOutcome) error {
 	keysByIndex := map[int][]string{}
 	var keys []string
 	for index, outcome := range outcomes {
@@ -61,14 +53,12 @@ func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []file
 	if len(keys) == 0 {
 		return nil
 	}
-	var hasExisted map[string]bool
-	roots, searchErr := listTrees()
-	if searchErr == nil {
-		hasExisted, searchErr = tree.FindKeysInTrees(ctx, d.worktree.Objects, roots, keys, func(string, value.Ref) bool { return true })
-	}
+	hasExisted, searchErr := d.findInHistory(ctx, keys, func(string, value.Ref) bool { return true })
 	for index, keys := range keysByIndex {
 		file := outcomes[index].file
-		if searchErr != nil { // its path stays unlisted, so the next import searches again
+		if d.worktree.needsDownload(ctx, searchErr) { // its path stays unlisted, so the next import searches again
+			outcomes[index] = newUnavailableOutcome(file)
+		} else if searchErr != nil {
 			outcomes[index] = fileOutcome{file: file, skipCause: SkipConflict, skipReason: fmt.Sprintf("it may be older than a deletion of its key, "+
 				"and the history cannot be searched (%v); import it again once that is solved, or accept new keys with --add-new", searchErr)}
 		} else if slices.ContainsFunc(keys, func(key string) bool { return hasExisted[key] }) {
@@ -77,19 +67,4 @@ func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []file
 		}
 	}
 	return ctx.Err()
-}
-
-// listHistoryTrees returns the trees of the current commit and its ancestors.
-func (d *directoryImporter) listHistoryTrees(ctx context.Context) (roots []Hash, _ error) {
-	absentCount := 0
-	err := d.worktree.WalkHistory(ctx, []string{d.batch.after.Commit.String()}, func(commit repo.Commit) bool {
-		if roots = append(roots, commit.Tree); commit.Tree != tree.EmptyRoot && d.worktree.Objects.NeedsDownload(commit.Tree) {
-			absentCount++
-		}
-		return absentCount <= maxDownloadedTreeCount
-	})
-	if absentCount > maxDownloadedTreeCount {
-		return nil, fmt.Errorf("this lazy clone would download over %d commits' trees; use a full clone", maxDownloadedTreeCount)
-	}
-	return roots, err
 }

@@ -37,9 +37,11 @@ type directoryImporter struct {
 	unreadMutex sync.Mutex
 	unreadFiles []tree.Entry
 	unreadCount int64
+	// lostCount is the result of countLostObjects before the files were read.
+	lostCount int
 }
 
-func (i *importer) readDirectory(ctx context.Context, directory string) (err error) {
+func (i *importer) readDirectory(ctx context.Context, directory string, checksNodes bool) (err error) {
 	d := &directoryImporter{importer: i, worktree: i.batch.worktree, statEdits: i.batch.newSorter(), segmentedFiles: map[string]filetree.File{}}
 	d.versionEdits, d.committedEdits, d.mergeInputEdits = i.batch.newSorter(), i.batch.newSorter(), i.batch.newSorter()
 	d.mergedEdits, d.unknownEdits, d.observations = i.batch.newSorter(), i.batch.newSorter(), i.batch.newSorter()
@@ -49,21 +51,29 @@ func (i *importer) readDirectory(ctx context.Context, directory string) (err err
 		}
 	}
 	options := filetree.ReadOptions{
-		AppendOnly:     i.options.AppendOnly,
-		SkipsRecent:    i.options.SkipRecent,
-		Prefix:         i.options.Prefix,
-		Exclude:        i.options.Exclude,
-		MinAge:         i.options.MinAge,
-		MaxSize:        i.options.MaxSize,
-		GetHistory:     d.getHistory,
-		ListOtherRoots: sync.OnceValues(func() ([]Hash, error) { return d.listOtherRoots(ctx) }),
-		Directories:    &d.directories,
-		ReportSkipped:  d.skipFile,
-		ReportWarning:  i.addWarning,
-		AddProgress:    ensureCallback(i.options.AddProgress),
+		AppendOnly:        i.options.AppendOnly,
+		PatternDirectory:  i.options.PatternDirectory,
+		FindsDroppedLines: i.options.KeepReplacedLines,
+		ReserveSpace:      i.options.ReserveSpace,
+		IsLostFileSent:    i.options.IsLostFileSent,
+		NeedsDownload:     func(err error) bool { return d.worktree.needsDownload(ctx, err) },
+		SkipsRecent:       i.options.SkipRecent,
+		Prefix:            i.options.Prefix,
+		Exclude:           i.options.Exclude,
+		MinAge:            i.options.MinAge,
+		MaxSize:           i.options.MaxSize,
+		GetHistory:        d.getHistory,
+		ListOtherRoots:    sync.OnceValues(func() ([]Hash, error) { return d.listOtherRoots(ctx) }),
+		Directories:       &d.directories,
+		ReportSkipped:     d.skipFile,
+		ReportWarning:     i.addWarning,
+		AddProgress:       ensureCallback(i.options.AddProgress),
 	}
 	if i.options.UseStatCache {
-		options.SelectUnchanged = d.selectUnchanged
+		options.SelectUnchanged, options.RecentFiles, d.lostCount = d.selectUnchanged, &d.worktree.recentFiles, d.worktree.countLostObjects()
+	}
+	if checksNodes {
+		options.HasLocalNodes = d.hasLocalNodes
 	}
 	if d.source, err = filetree.NewSource(directory, i.target, options); err != nil {
 		return err
@@ -100,6 +110,10 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 	if err != nil {
 		return err
 	}
+	message, err := d.prepareCommit()
+	if err != nil {
+		return err
+	}
 	// Another command may have changed the record while the files were read.
 	earlierFiles := d.record.Files
 	d.directoryBaseline, err = d.worktree.openBaseline(ctx, directory, d.options.Prefix, d.target.Root, baselineOptions{isExclusive: d.options.Exclusive})
@@ -133,13 +147,26 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 		return err
 	}
 	if d.options.CommitMessage != "" {
-		if d.result.Commit, err = d.batch.commitChanges(ctx, d.options.CommitMessage); err != nil {
+		if d.result.Commit, err = d.batch.commitChanges(ctx, message); err != nil {
 			return err
 		} else if !d.result.Commit.IsZero() {
 			d.result.CommitCount = 1
 		}
 	}
 	return explainCorruptBaseline(d.recordVersions(ctx))
+}
+
+// prepareCommit returns the message of the import's commit.
+func (d *directoryImporter) prepareCommit() (string, error) {
+	if d.options.PrepareCommit == nil {
+		return d.options.CommitMessage, nil
+	}
+	if d.skippedCounts[filetree.SkipDeferred] > 0 {
+		if err := d.worktree.Store.Flush(); err != nil {
+			return "", err
+		}
+	}
+	return d.options.PrepareCommit(d.batch.after.Branch, d.options.CommitMessage)
 }
 
 // listOtherRoots returns the trees, besides the staged one, that show that a file is not new.
@@ -158,7 +185,7 @@ func (d *directoryImporter) addSkippedKeys(ctx context.Context) error {
 		return explainCorruptBaseline(err)
 	}
 	keys = slices.DeleteFunc(keys, func(key string) bool { return !recorded[key].IsZero() })
-	current, err := tree.GetMany(ctx, d.target.Objects, d.batch.after.StagedTree, keys)
+	current, err := d.worktree.getLocalValues(ctx, d.batch.after.StagedTree, keys, nil)
 	for _, key := range keys {
 		if !current[key].IsZero() {
 			err = cmp.Or(err, d.unknownEdits.Add(tree.Entry{Key: []byte(key), Value: baseline.Unknown}))
@@ -168,7 +195,9 @@ func (d *directoryImporter) addSkippedKeys(ctx context.Context) error {
 }
 
 func (d *directoryImporter) skipFile(file filetree.SkippedFile) {
-	d.skippedKeys = append(d.skippedKeys, file.Key)
+	if file.Cause != filetree.SkipDeferred {
+		d.skippedKeys = append(d.skippedKeys, file.Key)
+	}
 	d.addSkippedFile(file)
 }
 
@@ -201,7 +230,7 @@ func (d *directoryImporter) addFile(file filetree.File) error {
 		d.segmentedFiles[string(file.Key)] = file
 	}
 	if file.StatDigest != (filetree.StatDigest{}) {
-		if err := d.statEdits.Add(tree.Entry{Key: file.Key, Value: getStatEntry(file.StatDigest, file.Value)}); err != nil {
+		if err := d.statEdits.Add(tree.Entry{Key: file.Key, Value: getStatEntry(file.StatDigest, file.Value, d.lostCount)}); err != nil {
 			return err
 		}
 	}
@@ -290,6 +319,9 @@ func (d *directoryImporter) recordVersions(ctx context.Context) (err error) {
 		func(index *baseline.Index) error { return index.UpdateRecord(ctx, d.mapping, d.stored, d.record) },
 		func(index *baseline.Index) error { return index.StageImport(ctx, d.mapping, imported) },
 		func(index *baseline.Index) error {
+			if d.skippedCounts[filetree.SkipDeferred] > 0 { // the last batch records the listing
+				return index.RecordUnlisted(ctx, d.mapping, d.listings)
+			}
 			return index.RecordListing(ctx, d.mapping, d.listings, d.skippedKeys)
 		})
 	return nil

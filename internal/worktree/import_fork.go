@@ -53,7 +53,7 @@ func (f *forkFinder) correctBases(ctx context.Context, allVersions []*keyVersion
 			corrected, err := f.undoImport(ctx, origin, group, origins)
 			if origin.IsLost || errors.Is(err, failure.ErrUnreachable) || errors.Is(err, failure.ErrCorrupt) {
 				for _, versions := range group {
-					versions.base = baseline.Unknown
+					versions.base, versions.isUnavailable = baseline.Unknown, f.worktree.needsDownload(ctx, err)
 				}
 			} else if err != nil {
 				return err

@@ -72,6 +72,8 @@ type keyVersions struct {
 	isDiscarded bool
 	// isOverwritten is set if another value has replaced the import of recorded before its commit.
 	isOverwritten bool
+	// isUnavailable is set if only a download can show base.
+	isUnavailable bool
 }
 
 func (w *Worktree) newFileMerger(ctx context.Context, head repo.Head, directory *directoryBaseline,
@@ -109,6 +111,8 @@ func (m *fileMerger) mergeFiles(ctx context.Context, files []tree.Entry) (outcom
 		outcome, err := m.mergeFile(ctx, versions)
 		if errors.Is(err, failure.ErrUnreachable) {
 			outcome = newConflictOutcome("an earlier version must be downloaded: " + err.Error())
+		} else if m.worktree.needsDownload(ctx, err) {
+			outcome = newUnavailableOutcome(tree.Entry{})
 		} else if err != nil {
 			return nil, err
 		}
@@ -216,6 +220,8 @@ func (m *fileMerger) mergeFile(ctx context.Context, versions *keyVersions) (file
 		return fileOutcome{skipCause: SkipConflict, skipReason: "its key has a staged change; commit that, or discard it with `bkv restore KEY`"}, nil
 	case m.isForced:
 		return fileOutcome{staged: file}, nil
+	case versions.isUnavailable:
+		return newUnavailableOutcome(tree.Entry{}), nil
 	case base == baseline.Unknown:
 		return newUnknownBaseOutcome(file, current), nil
 	case !versions.recorded.IsZero() && m.unmarked.Contains([]byte(versions.key)):

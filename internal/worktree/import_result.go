@@ -36,7 +36,8 @@ const (
 
 // IsFailure reports whether cause marks data that should have been imported.
 func IsFailure(cause filetree.SkipCause) bool {
-	return cause == filetree.SkipChanging || cause == filetree.SkipUnreadable || cause == filetree.SkipInvalidName || cause == SkipConflict
+	return cause == filetree.SkipChanging || cause == filetree.SkipUnreadable || cause == filetree.SkipInvalidName || cause == SkipConflict ||
+		cause == filetree.SkipNoSpace || cause == filetree.SkipUnavailable
 }
 
 func (i *importer) addSkippedFile(file filetree.SkippedFile) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -16,9 +17,25 @@ import (
 )
 
 // getStatEntry returns the value of Record.Stats for a file that had version while it had digest. It covers the
-// version, so it ceases to match whenever any command changes the file's entry in Record.Files.
-func getStatEntry(digest filetree.StatDigest, version value.Ref) value.Ref {
-	return value.Ref{Hash: sha256.Sum256(append(digest[:], version.Hash[:]...))}
+// version, so it ceases to match whenever any command changes the file's entry in Record.Files. It also ceases to match
+// once the remote has lost more objects than lostCount, since the file may then be the last copy of its value.
+func getStatEntry(digest filetree.StatDigest, version value.Ref, lostCount int) value.Ref {
+	fields := append(digest[:], version.Hash[:]...)
+	if lostCount > 0 {
+		fields = binary.AppendUvarint(fields, uint64(lostCount))
+	}
+	return value.Ref{Hash: sha256.Sum256(fields)}
+}
+
+// matchesStatEntry reports whether entry shows that a file with digest has version.
+func matchesStatEntry(entry value.Ref, digest filetree.StatDigest, version value.Ref, lostCount int) bool {
+	return entry == getStatEntry(digest, version, lostCount) || entry == getStatEntry(digest, segment.GetManifestRef(version), lostCount)
+}
+
+// countLostObjects returns the number of objects whose loss has been accepted, which never decreases.
+func (w *Worktree) countLostObjects() int {
+	w.Graph.GetLosses().Invalidate()
+	return len(w.Graph.GetLosses().ListLostObjects())
 }
 
 // unchangedGroups remembers the groups of files that selectUnchanged has found equal to their keys, so that an idle scan
@@ -61,7 +78,7 @@ func (g *unchangedGroups) add(checksum uint64, roots [3]Hash) {
 // selectUnchanged deletes from digests the files that must be read, and keeps those that still have their recorded versions. It
 // adds to d.unreadFiles those whose keys have other values. Calls are concurrent.
 func (d *directoryImporter) selectUnchanged(ctx context.Context, digests map[string]filetree.StatDigest) (err error) {
-	checksum, roots, fileCount := getGroupChecksum(digests), [3]Hash{d.record.Stats, d.record.Files, d.target.Root}, len(digests)
+	checksum, roots, fileCount := getGroupChecksum(digests)+uint64(d.lostCount), [3]Hash{d.record.Stats, d.record.Files, d.target.Root}, len(digests)
 	var differing []tree.Entry
 	if groups := &d.worktree.unchangedGroups; !groups.contains(checksum, roots) {
 		if differing, err = d.compareStats(ctx, digests); err == nil && len(differing) == 0 && len(digests) == fileCount {
@@ -80,11 +97,11 @@ func (d *directoryImporter) compareStats(ctx context.Context, digests map[string
 	keys := slices.Collect(maps.Keys(digests))
 	entries, entriesErr := tree.GetMany(ctx, d.worktree.Store, d.record.Stats, keys)
 	recorded, recordedErr := tree.GetMany(ctx, d.worktree.Store, d.record.Files, keys)
-	current, currentErr := tree.GetMany(ctx, d.target.Objects, d.target.Root, keys)
+	current, currentErr := d.worktree.getLocalValues(ctx, d.target.Root, keys, recorded) // an unchanged file needs no download
 	for key, digest := range digests {
 		entry, version := entries[key], recorded[key]
 		switch {
-		case entry != getStatEntry(digest, version) && entry != getStatEntry(digest, segment.GetManifestRef(version)):
+		case !matchesStatEntry(entry, digest, version, d.lostCount):
 			delete(digests, key)
 		case version == current[key]:
 		case version.Size == segment.ManifestSize: // staging it, as on another branch, would need its segments

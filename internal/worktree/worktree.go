@@ -3,6 +3,9 @@
 package worktree
 
 import (
+	"sync"
+
+	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/rev"
 )
@@ -14,4 +17,7 @@ type Hash = object.Hash
 type Worktree struct {
 	*rev.Resolver
 	unchangedGroups unchangedGroups
+	recentFiles     filetree.RecentFiles
+	// prefetchedRoots holds, for each prefix, the staged tree of the last PrefetchKeys.
+	prefetchedRoots sync.Map
 }

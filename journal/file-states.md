@@ -1,0 +1,37 @@
+# One state for each file of an import
+
+## Problem
+
+The manual let a technician delete files once `status` said `Saved`, which described commits. Five reproductions had files in no commit at that moment. Others filled the disk, or stopped a whole lab for one file.
+
+## Who decides that a file is saved
+
+| option | result |
+|---|---|
+| The watcher stores the state of each file | Wrong for a file that appears after the last scan, and for every file once the watcher is dead. A time of the last scan would leave that comparison to the technician. |
+| `status` hashes each file | Right, but reads terabytes. |
+| **`status` lists the directory, and compares each file's metadata with the stat cache** | Right at the moment of the call. It hashes only a file without an entry that has the saved size, up to 64 MiB in all, and calls any other one not saved. |
+
+The watcher stores only the failures, which are its job's error, and so reach the log, `watch_healthy`, the metrics and the heartbeat by one path. A pending file does not make a watcher unhealthy, or a lab with a growing log
+never would be healthy. The JSON field `saved` keeps its meaning, since programs use it for commits. The text line changes, since people use it for files.
+
+A file whose key a colleague has changed since is saved if the commit of its import is. Otherwise one deleted directory of keys would fill the list for ever.
+
+## Rotation
+
+Following inodes alone saves a file only if it outlives `min-age`, so a name such as `pump.log.1` is also exempt. My first version took a known inode at its earlier path for a growing file. ext4 alternates two inodes
+in a rotation, and the test lost every other version. It now compares with the last file that was seen at that path.
+
+## Batches
+
+- The job decides, through `ReserveSpace`, and the import only asks. A file that equals its key needs no space.
+- A conflicting file is read in every scan, and would fill every batch. A path that the last batch admitted, and that returns unchanged, is therefore not counted again.
+- A backlog of hours must not delay a rotating log, so files that change after its start have a share of their own.
+- The first batch is pushed before the second exists, so no push can add them up. Its message declares the stored size of the whole scan, extrapolated from its own compression. A `reset` of that commit makes the next batch declare the rest.
+- A deferred file leaves no entry in the listings, which would cost memory for each file in each batch. The last batch records the listing. An earlier one records only the foreign directories, whose markers it may replace.
+
+## Offline
+
+A download during an outage waits for the retry timeout, some of it under the write lock. So a scan first runs without downloads. Checking the nodes of each file costs three paths of the tree, and is done only
+after an attempt without it has failed. The key index gets one term for the outermost directory that the head lacks, and so answers for a new lab's files with one lookup. My first test of that directory
+was a scan, which prefetches: 1.75 MB instead of 16 KB. The commits that the index does not cover yet still cost a path of their trees each.
