@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
@@ -63,11 +65,31 @@ func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
 
 // Append durably adds entries, and addresses as listing, to a, which is the list of m.
 func (a *Absent) Append(ctx context.Context, m *replica.Member, entries []loss.Entry, listing Listing, addresses []slice.Address) error {
-	data := a.add(entries, listing, addresses)
+	return appendLines(ctx, m, a.add(entries, listing, addresses))
+}
+
+// Sync makes the lines of a, which is the list of m, durable (I4). Their writer may have been killed before its fsync.
+func (a *Absent) Sync(ctx context.Context, m *replica.Member) error {
+	entries, broken, replaced := a.ListEntries(), a.ListAddresses(Broken), a.ListAddresses(Replaced)
+	if len(entries)+len(broken)+len(replaced) == 0 {
+		return nil
+	} else if err := appendLines(ctx, m, []byte("\n")); err != nil {
+		return err
+	}
+	synced, err := ReadAbsent(ctx, m) // A power loss may have preceded that append.
+	if err != nil {
+		return err
+	}
+	return appendLines(ctx, m, append(synced.add(entries, Broken, broken), synced.add(nil, Replaced, replaced)...))
+}
+
+func appendLines(ctx context.Context, m *replica.Member, data []byte) error {
 	for retry := m.StartRetry(); len(data) > 0; {
 		request := transport.Request{Operation: transport.OperationAppend, Path: m.Files.GetPath(replica.AbsentPath), Data: data}
 		if _, err := m.Client.RunBatch(ctx, 0, request); err == nil {
 			break
+		} else if errors.Is(err, transport.ErrSyncFailed) { // The lines stay readable, and no later fsync covers them.
+			return m.ReportLoss(commitlog.StaleSyncFailure, "%v", err)
 		} else if err = retry.WaitAfterFailure(ctx, err); err != nil {
 			return err
 		}

@@ -78,6 +78,9 @@ type Copier struct {
 	ShouldStop func() bool
 	// ReserveSpace, if not nil, is called concurrently before each write of slices, and can refuse it.
 	ReserveSpace func(byteCount int64) error
+	// Goals, if not nil, has for each ref a sequence of the source from which on a move completes the catch-up, however often the ref
+	// has moved since. CatchUp adds the last sequence of each other ref that is behind.
+	Goals map[commitlog.RefID]int64
 	// Absent is the list of the target. The first copy reads it if it is nil.
 	Absent *Absent
 
@@ -92,7 +95,7 @@ type Copier struct {
 
 	session        *replica.Session
 	source, target *replica.Member
-	// mutex guards CaughtUp, Diverged, Blocked, backlogs and unplanned while refs are planned.
+	// mutex guards Goals, CaughtUp, Diverged, Blocked, backlogs and unplanned while refs are planned.
 	mutex     sync.Mutex
 	backlogs  []*backlog
 	unplanned map[commitlog.RefID]bool
@@ -141,6 +144,9 @@ type backlog struct {
 	isOvertaken bool
 	// isOutdated is set if an earlier call has read last.
 	isOutdated bool
+	// goal is that of Copier.Goals, or 0. appended is the last move that the target has got.
+	goal     int64
+	appended commitlog.Move
 }
 
 // NewLink returns the link to the slice of a move of ref.
@@ -216,6 +222,10 @@ func (c *Copier) runWindow(ctx context.Context) error {
 		return err
 	}
 	c.backlogs = slices.DeleteFunc(c.backlogs, func(b *backlog) bool {
+		if b.goal > 0 && b.appended.Sequence >= b.goal && !b.isOvertaken {
+			_ = c.finishRef(b.ref, b.appended, nil)
+			return true
+		}
 		hasEnded := len(b.moves) == 0 && b.readSequence == b.last.Sequence
 		// A stale member needs no move that is newer than its snapshot, so later pushes cannot prolong its catch-up.
 		if isComplete := hasEnded && b.head == b.last.Head && c.Blocked[b.ref] == nil; b.isOvertaken || (isComplete && b.isOutdated && c.target.GetError() == nil) {
@@ -294,10 +304,12 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 		// If the source never had the target's head, its moves may not all descend from that, so only the last one is copied.
 		if isBehind, isInRecord, err = c.containsMove(ctx, c.source, ref, last, head); !isInRecord {
 			b.moves, b.readSequence = []commitlog.Move{last}, last.Sequence
+		} else if goal := c.getGoal(ref); isBehind && goal > 0 && head.Sequence >= goal {
+			isBehind, isAhead = false, true
 		}
 	}
 	// A stale member must not return with the entry of another healer, which may be unsynced.
-	if isAhead && c.target.GetError() != nil && !own.IsOwn && own.Epoch == c.target.GetMembership().Epoch {
+	if isAhead && c.target.GetError() != nil && !own.IsOwn && !own.IsFenced() && own.Epoch == c.target.GetMembership().Epoch {
 		if synced, err := replica.SyncRecord(ctx, c.target, ref); err != nil || synced.GetMove().Head == head.Head {
 			return c.finishRef(ref, head, err)
 		}
@@ -326,11 +338,20 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 	case err != nil:
 		return WrapSourceError(err)
 	case isBehind:
-		c.backlogs = append(c.backlogs, b)
+		if c.backlogs = append(c.backlogs, b); c.Goals != nil {
+			b.goal = cmp.Or(c.Goals[ref], last.Sequence)
+			c.Goals[ref] = b.goal
+		}
 	case !head.Head.IsZero() && !slices.Contains(c.Diverged, ref):
 		c.Diverged = append(c.Diverged, ref)
 	}
 	return nil
+}
+
+func (c *Copier) getGoal(ref commitlog.RefID) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.Goals[ref]
 }
 
 // finishRef adds ref, whose last move on the target is last, to c.CaughtUp unless err is set. It returns err.
@@ -484,6 +505,8 @@ func (c *Copier) appendWindow(ctx context.Context, b *backlog, closure Closure) 
 	}
 	if err := c.appendMoves(ctx, b, moves); err != nil {
 		return err
+	} else if len(moves) > 0 {
+		b.appended = moves[len(moves)-1]
 	}
 	if b.moves, b.takenCount = b.moves[b.takenCount:], 0; slices.Contains(taken, b.last) && !closure.IsComplete(b.last.Slice) {
 		c.mutex.Lock()
@@ -526,6 +549,9 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 				}
 				next = NewUpdate(b.name, head.Sequence, moves)
 			}
+			if next != nil && c.target.GetError() != nil && !current.Base.IsZero() && mayDropCommit(head, next.Moves) {
+				return next, c.fenceReturn(ctx)
+			}
 			return next, nil
 		})
 		if err == nil && needsSync {
@@ -536,6 +562,27 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 				c.MovedRefCount.Add(1)
 			}
 		}
+	}
+	return err
+}
+
+// mayDropCommit reports whether one of moves, which follow previous, is a repair's move from one head to another.
+func mayDropCommit(previous commitlog.Move, moves []commitlog.Move) bool {
+	for _, move := range moves {
+		isRepair := move.Kind == commitlog.MoveHealing || move.Kind == commitlog.MoveRemoval
+		if isRepair && !previous.Head.IsZero() && move.Head != previous.Head {
+			return true
+		}
+		previous = move
+	}
+	return false
+}
+
+// fenceReturn voids every snapshot in transit, which may return the target to service (I9b).
+func (c *Copier) fenceReturn(ctx context.Context) error {
+	err := c.target.FenceState(ctx)
+	if peer := c.target.GetPeer(); err == nil && peer != nil {
+		return WrapSourceError(peer.FenceState(ctx))
 	}
 	return err
 }

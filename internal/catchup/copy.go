@@ -110,6 +110,7 @@ func (c *Copier) copySlices(ctx context.Context, addresses []slice.Address, rank
 	}
 	onProgress := c.session.Config.Environment.OnProgress
 	onProgress(0, byteCount)
+	c.pacer.RoundTripTime = c.target.Client.GetTiming().MinLatency
 	err = c.pacer.ForEachRun(ctx, runs, func(run Run) error {
 		if onProgress(0, -run.GetLength()); c.mustStop(false) { // each read announces its own bytes
 			return ErrStopped

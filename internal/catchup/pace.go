@@ -13,14 +13,17 @@ const (
 	maxActiveBytes = 40 << 20
 	minRunWeight   = 128 << 10
 	// smallBufferDivisor reduces both in a process with small buffers.
-	smallBufferDivisor = 16
-	// targetRunDuration is about how long a run may be in transit.
+	smallBufferDivisor = 4
+	// targetRunDuration is about how long a run may be in transit, beyond the roundTripsPerRun that it takes on an idle link.
 	targetRunDuration = 1500 * time.Millisecond
+	roundTripsPerRun  = 10
 )
 
 // Pacer keeps as many runs in transit as the link moves in targetRunDuration. More would only delay the client's pushes, and be
 // lost with a connection that dies. The zero value is ready, and is not safe for concurrent use.
 type Pacer struct {
+	// RoundTripTime is that of the idle link, or 0.
+	RoundTripTime time.Duration
 	// capacity is the bytes that may be in transit beyond maxRunSize.
 	capacity int64
 	// hasReachedTarget ends the initial growth, which triples capacity in the time of one run.
@@ -48,7 +51,7 @@ func (p *Pacer) ForEachRun(ctx context.Context, runs []Run, transfer func(Run) e
 		}
 		next := <-results
 		activeBytes, err = activeBytes-next.weight, cmp.Or(err, next.err, context.Cause(ctx))
-		p.adjustCapacity(next.weight, next.elapsed)
+		p.adjustCapacity(next.weight, next.elapsed-roundTripsPerRun*p.RoundTripTime)
 	}
 	return err
 }

@@ -66,6 +66,9 @@ func (c *Copier) limitWindow() (roots []slice.Link, weight int64) {
 	for _, b := range c.backlogs {
 		var unixTime int64 // It ascends within a ref, even if a clock was wrong.
 		for _, move := range b.moves[:b.takenCount] {
+			if b.moves[0].Sequence <= b.goal && move.Sequence > b.goal {
+				break
+			}
 			unixTime = max(unixTime, move.EarliestTime)
 			taken = append(taken, takenMove{b, unixTime})
 		}

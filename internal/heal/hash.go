@@ -69,7 +69,7 @@ func (t *task) newRewritingVisitor(m *replica.Member, c *catchup.Copier) visitor
 
 // rewriteSlices writes to m each of addresses whose header is nil, and sets the header unless the slice is lost.
 func (t *task) rewriteSlices(ctx context.Context, m *replica.Member, c *catchup.Copier, addresses []slice.Address, headers []*slice.Header) error {
-	var pacer catchup.Pacer
+	pacer := catchup.Pacer{RoundTripTime: m.Client.GetTiming().MinLatency}
 	return pacer.ForEachRun(ctx, catchup.SplitRuns(addresses, func(index int) bool { return headers[index] != nil }), func(run catchup.Run) error {
 		written, err := c.RewriteRun(ctx, run.Addresses)
 		copy(headers[run.Index:], written)

@@ -52,6 +52,17 @@ type hashPass struct {
 	// Lost has the first of the LostCount slices without an intact copy.
 	Lost      []slice.Address
 	LostCount int
+
+	// isUnreadable, if not nil, makes the pass read only headers, and has the slices that count as lost despite theirs.
+	isUnreadable map[slice.Address]bool
+}
+
+// hasWellFormedAddresses checks the untrusted addresses of p.
+func (p *hashPass) hasWellFormedAddresses() bool {
+	return !slices.ContainsFunc(slices.Concat(p.Pending, p.Lost), func(address slice.Address) bool {
+		decoded, isValid := slice.DecodeMarker(slice.EncodeMarker(address))
+		return !isValid || decoded != address
+	})
 }
 
 func newHashPass(now time.Time) hashPass {
@@ -82,6 +93,9 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 	}
 	sizes, err := listRecordSizes(ctx, m)
 	refs, visit := sortRefs(sizes), t.newRewritingVisitor(m, c)
+	if progress.isUnreadable != nil {
+		visit = newSearchVisitor(t.session, m, func(address slice.Address) bool { return progress.isUnreadable[address] })
+	}
 	// A slice that a move names has its own turn. Without a time limit, reading all records is the cheapest way to know those.
 	named := storeWalk{member: m, absent: c.Absent, isQueued: map[codec.ID]bool{}}
 	if err == nil && t.duration == 0 {
@@ -216,6 +230,10 @@ func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, c *catchup.
 		}
 		// The bytes after the last entry may be a zeroed one. A note makes the next step compare the ref with the other server's.
 		if record := m.GetCachedRecord(ref); sizes[ref]-record.End > 2*commitlog.WindowSize && getSource(m) != nil && !isStale(m) {
+			tail, err := m.Files.ReadExtent(ctx, m.Files.GetRecordPath(ref), record.End, min(sizes[ref]-record.End, maxRecordGroupSize))
+			if err != nil || (tail.GetEnd() == sizes[ref] && tail.CountInvalidBytes(record.End) < commitlog.WindowSize) { // Fences need no note.
+				return err
+			}
 			return m.AppendNote(ctx, ref.GetFeed(), commitlog.Note{Ref: ref, BaseOffset: record.GetEntryBase()})
 		}
 		return nil

@@ -223,8 +223,14 @@ func CountUncopiedBytes(ctx context.Context, session *replica.Session, m *replic
 	result, err := New(session).newTask().compareDirectories(ctx, m, names, func(source, _ packstore.Pack) bool {
 		return environment.Now().Sub(source.ModTime).Abs() >= environment.LockTimeout
 	})
+	var unreached []slice.Address
+	if err == nil && len(result.missing) > 0 {
+		unreached, err = readDerivedFile[[]slice.Address](ctx, m, unreachedFileName)
+	}
 	for _, address := range result.missing {
-		byteCount += address.Length
+		if !slices.Contains(unreached, address) { // Nobody can copy such a slice, or needs it.
+			byteCount += address.Length
+		}
 	}
 	return byteCount, err
 }

@@ -18,14 +18,16 @@ import (
 // movesPerSecond bounds the moves that a bounded step reads ahead by what a fast link copies.
 const movesPerSecond = 800
 
+// backgroundWindowCount is the windows of a step for which nobody waits. The start of a step takes about 25 round trips.
+const backgroundWindowCount = 6
+
 // catchUp brings refs on m up to the other member, and settles those that have diverged. It returns the refs that a lost slice blocks.
 func (t *task) catchUp(ctx context.Context, m *replica.Member, refs []commitlog.RefID) (blocked []commitlog.RefID, _ error) {
-	return t.catchUpAndReport(ctx, m, refs, func(context.Context, map[commitlog.RefID]commitlog.Move) {})
+	return t.catchUpAndReport(ctx, m, refs, func(context.Context) {})
 }
 
-// catchUpAndReport is catchUp, and passes catchup.Copier.CaughtUp to afterWindow while work remains.
-func (t *task) catchUpAndReport(ctx context.Context, m *replica.Member, refs []commitlog.RefID,
-	afterWindow func(context.Context, map[commitlog.RefID]commitlog.Move),
+// catchUpAndReport is catchUp, and calls afterWindow while work remains.
+func (t *task) catchUpAndReport(ctx context.Context, m *replica.Member, refs []commitlog.RefID, afterWindow func(context.Context),
 ) (blocked []commitlog.RefID, _ error) {
 	c, err := t.getCopier(ctx, m)
 	if err == nil {
@@ -37,12 +39,17 @@ func (t *task) catchUpAndReport(ctx context.Context, m *replica.Member, refs []c
 	movedCount, writeProgress := c.MovedRefCount.Load(), newProgressWriter(t.session, m)
 	c.AfterWindow = func(ctx context.Context, missedCount int64) {
 		if writeProgress(ctx, missedCount); missedCount > 0 {
-			afterWindow(ctx, c.CaughtUp)
+			afterWindow(ctx)
 		}
 	}
 	if c.WindowDuration = 0; t.duration > 0 {
 		c.WindowSize = min(c.WindowSize, max(int(movesPerSecond*t.duration/time.Second), 256))
-		c.ShouldStop, c.WindowDuration = t.startTimer(), max(t.duration/2, 1)
+		windowCount := 2
+		if c.WindowDuration = max(t.duration/2, 1); t.mayWait {
+			windowCount = backgroundWindowCount
+		}
+		deadline := time.Now().Add(time.Duration(windowCount) * t.duration / 2)
+		c.ShouldStop = func() bool { return time.Now().After(deadline) }
 	}
 	if err = c.CatchUp(ctx, refs); errors.Is(err, reliable.ErrAbsentOnServer) && !errors.Is(err, catchup.ErrSourceFailed) {
 		// Some backup programs omit empty directories.

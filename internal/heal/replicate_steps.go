@@ -11,15 +11,20 @@ import (
 	"github.com/cuvela/bkv/internal/slice"
 )
 
-// A push is not saved while a member is stale. So a ref that has been caught up once under the snapshot of a return to service has all
-// of its saved moves, and no later step needs to plan it again, however often it moves on the other member.
+// A push is not saved while a member is stale. So any head that the other member has had under the snapshot of a return to service
+// contains the saved moves of its ref. No later step needs to plan a ref again that has got one, however often it moves meanwhile.
 
-// caughtUpRefs is the file on a stale member with those refs.
-type caughtUpRefs struct {
+// caughtUpRef is an item of the file on a stale member with the refs that the steps have planned.
+type caughtUpRef struct {
+	Ref commitlog.RefID
+	// Key is the getMoveKey of the member's last move once the ref is caught up. Until then Goal is that of catchup.Copier.Goals.
+	Key  codec.ID `json:",omitzero"`
+	Goal int64    `json:",omitzero"`
+}
+
+type caughtUpFile struct {
 	SnapshotID codec.ID
-	Refs       []commitlog.RefID
-	// MoveKeys has the getMoveKey of each ref's last move on the member.
-	MoveKeys []codec.ID
+	Refs       []caughtUpRef
 }
 
 const caughtUpFileName = "caught-up"
@@ -28,42 +33,46 @@ func getMoveKey(move commitlog.Move) codec.ID {
 	return codec.ComputeDigest(slice.AppendAddress(move.Head[:], move.Slice))
 }
 
-func (t *task) readCaughtUp(ctx context.Context, m *replica.Member) (map[commitlog.RefID]codec.ID, error) {
-	file, err := readDerivedFile[caughtUpRefs](ctx, m, caughtUpFileName)
-	keys := map[commitlog.RefID]codec.ID{}
-	if file.SnapshotID == t.session.GetSnapshot().ID && len(file.Refs) == len(file.MoveKeys) {
-		for index, ref := range file.Refs {
-			keys[ref] = file.MoveKeys[index]
-		}
-	}
-	return keys, err
-}
-
-func (t *task) writeCaughtUp(ctx context.Context, m *replica.Member, keys map[commitlog.RefID]codec.ID) error {
-	file := caughtUpRefs{SnapshotID: t.session.GetSnapshot().ID, Refs: sortRefs(keys)}
-	for _, ref := range file.Refs {
-		file.MoveKeys = append(file.MoveKeys, keys[ref])
-	}
-	return writeDerivedFile(ctx, m, caughtUpFileName, file)
-}
-
 // continueCatchUp catches up those of refs that no earlier step has completed on m, which is stale. checkCaughtUp must precede the return.
-func (t *task) continueCatchUp(ctx context.Context, m *replica.Member, refs []commitlog.RefID) (err error) {
-	if t.skippedRefs, err = t.readCaughtUp(ctx, m); err != nil {
+func (t *task) continueCatchUp(ctx context.Context, m *replica.Member, refs []commitlog.RefID) error {
+	c, err := t.getCopier(ctx, m)
+	if err != nil {
 		return err
 	}
-	keys := maps.Clone(t.skippedRefs)
-	store := func(ctx context.Context, caughtUp map[commitlog.RefID]commitlog.Move) {
-		storedCount := len(keys)
-		for ref, move := range caughtUp {
-			keys[ref] = getMoveKey(move)
-		}
-		if len(keys) > storedCount {
-			_ = t.writeCaughtUp(ctx, m, keys) // The next request meets any error again.
+	file, err := readDerivedFile[caughtUpFile](ctx, m, caughtUpFileName)
+	if err != nil {
+		return err
+	} else if id := t.session.GetSnapshot().ID; file.SnapshotID != id {
+		file = caughtUpFile{SnapshotID: id}
+	}
+	t.skippedRefs, c.Goals = map[commitlog.RefID]codec.ID{}, map[commitlog.RefID]int64{}
+	defer func() { c.Goals = nil }()
+	for _, item := range file.Refs {
+		if !item.Key.IsZero() {
+			t.skippedRefs[item.Ref] = item.Key
+		} else if item.Goal > 0 {
+			c.Goals[item.Ref] = item.Goal
 		}
 	}
-	if _, err = t.catchUpAndReport(ctx, m, slices.DeleteFunc(refs, func(ref commitlog.RefID) bool { return !keys[ref].IsZero() }), store); err == nil {
-		store(ctx, t.healer.copiers[m].CaughtUp)
+	store := func(ctx context.Context) {
+		var items []caughtUpRef
+		for _, ref := range refs {
+			item := caughtUpRef{Ref: ref, Key: t.skippedRefs[ref]}
+			if move, isCaughtUp := c.CaughtUp[ref]; isCaughtUp {
+				item.Key = getMoveKey(move)
+			} else if item.Goal = c.Goals[ref]; item.Key.IsZero() && item.Goal == 0 {
+				continue
+			}
+			items = append(items, item)
+		}
+		if !slices.Equal(items, file.Refs) {
+			file.Refs = items
+			_ = writeDerivedFile(ctx, m, caughtUpFileName, file) // The next request meets any error again.
+		}
+	}
+	remaining := slices.DeleteFunc(slices.Clone(refs), func(ref commitlog.RefID) bool { return !t.skippedRefs[ref].IsZero() })
+	if _, err = t.catchUpAndReport(ctx, m, remaining, store); err == nil {
+		store(ctx)
 	}
 	return err
 }
@@ -85,10 +94,9 @@ func (t *task) checkCaughtUp(ctx context.Context, m *replica.Member) error {
 	if len(changed) == 0 {
 		return nil
 	}
-	keys, err := t.readCaughtUp(ctx, m)
-	maps.DeleteFunc(keys, func(ref commitlog.RefID, _ codec.ID) bool { return !changed[ref].IsZero() })
-	if err == nil {
-		err = t.writeCaughtUp(ctx, m, keys)
+	file, err := readDerivedFile[caughtUpFile](ctx, m, caughtUpFileName)
+	if file.Refs = slices.DeleteFunc(file.Refs, func(item caughtUpRef) bool { return !changed[item.Ref].IsZero() }); err == nil {
+		err = writeDerivedFile(ctx, m, caughtUpFileName, file)
 	}
 	if err == nil {
 		_, err = t.catchUp(ctx, m, sortRefs(changed))

@@ -3,10 +3,9 @@ package heal
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -41,8 +40,9 @@ func (t *task) getReturnHashSize() int64 {
 	return cmp.Or(t.session.Config.Environment.Sizes.ReturnHash, defaultReturnHashSize)
 }
 
-// hashShortPacks hashes on m the slices that precede the first of missing in each pack, and reports whether one has no intact copy.
-func (t *task) hashShortPacks(ctx context.Context, m *replica.Member, c *catchup.Copier, missing []slice.Address, progress *returnHash) (bool, error) {
+// hashShortPacks hashes on m the slices that precede the first of missing in each pack, and returns those without an intact copy.
+func (t *task) hashShortPacks(ctx context.Context, m *replica.Member, c *catchup.Copier, missing []slice.Address, progress *returnHash,
+) (unreadable []slice.Address, _ error) {
 	firsts := slices.DeleteFunc(slices.CompactFunc(missing, func(a, b slice.Address) bool { return a.Pack == b.Pack }), func(first slice.Address) bool {
 		if !progress.HadPacks || first.Offset == 0 || progress.ShortPackBytes >= t.getReturnHashSize() {
 			return true
@@ -50,7 +50,7 @@ func (t *task) hashShortPacks(ctx context.Context, m *replica.Member, c *catchup
 		progress.ShortPackBytes += first.Offset
 		return false
 	})
-	var hasUnreadable atomic.Bool
+	var mutex sync.Mutex
 	err := replica.RunParallel(ctx, firsts, func(ctx context.Context, first slice.Address) error {
 		source := m.GetPeer().Files.GetPacks()
 		directory, err := source.ListDirectory(ctx, packstore.GetDirectoryName(first.Pack))
@@ -62,11 +62,14 @@ func (t *task) hashShortPacks(ctx context.Context, m *replica.Member, c *catchup
 			return catchup.WrapSourceError(err)
 		}
 		slices.SortFunc(addresses, catchup.CompareLocations)
-		headers, err := t.newRewritingVisitor(m, c)(ctx, slices.DeleteFunc(addresses, c.Absent.HasSlice))
-		hasUnreadable.CompareAndSwap(false, slices.Contains(headers, nil))
+		addresses = slices.DeleteFunc(addresses, c.Absent.HasSlice)
+		headers, err := t.newRewritingVisitor(m, c)(ctx, addresses)
+		mutex.Lock()
+		defer mutex.Unlock()
+		unreadable = append(unreadable, selectUnreadable(addresses, headers)...)
 		return err
 	})
-	return hasUnreadable.Load(), err
+	return unreadable, err
 }
 
 // hashNewest hashes the uploads of the moves that m had before the copy, newest first, and writes the damaged slices again. It ends once
@@ -98,12 +101,15 @@ func (t *task) hashNewest(ctx context.Context, m *replica.Member, c *catchup.Cop
 			if progress.Pending, progress.ByteCount = pass.Pending[len(queue):], progress.ByteCount+byteCount; t.totals[m].ReplacedCount > replacedCount {
 				progress.ByteCount, replacedCount = 0, t.totals[m].ReplacedCount
 			}
-			return pass.LostCount == 0 && progress.ByteCount < limit && !isExpired(), nil
+			if pass.LostCount > 0 {
+				return false, nil // The stored position precedes the lost slice.
+			}
+			return progress.ByteCount < limit && !isExpired(), progress.store(ctx, m)
 		})
 		if isComplete := progress.ByteCount >= limit || (!pass.IsHashing && progress.MoveCount < maxCount); err != nil || pass.LostCount > 0 || isComplete {
 			return pass.LostCount > 0, err
 		} else if isExpired() {
-			return false, errors.Join(writeDerivedFile(ctx, m, returnFileName, progress), catchup.ErrStopped)
+			return false, catchup.ErrStopped
 		}
 	}
 }

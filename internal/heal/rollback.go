@@ -180,6 +180,8 @@ type noteSweep struct {
 	FeedSizes [commitlog.FeedCount]int64
 	Refs      []commitlog.RefID
 	Sizes     []int64
+	// Bases has the replica.Record.GetEntryBase of each record's last entry, which has a note. Release 0.5 stores none.
+	Bases []int64
 }
 
 const (
@@ -232,7 +234,14 @@ func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount i
 	for _, ref := range next.Refs {
 		next.Sizes = append(next.Sizes, sizes[ref])
 	}
+	next.Bases = make([]int64, len(next.Refs))
 	for index, ref := range previous.Refs {
+		// A fence or a barrier changes only the size. Its note would make every clone read the record.
+		if position, isListed := slices.BinarySearchFunc(next.Refs, ref, commitlog.RefID.Compare); isListed && index < len(previous.Bases) {
+			if next.Bases[position] = previous.Bases[index]; previous.Bases[index] > 0 && sizes[ref] > previous.Sizes[index] {
+				isNoted.Store(notedEntry{ref, previous.Bases[index]}, true)
+			}
+		}
 		if size := sizes[ref]; size == previous.Sizes[index] {
 			delete(sizes, ref)
 		} else {
@@ -243,6 +252,9 @@ func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount i
 		record, err := m.ReadRecord(ctx, ref)
 		if err == nil {
 			err = m.NarrowTime(ctx, record)
+		}
+		if position, isListed := slices.BinarySearchFunc(next.Refs, ref, commitlog.RefID.Compare); isListed {
+			next.Bases[position] = record.GetEntryBase()
 		}
 		if _, found := isNoted.Load(notedEntry{ref, record.GetEntryBase()}); err != nil || found {
 			return err

@@ -36,6 +36,8 @@ type storeWalk struct {
 	starts map[commitlog.RefID]int64
 	// lost are the slices for which visit has returned no header.
 	lost []slice.Address
+	// unreadable are the slices that listCorruptUnreached has found without an intact copy, with or without zeros.
+	unreadable []slice.Address
 	// covered has the ranges of the visited slices, by pack. Adjacent ones are joined.
 	covered map[codec.ID][]packstore.File
 }
@@ -140,6 +142,19 @@ func newHeaderVisitor(session *replica.Session, members ...*replica.Member) visi
 		err := reader.Read(ctx, extents)
 		if err == nil && slices.Contains(headers, nil) {
 			err = reader.GetFailure() // A server that has not answered may have the header.
+		}
+		return headers, err
+	}
+}
+
+// newSearchVisitor is newHeaderVisitor for m, and returns no header for a slice that isLost accepts.
+func newSearchVisitor(session *replica.Session, m *replica.Member, isLost func(slice.Address) bool) visitor {
+	return func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		headers, err := newHeaderVisitor(session, m)(ctx, addresses)
+		for index, address := range addresses {
+			if isLost(address) {
+				headers[index] = nil
+			}
 		}
 		return headers, err
 	}

@@ -63,6 +63,7 @@ func (t *task) listCorruptUnreached(ctx context.Context, m *replica.Member, reac
 		return false
 	})
 	headers, err := t.hashSlices(ctx, m, addresses, nil)
+	reached.unreadable = selectUnreadable(addresses, headers)
 	for index := 0; err == nil && index < len(addresses); index++ {
 		if headers[index] != nil {
 			continue
@@ -108,6 +109,9 @@ func (t *task) settleUnreachedWithin(ctx context.Context, m *replica.Member, max
 		if headers[index] == nil {
 			err = c.Absent.Append(ctx, m, nil, catchup.Broken, corrupt[index:index+1])
 		}
+	}
+	if peer := m.GetPeer(); err == nil && peer != nil && peer.GetError() == nil && len(reached.unreadable) > 0 {
+		err = catchup.WrapSourceError(addUnreached(ctx, peer, reached.unreadable))
 	}
 	return byteCount + int64(len(reached.isQueued))*scrubbedMoveSize, err
 }

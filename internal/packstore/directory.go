@@ -46,6 +46,7 @@ type Pack struct {
 	// FirstModTime is the earliest of all its files.
 	FirstModTime time.Time
 	DataSize     int64
+	DataModTime  time.Time
 	IsSealed     bool
 }
 
@@ -104,7 +105,7 @@ func (s Store) ListDirectory(ctx context.Context, name string) (Directory, error
 		} else if s.GetSidePath(side) == file.Path {
 			file.Range = Range{side.Offset, side.Offset + entry.Size}
 		} else if suffix == DataSuffix {
-			file.Range, p.DataSize = Range{0, entry.Size}, entry.Size
+			file.Range, p.DataSize, p.DataModTime = Range{0, entry.Size}, entry.Size, entry.ModTime
 		}
 		if file.From < file.To {
 			p.Files = append(p.Files, file)

@@ -74,14 +74,22 @@ func (s Store) FindTornSlice(ctx context.Context, packID codec.ID, size int64) (
 
 // endsWithSlice reports whether a data file of size bytes ends with a whole slice that is at its address.
 func (s Store) endsWithSlice(ctx context.Context, packID codec.ID, size int64) (bool, error) {
+	address, err := s.readLastAddress(ctx, packID, size)
+	return !address.IsZero(), err
+}
+
+// readLastAddress returns the address of that slice, or zero.
+func (s Store) readLastAddress(ctx context.Context, packID codec.ID, size int64) (none slice.Address, _ error) {
 	dataPath := s.GetPackPath(packID, DataSuffix)
 	trailer, err := s.Client.ReadImmutable(ctx, dataPath, max(0, size-slice.TrailerSize), slice.TrailerSize)
 	if err != nil || len(trailer) < slice.TrailerSize || slice.GetTrailerLength(trailer) > size {
-		return false, err
+		return none, err
 	}
 	marker, err := s.Client.ReadImmutable(ctx, dataPath, size-slice.GetTrailerLength(trailer), slice.MarkerSize)
-	address, isValid := slice.DecodeMarker(marker)
-	return isValid && address.Pack == packID && address.GetEnd() == size, err
+	if address, isValid := slice.DecodeMarker(marker); isValid && address.Pack == packID && address.GetEnd() == size {
+		return address, err
+	}
+	return none, err
 }
 
 // followMarkers returns the whole slices of file that start in selected, which begins with one, and the offset that follows them.

@@ -189,11 +189,6 @@ func (m *Member) IsContended(ref commitlog.RefID) bool {
 	return m.records[ref].isContended
 }
 
-// Fence makes every entry for ref that is in transit void, and returns the record after that. Its Base may be zero.
-func (m *Member) Fence(ctx context.Context, ref commitlog.RefID) (Record, error) {
-	return m.appendAnchored(ctx, ref, commitlog.EncodeFence)
-}
-
 // AppendReceipt bounds the time of the entry of record, which Commit has returned. It is for a push whose second server has failed.
 func (m *Member) AppendReceipt(ctx context.Context, record Record) (Record, error) {
 	return m.appendReceipt(ctx, record, m.session.GetArrivalTime(record.GetMove(), !record.IsRepeat))

@@ -190,7 +190,7 @@ func TestFenceVoidsAnEntryInTransit(t *testing.T) {
 		MustSucceed(t, inspect(lab, func(ctx context.Context, s *replica.Session) error {
 			base, err := s.Members[0].TakeBase(ctx, commitlog.GetRefID(mainName), false)
 			MustSucceed(t, errors.Join(err, inspect(remote.NewClone(), func(ctx context.Context, s *replica.Session) error {
-				_, err := s.Members[0].Fence(ctx, base.Ref)
+				err := s.Members[0].Fence(ctx, base.Ref)
 				return err
 			})))
 			update := commitlog.Update{Name: mainName, Moves: []commitlog.Move{newMove(s, "", 2, base)}}
