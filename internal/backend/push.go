@@ -28,6 +28,9 @@ type PushRequest struct {
 	IsRecovery bool
 	// AllowsLarge lifts the remote's limit on the size of a push, beyond which Push fails with failure.ErrInvalid.
 	AllowsLarge bool
+	// LimitsEachCommit applies that limit to each commit, and not to their total. With MaySplit too, a push of one head whose total
+	// exceeds the limit sends nothing, and fails with a *BacklogError, if its ref can move to an ancestor first.
+	LimitsEachCommit, MaySplit bool
 	// IsAtomic makes Push fail with failure.ErrInvalid if Heads has several refs, which would move separately.
 	IsAtomic bool
 	// MayOffer, which only BranchSync.Push accepts, lets another client merge the commit.
@@ -134,3 +137,10 @@ const (
 	// CancellationConfirmed means that the branch has the fetched head, and that no leader can merge the commits any more.
 	CancellationConfirmed
 )
+
+// BacklogError is the error of a PushRequest with MaySplit. The caller pushes Ancestor, and then repeats the request.
+type BacklogError struct{ Ancestor object.Hash }
+
+func (e *BacklogError) Error() string {
+	return "commit " + e.Ancestor.String() + " must be pushed first"
+}

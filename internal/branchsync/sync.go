@@ -205,8 +205,7 @@ func (s *syncRun) publishCommit(ctx context.Context, commit object.Hash, mayOffe
 }
 
 func (s *syncRun) pushCommit(ctx context.Context, commit object.Hash, mayOffer bool) (wasRefused bool, err error) {
-	request := backend.PushRequest{Heads: []backend.Head{{Name: s.Name, Commit: commit}}, MayOffer: mayOffer}
-	pushed, err := s.tracker.PushThrough(ctx, s.remote, request)
+	pushed, err := s.pushBacklog(ctx, commit, mayOffer)
 	if s.result.Status = pushed.Status; pushed.Status == backend.UpToDate && s.hasOffered {
 		s.result.Status = backend.Saved
 	}
@@ -222,6 +221,24 @@ func (s *syncRun) pushCommit(ctx context.Context, commit object.Hash, mayOffer b
 		return false, context.Cause(ctx)
 	}
 	return pushed.WasRefused && ctx.Err() == nil, err
+}
+
+// pushBacklog pushes commit. While the unsent commits exceed the remote's limit on the size of a push, it first pushes an ancestor.
+func (s *syncRun) pushBacklog(ctx context.Context, commit object.Hash, mayOffer bool) (backend.PushResult, error) {
+	request := backend.PushRequest{Heads: []backend.Head{{Name: s.Name, Commit: commit}}, MayOffer: mayOffer, LimitsEachCommit: true, MaySplit: true}
+	for isPushed := map[object.Hash]bool{}; ; {
+		pushed, err := s.tracker.PushThrough(ctx, s.remote, request)
+		backlog, isBacklog := errors.AsType[*backend.BacklogError](err)
+		if !isBacklog {
+			return pushed, err
+		}
+		pushed, err = s.tracker.Push(ctx, backend.PushRequest{Heads: []backend.Head{{Name: s.Name, Commit: backlog.Ancestor}}, LimitsEachCommit: true})
+		if !pushed.Status.IsAccepted() && !pushed.WasRefused {
+			return pushed, err
+		}
+		// After a refusal the branch needs a merge first, and no ancestor of that merge is a fast-forward.
+		request.MaySplit, isPushed[backlog.Ancestor] = !pushed.WasRefused && !isPushed[backlog.Ancestor], true
+	}
 }
 
 // hasLostObject reports whether the clone has an object whose loss has been accepted, which a push may restore without a new commit.

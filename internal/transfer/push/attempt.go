@@ -31,6 +31,8 @@ type attempt struct {
 	// isVetoed is set once Request.MayCommit has returned false.
 	isVetoed bool
 	hasClock atomic.Bool
+	// needsRoom makes round trip 1 read the free space, for an upload above smallPushSize.
+	needsRoom bool
 
 	uploader *upload.Uploader
 	// early is the upload of round trip 1, or nil. sending is the latest one.
@@ -63,6 +65,8 @@ type server struct {
 	// hasClosures is set once the server has all that its entries will reach. unchecked are the slices that checkSlices must then find.
 	hasClosures bool
 	unchecked   []slice.Address
+	// room is the bytes that an upload may add, or 0 until readRoom has run.
+	room int64
 }
 
 // run is the push. An ordinary one takes the three round trips that are numbered.

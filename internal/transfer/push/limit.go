@@ -1,15 +1,24 @@
 package push
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/docker/go-units"
 
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/upload"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -60,28 +69,112 @@ func ReadAvailableBytes(ctx context.Context, session *replica.Session, m *replic
 	return space.FreeBytes - minFree, err
 }
 
-// measureRoom returns the bytes that plan may add, and the URL of the server that limits them. A small plan needs no request. A server
-// that does not report its space sets no limit.
-func (a *attempt) measureRoom(ctx context.Context, plan *upload.Plan, servers []*server) (room int64, url string) {
-	room = math.MaxInt64
-	if byteCount, err := plan.CountBytes(ctx, a.local, smallPushSize); err != nil || byteCount <= smallPushSize || a.IsRecovery {
-		return room, ""
+// readRoom sets s.room. A server that does not report its space sets no limit.
+func (a *attempt) readRoom(ctx context.Context, s *server) error {
+	if s.room > 0 {
+		return nil
 	}
-	for _, s := range servers {
-		_ = s.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error { // the upload meets any failure again
-			available, err := ReadAvailableBytes(ctx, a.session, m)
-			if available = max(available, smallPushSize); available < room {
-				room, url = available, m.URL
-			}
-			return err
-		})
+	available, err := ReadAvailableBytes(ctx, a.session, s.Member)
+	if err == nil {
+		s.room = max(available, smallPushSize)
+	} else if ctx.Err() == nil && !errors.Is(err, failure.ErrUnreachable) {
+		s.room, err = math.MaxInt64, nil // the upload meets any lasting failure again
 	}
-	return room, url
+	return err
 }
 
-// mayExceed reports whether the clone stores more than limit bytes. Otherwise a push needs no count, which is a second walk.
+// checkRoom fails if plan would leave one of servers less than MinFreeSetting. A plan of at most smallPushSize needs no request.
+func (a *attempt) checkRoom(ctx context.Context, plan *upload.Plan, servers []*server) error {
+	if byteCount, err := plan.BoundBytes(ctx, a.local, smallPushSize); err != nil || byteCount <= smallPushSize || a.IsRecovery {
+		return nil // the upload reports any error
+	} else if err := a.runRound(ctx, servers, a.readRoom, waitsForPeer); err != nil {
+		return err
+	}
+	servers = selectUsable(servers)
+	if len(servers) == 0 {
+		return nil
+	}
+	fullest := slices.MinFunc(servers, func(a, b *server) int { return cmp.Compare(a.room, b.room) })
+	if !a.mayExceed(fullest.room) {
+		return nil
+	} else if byteCount, err := a.uploader.MeasureBytes(ctx, plan, fullest.room); err != nil || byteCount <= fullest.room {
+		return err
+	}
+	return failure.Errorf(transport.ErrNoSpace, "%s: the push would leave less than the remote's %s for the small pushes of others; "+
+		"free space there, or lower that setting with `bkv remote config`", fullest.URL, MinFreeSetting)
+}
+
+// checkSize fails if plan exceeds MaxSizeSetting. A commit that is sent again has passed this check before, and does not count.
+func (a *attempt) checkSize(ctx context.Context, plan *upload.Plan, servers []*server) error {
+	maxSize, commits := a.getMaxSize(), plan.ListNewCommits()
+	scanSize, err := a.readScanSize(ctx, commits...)
+	if err != nil {
+		return err
+	} else if scanSize <= maxSize {
+		if !a.mayExceed(maxSize) {
+			return nil
+		} else if byteCount, err := a.uploader.MeasureBytes(ctx, plan.SelectCommits(commits), maxSize); err != nil || byteCount <= maxSize {
+			return err
+		}
+	}
+	if !a.LimitsEachCommit {
+		return newSizeError("the push", maxSize)
+	}
+	var ancestor object.Hash
+	var totalCount int64
+	for index, commit := range commits {
+		byteCount, err := a.uploader.MeasureBytes(ctx, plan.SelectCommits(commits[index:index+1]), maxSize)
+		if err == nil {
+			scanSize, err = a.readScanSize(ctx, commit)
+		}
+		switch totalCount += byteCount; {
+		case err != nil:
+			return err
+		case max(scanSize, totalCount) > maxSize && !ancestor.IsZero():
+			return &backend.BacklogError{Ancestor: ancestor}
+		case scanSize > maxSize:
+			return newSizeError(fmt.Sprintf("the scan that begins with commit %.12s", commit), maxSize)
+		case byteCount > maxSize:
+			return newSizeError(fmt.Sprintf("commit %.12s", commit), maxSize)
+		case a.MaySplit && !a.IsUploadOnly && a.canMoveTo(ctx, commit, servers):
+			ancestor = commit
+		}
+	}
+	return nil
+}
+
+func newSizeError(subject string, maxSize int64) error {
+	return failure.Errorf(failure.ErrInvalid, "%s has more than %d bytes, which is the remote's %s; nothing can delete saved data, "+
+		"so check what the commits add, and then use `bkv push --allow-large`", subject, maxSize, MaxSizeSetting)
+}
+
+// readScanSize returns the size of the largest import whose first batch is one of commits, or 0.
+func (a *attempt) readScanSize(ctx context.Context, commits ...object.Hash) (scanSize int64, _ error) {
+	for _, hash := range commits {
+		commit, err := object.ReadCommit(ctx, a.local.Reader, hash)
+		if err != nil {
+			return 0, err
+		}
+		scanSize = max(scanSize, commit.GetScanSize())
+	}
+	return scanSize, nil
+}
+
+// canMoveTo reports whether commit is a fast-forward of the only ref on each of servers. A failure to read the history counts as a no.
+func (a *attempt) canMoveTo(ctx context.Context, commit object.Hash, servers []*server) bool {
+	return len(a.refs) == 1 && !slices.ContainsFunc(servers, func(s *server) bool {
+		move := s.refs[0].record.GetMove()
+		if move.Head.IsZero() || move.Kind == commitlog.MoveRemoval {
+			return false
+		}
+		isAncestor, _ := a.local.Graph.IsAncestor(ctx, move.Head, commit)
+		return !isAncestor || move.Head == commit
+	})
+}
+
+// mayExceed reports whether the clone is lazy, or stores more than limit bytes. Otherwise a push needs no count, which is a second walk.
 func (a *attempt) mayExceed(limit int64) bool {
-	if store, hasSize := a.local.Store.(interface{ GetCommittedSize() (int64, error) }); hasSize {
+	if store, hasSize := a.local.Store.(interface{ GetCommittedSize() (int64, error) }); hasSize && !a.local.IsLazy {
 		size, err := store.GetCommittedSize()
 		return err != nil || size > limit
 	}

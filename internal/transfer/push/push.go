@@ -80,8 +80,9 @@ type push struct {
 	// outcomes has an element for each of Heads.
 	outcomes   []outcome
 	hasStarted bool
-	// earlyByteCount is the size of the last early upload, which was checked against the stored snapshot only.
+	// earlyByteCount is the size of the last early upload, which was checked against the stored snapshot only. earlyCommits are its new commits.
 	earlyByteCount int64
+	earlyCommits   []object.Hash
 	// excluded are slices whose closure a server lacks and cannot get, and found are moves that may replace them.
 	excluded map[slice.Address]bool
 	found    []upload.Source
@@ -113,7 +114,9 @@ func (p *Pusher) Run(ctx context.Context, request Request) (Result, error) {
 		current.restartCause = nil
 		if current.earlyByteCount > current.getMaxSize() { // the limit has been lowered, and a link to the early upload would not count its bytes
 			current.earlyByteCount = 0
-			p.state.Expire()
+			p.state.Unsaved = slices.DeleteFunc(p.state.Unsaved, func(u *upload.Upload) bool {
+				return slices.Contains(current.earlyCommits, u.Head) && !u.MayBeNamed && len(u.Replaced) == 0
+			})
 		}
 		if last, err = newAttempt(ctx, current); err != nil {
 			return err

@@ -81,6 +81,9 @@ func (a *attempt) beginOn(ctx context.Context, s *server) error {
 	}
 	group.Go(func() error { return a.findTracked(groupContext, s) })
 	group.Go(func() error { return a.readLosses(groupContext, s) })
+	if a.needsRoom {
+		group.Go(func() error { return a.readRoom(groupContext, s) })
+	}
 	if a.FirstStep != nil {
 		group.Go(func() error { return a.FirstStep(groupContext, s.Member) })
 	}

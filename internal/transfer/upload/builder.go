@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -35,9 +36,14 @@ type sliceBuilder struct {
 	resumed  resumedParts
 	// isSplit is set once the upload is known to need parts.
 	isSplit bool
+	// counter, if not nil, receives the size of each record, and no slice is written.
+	counter *byteCounter
 }
 
 func (b *sliceBuilder) addRecord(ctx context.Context, record slice.Record) error {
+	if b.counter != nil {
+		return cmp.Or(b.counter.addBytes(int64(len(record.Data))), context.Cause(ctx))
+	}
 	sizeLimit := b.sizer.getPartSize(record.Kind == object.KindCommit)
 	if !b.isSplit {
 		sizeLimit = b.sizer.singleSize

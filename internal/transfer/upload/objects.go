@@ -99,6 +99,32 @@ type objectSelector struct {
 	unloaded []unsentObject
 }
 
+func (u *Uploader) newSelector(builder *sliceBuilder, usesReusePaths bool) *objectSelector {
+	selector := &objectSelector{Uploader: u, builder: builder, paths: map[codec.ID]reuse.Path{}, sent: objectSet{}, covered: objectSet{}}
+	if store, isSearchable := u.Local.Store.(reuse.Store); isSearchable && usesReusePaths {
+		selector.finder = reuse.NewFinder(store, u.Local.Reader)
+	}
+	return selector
+}
+
+// readBack is listUnreadableOnAny, unless the builder only counts.
+func (s *objectSelector) readBack(ctx context.Context, hashes []object.Hash) (unreadable []object.Hash, _ error) {
+	if s.builder.counter != nil {
+		return nil, nil
+	}
+	return s.listUnreadableOnAny(ctx, hashes)
+}
+
+// addStep adds the found objects of next, and then its commits.
+func (s *objectSelector) addStep(ctx context.Context, next *step) error {
+	for _, found := range next.found {
+		if err := s.send(ctx, unsentObject{Record: slice.Record{Hash: found.Hash, Kind: found.Kind}}); err != nil {
+			return err
+		}
+	}
+	return s.addCommits(ctx, next.commits)
+}
+
 // addCommits adds what commits add to their parents' trees, the other objects of the values that they change, and then the commits.
 func (s *objectSelector) addCommits(ctx context.Context, commits []object.Hash) error {
 	if err := prefetchNodes(ctx, s.Local, commits); err != nil {
@@ -194,7 +220,7 @@ func (s *objectSelector) flushDependents(ctx context.Context) error {
 		for _, next := range dependents {
 			isReadable[next.required] = true
 		}
-		unreadable, err := s.listUnreadableOnAny(ctx, slices.SortedFunc(maps.Keys(isReadable), object.Hash.Compare))
+		unreadable, err := s.readBack(ctx, slices.SortedFunc(maps.Keys(isReadable), object.Hash.Compare))
 		if err != nil {
 			return err
 		}
@@ -233,7 +259,7 @@ func (s *objectSelector) checkPaths(ctx context.Context, commits []object.Hash) 
 	for _, commit := range commits {
 		delete(members, commit)
 	}
-	unreadable, err := s.listUnreadableOnAny(ctx, slices.SortedFunc(maps.Keys(members), object.Hash.Compare))
+	unreadable, err := s.readBack(ctx, slices.SortedFunc(maps.Keys(members), object.Hash.Compare))
 	if err == nil && len(unreadable) > 0 {
 		return errUnreadablePath
 	}

@@ -3,7 +3,6 @@ package upload
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
@@ -116,37 +115,3 @@ func (p *Plan) HasRef(name string) bool { return p.sources[name] != nil }
 
 // IsEmpty reports whether the plan sends nothing.
 func (p *Plan) IsEmpty() bool { return len(p.steps) == 0 }
-
-var errLimitExceeded = errors.New("the count has exceeded its limit")
-
-// CountBytes returns about the size of the records that the commits of the plan add, without those that a lazy clone
-// lacks. It returns as soon as that exceeds limit.
-func (p *Plan) CountBytes(ctx context.Context, local backend.Local, limit int64) (byteCount int64, err error) {
-	store, hasSizes := local.Store.(interface {
-		GetRecordSize(object.Hash) (int, error)
-	})
-	for _, next := range p.steps {
-		counted := objectSet{}
-		visit := func(hash object.Hash, _ object.Kind) error {
-			if !hasSizes || counted.contains(hash) {
-				return nil
-			}
-			counted.addObject(hash, object.Hash{})
-			size, _ := store.GetRecordSize(hash) // the upload reports any error
-			if byteCount += int64(size); byteCount > limit {
-				return errLimitExceeded
-			}
-			return nil
-		}
-		err = prefetchNodes(ctx, local, next.commits)
-		for index := 0; err == nil && index < len(next.commits); index++ {
-			err = cmp.Or(visit(next.commits[index], object.KindCommit), objectwalk.WalkCommit(ctx, local.Reader, next.commits[index], visit))
-		}
-		if errors.Is(err, errLimitExceeded) {
-			return byteCount, nil
-		} else if err != nil {
-			return 0, err
-		}
-	}
-	return byteCount, nil
-}
