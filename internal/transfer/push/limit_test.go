@@ -140,7 +140,7 @@ func TestSyncSavesABacklogAboveTheSizeLimit(t *testing.T) {
 				expectedMoveCount = 3 // only the merge is a fast-forward
 			}
 			expectEqual(t, "the status", MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{})).Status, bkv.PushSaved)
-			servers.ExpectOnEachServer(lab, "main")
+			expectEqual(t, "the saved head", MustReturn(servers.CloneFrom().GetCurrentBranch()), MustReturn(lab.GetCurrentBranch()))
 			record := commitlog.Extent{Data: MustReturn(os.ReadFile(servers.GetRecordPath(0, mainRef)))}
 			expectEqual(t, "the number of entries", len(record.Decode().Accepted), expectedMoveCount)
 		})
@@ -168,7 +168,7 @@ func TestSyncSavesOnlyTheCommitsBeforeAnOversizedCommitOrScan(t *testing.T) {
 				expectEqual(t, "the remote head", servers.ReadHeads(1)[mainRef], earlier)
 			}
 			MustReturn(lab.Push(t.Context(), bkv.PushOptions{AllowLarge: true}))
-			servers.ExpectOnEachServer(lab, "main")
+			expectEqual(t, "the saved head", MustReturn(servers.CloneFrom().GetCurrentBranch()), MustReturn(lab.GetCurrentBranch()))
 		})
 	}
 }
