@@ -154,8 +154,6 @@ type Sizes struct {
 	StepNoteCount int
 	// StepWitnesses and StatusWitnesses are the ends of the witness file that a bounded step and a status check.
 	StepWitnesses, StatusWitnesses int64
-	// ListedDirectoryCount is the number of pack directories up to which a quick verification lists all.
-	ListedDirectoryCount int
 	// DirectoryBatchCount is the number of pack directories that are compared at once.
 	DirectoryBatchCount int
 	// ComparedMoveCount is the number of a ref's common moves that a bounded step compares in a return to service.

@@ -3,9 +3,10 @@ package heal
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
-	"sync"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
@@ -43,7 +44,7 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 		return nil
 	}
 	c, err := t.getCopier(ctx, m)
-	getReached := sync.OnceValues(func() (*marks, error) { return t.markReached(ctx, m, true) })
+	unreadable := map[replica.Corruption][]slice.Address{}
 	for _, corruption := range list {
 		addresses := []slice.Address{corruption.Address}
 		if err == nil && corruption.Address.Length == 0 {
@@ -62,15 +63,27 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 			headers, err = newHeaderVisitor(t.session, m)(ctx, addresses)
 		}
 		if err == nil && slices.Contains(headers, nil) {
-			// m need not have a slice that none of its moves reaches, as after a restore, a salvage or a partial push to the other server.
-			reached, walkErr := getReached()
-			err, isCorrupt = walkErr, reached == nil || slices.ContainsFunc(addresses, func(address slice.Address) bool { return reached.isQueued[getKey(address)] })
+			unreadable[corruption] = addresses
+		} else if err == nil && !isCorrupt {
+			t.session.UpdateCorruptions(nil, []replica.Corruption{corruption})
 		}
-		if err == nil && !isCorrupt {
+	}
+	if err != nil || len(unreadable) == 0 {
+		return err
+	}
+	// m need not have a slice that none of its moves reaches, as after a restore, a salvage or a partial push to the other server.
+	isReached, err := t.findReached(ctx, m, slices.Concat(slices.Collect(maps.Values(unreadable))...), !t.isUnbounded())
+	for corruption, addresses := range unreadable {
+		if isReached != nil && !slices.ContainsFunc(addresses, func(address slice.Address) bool { return isReached[address] }) {
 			t.session.UpdateCorruptions(nil, []replica.Corruption{corruption})
 		}
 	}
 	return err
+}
+
+// isUnbounded reports whether t is a repair or a complete step. A task beside a transfer has no duration either.
+func (t *task) isUnbounded() bool {
+	return t.isChecked != nil || (t.duration == 0 && t.request.Mode == backend.RepairQuick)
 }
 
 // findSlices returns the whole addresses of the slices at the pack and offset of partial, from the files of any member.

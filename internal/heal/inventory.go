@@ -31,6 +31,8 @@ type inventory struct {
 	// Addresses is the encoding of lastSlices.
 	Addresses  []byte
 	lastSlices map[codec.ID]slice.Address
+	// isReadOnly keeps update from storing it.
+	isReadOnly bool
 }
 
 // inventoryScope changes with each event after which a slice that a move has reached may rightly be absent.
@@ -120,11 +122,7 @@ func (v *inventory) update(ctx context.Context, session *replica.Session, m *rep
 				v.lastSlices[address.Pack] = address
 			}
 		}
-		v.Addresses = nil
-		for _, address := range v.listSlices() {
-			v.Addresses = slice.AppendAddress(v.Addresses, address)
-		}
-		if err := writeDerivedFile(ctx, m, inventoryFileName, v); err != nil {
+		if err := v.write(ctx, m); err != nil {
 			return 0, false, err
 		}
 		byteCount += int64(len(addresses)) * scrubbedMoveSize
@@ -137,6 +135,17 @@ func (v *inventory) update(ctx context.Context, session *replica.Session, m *rep
 		}
 	}
 	return byteCount, true, nil
+}
+
+func (v *inventory) write(ctx context.Context, m *replica.Member) error {
+	if v.isReadOnly {
+		return nil
+	}
+	v.Addresses = nil
+	for _, address := range v.listSlices() {
+		v.Addresses = slice.AppendAddress(v.Addresses, address)
+	}
+	return writeDerivedFile(ctx, m, inventoryFileName, v)
 }
 
 // advanceCursors moves each of cursors over up to moveCount moves, and returns links to their slices. sizes were listed before.

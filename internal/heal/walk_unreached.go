@@ -87,20 +87,27 @@ func (t *task) listCorruptUnreached(ctx context.Context, m *replica.Member, reac
 
 // settleUnreached writes the corrupt uploads on m that no move reaches again, and lists those without an intact copy as broken.
 func (t *task) settleUnreached(ctx context.Context, m *replica.Member) error {
-	_, err := t.settleUnreachedWithin(ctx, m, math.MaxInt64)
+	_, _, err := t.settleUnreachedWithin(ctx, m, math.MaxInt64, func(int64) (bool, error) { return true, nil })
 	return err
 }
 
-// settleUnreachedWithin is settleUnreached for at most maxByteCount bytes of uploads, and returns about the bytes that it has read. In a
-// bounded step it does nothing if markReached finds the remote too large.
-func (t *task) settleUnreachedWithin(ctx context.Context, m *replica.Member, maxByteCount int64) (byteCount int64, _ error) {
+// settleUnreachedWithin is settleUnreached for at most maxByteCount bytes of uploads, and returns about the bytes that it has read. If
+// markReached finds the remote too large for a bounded step, it takes the uploads behind the slices of the inventory. isStopped is set
+// if finishBatch has ended the update of that.
+func (t *task) settleUnreachedWithin(ctx context.Context, m *replica.Member, maxByteCount int64, finishBatch batchFinisher,
+) (byteCount int64, isStopped bool, _ error) {
 	c, err := t.getCopier(ctx, m)
 	var reached *marks
 	if err == nil {
 		reached, err = t.markReached(ctx, m, t.duration > 0)
 	}
-	if err != nil || reached == nil || len(reached.lost) > 0 {
-		return 0, err
+	if err == nil && reached == nil {
+		if reached, err = t.markInventory(ctx, m, c.Absent, finishBatch); reached == nil {
+			return 0, true, err
+		}
+	}
+	if err != nil || len(reached.lost) > 0 {
+		return 0, false, err
 	}
 	corrupt, byteCount, err := t.listCorruptUnreached(ctx, m, &reached.storeWalk, maxByteCount)
 	headers := make([]*slice.Header, len(corrupt))
@@ -113,5 +120,5 @@ func (t *task) settleUnreachedWithin(ctx context.Context, m *replica.Member, max
 	if peer := m.GetPeer(); err == nil && peer != nil && peer.GetError() == nil && len(reached.unreadable) > 0 {
 		err = catchup.WrapSourceError(addUnreached(ctx, peer, reached.unreadable))
 	}
-	return byteCount + int64(len(reached.isQueued))*scrubbedMoveSize, err
+	return byteCount + int64(len(reached.isQueued))*scrubbedMoveSize, false, err
 }

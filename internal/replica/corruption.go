@@ -110,7 +110,8 @@ func (m *Member) checkWitnessedTail(ctx context.Context, ref commitlog.RefID, vi
 		if _, hasReceipt := last.Decode().ArrivalTimes[view.entry.Nonce]; hasReceipt || positions[ref].Anchor == commitlog.GetAnchor(view.entry.Nonce) {
 			return nil
 		}
-		return m.ReportLoss(commitlog.StaleLoss, "%s has no intact entry before offset %d, where one was saved", m.describeRef(ref), offset)
+		return m.reportEvidence(fmt.Sprintf("%s has no intact entry before offset %d, where one was saved", m.describeRef(ref), offset),
+			evidence{Ref: ref, From: view.entry.End, To: offset})
 	}
 	return err
 }
@@ -136,7 +137,7 @@ func CheckEntry(ctx context.Context, m *Member, record Record) error {
 	}
 	entries, err := m.Files.readEntries(ctx, record.Ref, entry.Base.Offset, entry.Base.Offset+commitlog.WindowSize)
 	if err == nil && len(entries) == 0 {
-		err = m.reportLostAppend(m.describeRef(record.Ref), entry.End)
+		err = m.reportLostAppend(m.describeRef(record.Ref), entry.End, newEntryEvidence(record.Ref, entry))
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"reflect"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -26,6 +29,8 @@ type finding struct {
 	Epoch     codec.ID
 	Reason    commitlog.StaleReasons
 	Message   string
+	// Evidence is empty unless a read can refute the finding. None refutes a failed fsync, which the page cache hides.
+	Evidence []evidence `json:",omitempty"`
 	// A failed fsync can follow a repair that the clone has not seen. So Epoch and EndRepairCount follow the snapshot while isRecent is
 	// set, which is for the rest of the operation, or IsUndated, which is until the clone has read a snapshot.
 	isRecent  bool
@@ -36,8 +41,13 @@ type finding struct {
 	isOfFetchedEntry bool
 }
 
-// hasEnded reports whether a new epoch or a repair has superseded f, a finding of m. It needs the session's mutex.
+func (f finding) equals(other finding) bool { return reflect.DeepEqual(f, other) }
+
+// hasEnded reports whether a read, a new epoch or a repair has superseded f, a finding of m. It needs the session's mutex.
 func (m *Member) hasEnded(f finding) bool {
+	if refuted := m.refutedFinding; refuted != nil && f.Epoch == refuted.Epoch && slices.Equal(f.Evidence, refuted.Evidence) {
+		return true
+	}
 	return !f.isRecent && !f.IsUndated && (f.Epoch != m.getMembership().Epoch || (f.EndRepairCount > 0 && m.session.snapshot.RepairCount >= f.EndRepairCount))
 }
 
@@ -72,48 +82,63 @@ func (m *Member) ReportLoss(reason commitlog.StaleReasons, format string, args .
 	return m.addFinding(reason, fmt.Sprintf(format, args...))
 }
 
-func (m *Member) addFinding(reason commitlog.StaleReasons, message string) error {
-	found := &finding{Directory: m.directory, Epoch: m.getMembership().Epoch, Reason: reason, Message: message}
+// ReportLostSlices is ReportLoss for addresses, whose trailers m lacks. The finding also ends once m has those again.
+func (m *Member) ReportLostSlices(addresses []slice.Address, format string, args ...any) error {
+	return m.reportEvidence(fmt.Sprintf(format, args...), sliceutil.Map(addresses[:min(len(addresses), maxEvidenceCount)],
+		func(address slice.Address) evidence { return evidence{Slice: address} })...)
+}
+
+func (m *Member) reportEvidence(message string, missing ...evidence) error {
+	defer m.Files.lock()()
+	return m.addFinding(commitlog.StaleLoss, message, missing...)
+}
+
+func (m *Member) addFinding(reason commitlog.StaleReasons, message string, missing ...evidence) error {
+	found := &finding{Directory: m.directory, Epoch: m.getMembership().Epoch, Reason: reason, Message: message, Evidence: missing}
 	if reason == commitlog.StaleSyncFailure {
 		if found.isRecent, found.IsUndated = true, true; m.finding == nil || m.finding.EndRepairCount > 0 {
 			found.EndRepairCount = 1 // It must not end a loss that it replaces.
 		}
 		found = m.dateSyncFailure(*found)
 	}
-	if m.finding == nil || reason == commitlog.StaleSyncFailure {
-		m.finding = found
-	} else if m.finding.EndRepairCount > 0 {
-		m.finding = new(*m.finding)
-		m.finding.EndRepairCount = 0 // It now stands for this loss too.
-	}
-	if reason == commitlog.StaleSyncFailure {
+	if m.mergeFinding(found); reason == commitlog.StaleSyncFailure {
 		m.failure = found
 	}
 	return found
 }
 
-// reportLostAppend is ReportLoss for acknowledged bytes. On a member that is out of service already, it only voids the repair.
-func (m *Member) reportLostAppend(subject string, offset int64) error {
-	defer m.Files.lock()()
-	return m.addLostAppend(subject, offset)
+// mergeFinding makes m.finding stand for found too. It needs the session's mutex.
+func (m *Member) mergeFinding(found *finding) {
+	if m.refutedFinding = nil; m.finding == nil || m.finding.Epoch != found.Epoch || found.Reason == commitlog.StaleSyncFailure {
+		m.finding = found
+		return
+	}
+	m.finding = new(*m.finding)
+	m.finding.EndRepairCount, m.finding.Evidence = 0, mergeEvidence(m.finding.Evidence, found.Evidence)
 }
 
-func (m *Member) addLostAppend(subject string, offset int64) error {
+// reportLostAppend is ReportLoss for acknowledged bytes. On a member that is out of service already, it only voids the repair.
+func (m *Member) reportLostAppend(subject string, offset int64, missing evidence) error {
+	defer m.Files.lock()()
+	return m.addLostAppend(subject, offset, missing)
+}
+
+func (m *Member) addLostAppend(subject string, offset int64, missing evidence) error {
 	isStale := m.staleness != nil || m.getMembership().StaleReasons != 0
 	if m.hasRolledBack = m.hasRolledBack || isStale; isStale || (m.check != nil && m.check == m.outdatedCheck) {
 		return nil
 	}
-	return m.addFinding(commitlog.StaleLoss, fmt.Sprintf("%s lacks the acknowledged bytes before offset %d", subject, offset))
+	return m.addFinding(commitlog.StaleLoss, fmt.Sprintf("%s lacks the acknowledged bytes before offset %d", subject, offset), missing)
 }
 
 // checkRecord reports the losses that one record shows.
 func (m *Member) checkRecord(ctx context.Context, ref commitlog.RefID, known tail, view logView) error {
 	if view.lacksOwn {
-		return m.reportLostAppend(m.describeRef(ref), known.own.Offset)
+		return m.reportLostAppend(m.describeRef(ref), known.own.Offset, evidence{Path: m.Files.GetRecordPath(ref), Position: known.own})
 	} else if known.entry.IsConfirmed && view.entry.Start <= known.entry.Start && view.entry.Nonce != known.entry.Nonce {
 		subject := m.describeRef(ref)
 		defer m.Files.lock()()
-		err := m.addLostAppend(subject, known.entry.End)
+		err := m.addLostAppend(subject, known.entry.End, newEntryEvidence(ref, known.entry))
 		if found, isFound := errors.AsType[*finding](err); isFound {
 			found.isOfFetchedEntry = len(m.session.snapshot.Members) == 1
 		}
@@ -154,7 +179,8 @@ func (m *Member) checkInvalidTail(ctx context.Context, ref commitlog.RefID, view
 		// The entry may have been in transit during the first read.
 		extent, err := m.Files.readToEnd(ctx, m.Files.GetRecordPath(ref), max(0, note.BaseOffset-commitlog.AnchorSize), view.extent.GetEnd())
 		if err == nil && len(extent.Decode().Accepted) == 0 {
-			err = m.ReportLoss(commitlog.StaleLoss, "%s has no intact entry after offset %d, where one was saved", m.describeRef(ref), note.BaseOffset)
+			err = m.reportEvidence(fmt.Sprintf("%s has no intact entry after offset %d, where one was saved", m.describeRef(ref), note.BaseOffset),
+				evidence{Ref: ref, From: note.BaseOffset, To: note.BaseOffset + commitlog.WindowSize})
 		}
 		return err
 	}
@@ -197,7 +223,7 @@ func (s *Session) flagFindings(ctx context.Context) {
 	if reliable.Sleep(ctx, s.DrawDuration(min(maxFlagDelay, 25*s.Members[0].Client.GetTiming().GetRoundTripTime()))) != nil {
 		return
 	}
-	// The flag changes no result of the operation, and a failure to write it must not either.
+	// The flag changes no result of the operation, and a failure to write it must not either. The fork first reads the evidence again.
 	fork := s.Fork()
 	fork.forbidsFlags = true
 	for _, m := range fork.Members {
@@ -266,7 +292,7 @@ func (s *Session) saveFindings() {
 		}
 	}
 	s.mutex.Unlock()
-	if slices.Equal(next.Findings, stored.Findings) && slices.Equal(next.LostURLs, stored.LostURLs) && len(next.SupersededEpochs) == len(stored.SupersededEpochs) {
+	if slices.EqualFunc(next.Findings, stored.Findings, finding.equals) && slices.Equal(next.LostURLs, stored.LostURLs) && len(next.SupersededEpochs) == len(stored.SupersededEpochs) {
 		return
 	}
 	encoded, _ := json.Marshal(next) // no field can fail

@@ -36,6 +36,12 @@ func (m *ServerFiles) ReadAbsentLines(ctx context.Context) ([]byte, error) {
 	return slices.Concat(second.Data, []byte("\n"), first.Data), err
 }
 
+// isListedAsAbsent reports whether a repair has replaced the slice at address, or accepted its loss.
+func (m *ServerFiles) isListedAsAbsent(ctx context.Context, address slice.Address) (bool, error) {
+	lines, err := m.ReadAbsentLines(ctx)
+	return bytes.Contains(lines, fmt.Appendf(nil, " %x", slice.EncodeMarker(address))), err
+}
+
 // CheckSlices reports a loss unless m has the trailer of each of addresses, which its accepted moves reach.
 func (m *Member) CheckSlices(ctx context.Context, addresses []slice.Address) error {
 	return RunParallel(ctx, addresses, func(ctx context.Context, address slice.Address) error {
@@ -46,11 +52,10 @@ func (m *Member) CheckSlices(ctx context.Context, addresses []slice.Address) err
 		if err := m.CheckSnapshot(ctx); err != nil {
 			return err
 		}
-		// A repair that has accepted a loss leaves such slices.
-		if lines, err := m.Files.ReadAbsentLines(ctx); err != nil || bytes.Contains(lines, fmt.Appendf(nil, " %x", slice.EncodeMarker(address))) {
+		if isListed, err := m.Files.isListedAsAbsent(ctx, address); isListed || err != nil {
 			return err
 		}
-		return m.ReportLoss(commitlog.StaleLoss, "%s is missing or incomplete in %s, and has no other file", address,
+		return m.ReportLostSlices([]slice.Address{address}, "%s is missing or incomplete in %s, and has no other file", address,
 			m.Files.GetPacks().GetPackPath(address.Pack, packstore.DataSuffix))
 	})
 }

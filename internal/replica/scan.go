@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 )
 
@@ -19,30 +20,34 @@ const typicalPushSize = 464
 
 // readEntries returns the accepted entries that start in [start, end), oldest first.
 func (m *ServerFiles) readEntries(ctx context.Context, ref commitlog.RefID, start, end int64) (entries []Entry, _ error) {
+	accepted, arrivalTimes, err := m.readAcceptedEntries(ctx, ref, start, end)
+	for _, raw := range accepted {
+		entry, err := decodeEntry(ref, raw, arrivalTimes[raw.Nonce])
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, err
+}
+
+// readAcceptedEntries is readEntries without the decoding of the payloads. It also returns the times of their receipts, by nonce.
+func (m *ServerFiles) readAcceptedEntries(ctx context.Context, ref commitlog.RefID, start, end int64) ([]commitlog.Entry, map[codec.ID]int64, error) {
 	offset := max(0, start-commitlog.LookbehindSize)
 	// The range is extended until it has the whole append, and the receipt, of an entry that starts at its end.
 	for margin := int64(512); ; margin *= 8 {
 		extent, err := m.ReadExtent(ctx, m.GetRecordPath(ref), offset, end-offset+margin)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if extent.GetEnd() == end+margin && margin < commitlog.MaxAppendSize && extent.MayCutEntry(end) {
 			continue
 		}
 		if len(extent.Data) == 0 {
-			return nil, m.CheckDirectory(ctx)
+			return nil, nil, m.CheckDirectory(ctx)
 		}
 		contents := extent.Decode()
-		for _, raw := range contents.Accepted {
-			if raw.Start >= start && raw.Start < end {
-				entry, err := decodeEntry(ref, raw, contents.ArrivalTimes[raw.Nonce])
-				if err != nil {
-					return nil, err
-				}
-				entries = append(entries, entry)
-			}
-		}
-		return entries, nil
+		return slices.DeleteFunc(contents.Accepted, func(raw commitlog.Entry) bool { return raw.Start < start || raw.Start >= end }), contents.ArrivalTimes, nil
 	}
 }
 

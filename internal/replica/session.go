@@ -101,8 +101,8 @@ type Member struct {
 	witnessCount atomic.Int64
 	// failure excludes the server from the rest of the operation, and staleness says why the snapshots exclude it.
 	failure, staleness error
-	// finding is a loss that this clone has found in the member's epoch.
-	finding *finding
+	// finding is a loss that this clone has found in the member's epoch, and refutedFinding the last one that a read has ended.
+	finding, refutedFinding *finding
 	// isRefreshed is set once the current operation has read the member's snapshot.
 	isRefreshed bool
 	// exclusion is set if the store directory has the identity of a member, and is not that member.
@@ -160,7 +160,7 @@ func (s *Session) Fork() *Session {
 	for _, m := range s.Members {
 		copied := newMember(fork, m.URL, m.clone())
 		copied.Client, copied.Random = m.Client, m.Random
-		copied.failure, copied.staleness, copied.finding = m.failure, m.staleness, m.finding
+		copied.failure, copied.staleness, copied.finding, copied.refutedFinding = m.failure, m.staleness, m.finding, m.refutedFinding
 		fork.Members = append(fork.Members, copied)
 	}
 	return fork
