@@ -178,7 +178,8 @@ func (a *storeAuditor) checkRecoveredRemote(reader *client) {
 	w.checkHistoryQueries(reader)
 	w.runCommand(reader, "maintain", runCompleteUpkeep)
 	w.runUntilIdle()
-	hasIdleDay := w.drawBool(0.2)
+	// The sweeps of a large remote skip a pack that was idle at the previous one, until it has been so for a day.
+	hasIdleDay := w.drawBool(0.2) || w.sizes.EveryPassRefCount > 0
 	if hasIdleDay {
 		w.countEvent("recovery: maintenance after an idle day")
 		w.runForDays(2)

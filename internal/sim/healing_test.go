@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
@@ -65,7 +64,7 @@ func (w *world) checkMaintenanceAlone(healer *client) {
 		if w.needsAdmission() {
 			w.runCommand(healer, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
 		}
-		w.runFor(w.lockTimeout + time.Minute)
+		w.waitForDuePasses()
 		w.waitForExit(w.startCommand(healer, "maintenance step", runUpkeepStep))
 	}
 	if !w.lacksCommits(healer) {

@@ -70,7 +70,7 @@ func (w *world) checkLostRecordEnds(operator *client, seen disk) {
 	w.waitForExit(w.startCommand(analyst, "ls-remote", listRemote)) // nothing else need show the loss to a pair
 	for _, next := range []step{runRepair(bkv.RepairOptions{AcceptLoss: w.drawBool(0.5)}), runCompleteUpkeep, repairRemote(true)} {
 		w.expireLocks()
-		w.waitForExit(w.startCommand(operator, "repair or maintain", next))
+		w.waitForExit(w.startCommand(operator, "repair --accept-loss or maintain", next))
 		w.checkSavedBytes(s, saved)
 	}
 	w.runCommand(analyst, "repair", repairRemote(false))

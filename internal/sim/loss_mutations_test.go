@@ -16,6 +16,10 @@ func TestChecksCatchEachMutationOfLossesAndReports(t *testing.T) {
 			{"accepted loss: discard the commits behind a lost one", "^accepted loss: .* intact commit",
 				"internal/heal/salvage_history.go", "func recoverCommits", "h.hasLoss = false"},
 		},
+		firstLostPushSeed: {
+			{"lost push: find no missing mark", "^(lost push: .* although no server has|I10: .* ends the mark)",
+				"internal/heal/marks.go", "func listMissing", "return nil, nil, nil"},
+		},
 		firstCorruptRecordSeed: {
 			{"corrupt record: count no zeros towards the window", "^promise 3: .* has the refused commit",
 				"internal/commitlog/record.go", "entry.End = entry.Start +", `if start := entry.Base.Offset - e.Offset; start >= 0 && entry.Start > entry.Base.Offset {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"strings"
 	"time"
 
@@ -125,6 +126,7 @@ func (w *world) acceptRequest(r *request) {
 	}
 	p.requestCount++
 	r.number = p.requestCount
+	w.require(p.requestCount <= maxRequestCount, "liveness: %s (%s) has sent over %d requests", p.name, p.command, maxRequestCount)
 	if r.operation == operationStat && !r.isPing {
 		p.missedStatCounts[r.server.index]++
 	}
@@ -136,6 +138,8 @@ func (w *world) acceptRequest(r *request) {
 	w.addToHash(r.data)
 	if w.intercept == nil || !w.intercept(r) {
 		w.deliverRequest(r, w.drawDelivery(r))
+	} else {
+		p.recordFault(r.server)
 	}
 }
 
@@ -143,6 +147,9 @@ func (w *world) drawLatency(s *server) time.Duration { return w.drawDuration(s.l
 
 // deliverRequest sends r to its server.
 func (w *world) deliverRequest(r *request, plan delivery) {
+	if plan != (delivery{}) {
+		r.process.recordFault(r.server)
+	}
 	if r.server.isSerial {
 		w.enqueueRequest(r, plan)
 		return
@@ -152,7 +159,11 @@ func (w *world) deliverRequest(r *request, plan delivery) {
 
 // landRequest handles the arrival of r at its server.
 func (w *world) landRequest(r *request, plan delivery) {
-	switch s := r.server; {
+	s := r.server
+	if s.isDown() || s.getRemainingHang() > 0 || s.capacity != math.MaxInt {
+		r.process.recordFault(s)
+	}
+	switch {
 	case s.isDown() || plan.isRefused:
 		w.sendReply(r, delivery{}, reply{err: transport.ErrNoConnection})
 	case plan.isDropped:
@@ -205,6 +216,7 @@ func (w *world) continueAppend(r *request, plan delivery) {
 // finishAppend syncs and acknowledges an append whose bytes have all landed.
 func (w *world) finishAppend(r *request, plan delivery) {
 	if wait := r.server.getRemainingHang(); wait > 0 {
+		r.process.recordFault(r.server)
 		w.scheduleEvent(wait, func() { w.finishAppend(r, plan) })
 		return
 	}

@@ -109,6 +109,10 @@ type process struct {
 	hasReadRecord [2]bool
 	// missedStatCounts are, by server index, the stats without a result. Each may have been the reading of that server's clock.
 	missedStatCounts [2]int
+	// hasMetFault is set, by server index, once a request was held, delayed, cut or refused.
+	hasMetFault [2]bool
+	// snapshotCount is that of the world when the process started.
+	snapshotCount int
 	// overlapsFetch is set if a concurrent fetch was running in the clone when the process started.
 	overlapsFetch bool
 	// mustAdmit makes a repair admit the servers, as an operator would who has replaced or restored one.
@@ -140,7 +144,7 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 	w.processCount++
 	p := &process{
 		world: w, client: c, command: command, number: w.processCount, startTime: time.Now(), name: fmt.Sprintf("%s.%d", c.name, w.processCount),
-		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved),
+		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved), snapshotCount: w.snapshotCount,
 		overlapsFetch: slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
 	}
 	p.mustAdmit = slices.ContainsFunc(w.servers, func(s *server) bool {
@@ -152,7 +156,7 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.options = p.newOptions()
 	w.tracef("START %s %s (lazy: %t)", p.name, command, c.isLazy)
-	w.processes = append(w.processes, p)
+	w.processes, w.hasAcceptedLoss = append(w.processes, p), w.hasAcceptedLoss || strings.Contains(command, "--accept-loss")
 	// The start is an event, so that the caller can still set up faults.
 	started := make(chan struct{})
 	w.scheduleEvent(0, func() { close(started) })
@@ -303,6 +307,7 @@ func (w *world) finishProcess(p *process) {
 	if !w.hasExpectedResult(p) {
 		w.failf("unexpected error: %s: %v", p.name, p.err)
 	}
+	w.checkFailureCause(p)
 	if p.onExit != nil {
 		p.onExit()
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ const (
 func listScheduleKinds() []scheduleKind {
 	return []scheduleKind{
 		{0, faultSelection{}.wrapScript(runSchedule), []string{
-			"entry: void", "entry: repeat", "protocol: move copied", "protocol: pack file rolled back", "protocol: side or range file written",
+			"entry: void", "protocol: head marked", "protocol: mark released", "entry: repeat", "protocol: move copied", "protocol: pack file rolled back", "protocol: side or range file written",
 			"protocol: index file written", "protocol: split heads fetched", "protocol: offer file appended", "protocol: unsaved upload collected",
 			"command: push (partial)", "command: push (unknown)", "command: read (partial)", "command: clone (lazy: true)",
 			"command: reflog", "command: date (checked)", "command: date (refused)",
@@ -46,6 +47,7 @@ func listScheduleKinds() []scheduleKind {
 		{firstCorruptRecordSeed, faultSelection{losesData: true}.wrapScript(runCorruptRecordSchedule), []string{"fault: corrupt record on every server"}, 1},
 		{firstGCSeed, func(w *world) { faultSelection{losesData: w.drawBool(0.6)}.wrapScript(runGCSchedule)(w) }, gcCoverage, quickSeedCount},
 		{firstClockSeed, faultSelection{}.wrapScript(runClockSchedule), clockCoverage, quickSeedCount},
+		{firstLostPushSeed, faultSelection{}.wrapScript(runLostPushSchedule), lostPushCoverage, quickSeedCount},
 	}
 }
 
@@ -80,7 +82,12 @@ func TestReplayOfLosses(t *testing.T) {
 	checkReplay(t, firstLossSeed, firstLossSeed+20)
 }
 
-var omittedFaultsFlag = flag.String("omit", "", "zeroed-reply omits that fault from the schedules, to find the cause of a failure")
+var omittedFaultsFlag = flag.String("omit", "",
+	"what the schedules omit, to find the cause of a failure: a list with commas of zeroed-reply, old-remote, thresholds, or fields of backend.Sizes")
+
+func isOmittedByFlag(name string) bool {
+	return slices.Contains(strings.Split(*omittedFaultsFlag, ","), name)
+}
 
 // faultSelection selects the faults that a schedule has beside those of single requests, processes and links.
 type faultSelection struct{ failsSyncs, losesData bool }
@@ -97,7 +104,7 @@ func (f faultSelection) wrapScript(script func(*world)) func(*world) {
 func (f faultSelection) adjustWorkload(load *workload) {
 	w := load.world
 	w.rates.unsyncedReplace = w.rates.unsynced
-	if strings.Contains(*omittedFaultsFlag, "zeroed-reply") {
+	if isOmittedByFlag("zeroed-reply") {
 		w.rates.zeroedReply = 0
 	}
 	if f.failsSyncs {
@@ -119,6 +126,9 @@ func (f faultSelection) adjustWorkload(load *workload) {
 		if w.drawBool(0.05) {
 			return w.startCommand(c, "reflog, date", checkReflog, w.drawDateQuery())
 		} else if w.drawBool(collectionRate) {
+			if w.processCount%2 == 0 {
+				return w.startCommand(c, unretainedCollection, collectUnretainedGarbage)
+			}
 			return w.startCommand(c, "remote gc", collectGarbage)
 		} else if w.drawBool(syncRate) {
 			steps := []step{leaveConflicts, switchTo(sharedBranch), load.drawCommit(c), syncBranch}

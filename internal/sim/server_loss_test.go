@@ -157,7 +157,6 @@ func (w *world) restoreServer(s *server, contents disk) {
 		w.countEvent("fault: restore under open connections")
 		s.bootCount = bootCount
 	}
-	s.hasUntrackedLoss = s.hasHadBitRot
 	if !w.hasIntactServer() {
 		w.countEvent("fault: no server intact")
 		w.history.exemptCount, w.history.lastExemptProcess = len(w.history.saved), w.processCount

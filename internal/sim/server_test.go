@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"time"
 
 	"github.com/cuvela/bkv/internal/object"
@@ -36,7 +37,7 @@ type server struct {
 	bootCount int
 	// hasLostData is set from a change of disk until the end of the repair.
 	hasLostData, hasEverLostData bool
-	// hasUntrackedLoss is set if a push cannot notice the loss: after bit rot, or a directed test's own changes.
+	// hasUntrackedLoss is set if a push cannot notice the loss: after bit rot, or a directed test's changes in place.
 	hasUntrackedLoss bool
 	// lastProcessBeforeLoss is the number of the last process that started before the last change of disk.
 	lastProcessBeforeLoss int
@@ -209,10 +210,11 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 	s.auditor.restartAudit()
 }
 
-// replaceDisk restarts the server, after downtime, with other contents.
+// replaceDisk restarts the server, after downtime, with other contents. A caller that passes s.disk itself then changes bytes in it.
 func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
 	s.world.tracef("FAULT server%d is back in %s with another disk", s.index, downtime)
-	s.hasLostData, s.hasEverLostData, s.hasUntrackedLoss, s.awaitsRemount, s.lockChanges = true, true, true, false, nil
+	s.hasLostData, s.hasEverLostData, s.awaitsRemount, s.lockChanges = true, true, false, nil
+	s.hasUntrackedLoss = s.hasHadBitRot || reflect.ValueOf(replacement).Pointer() == reflect.ValueOf(s.disk).Pointer()
 	s.lastProcessBeforeLoss = s.world.processCount
 	s.auditor.setDisk(replacement)
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)

@@ -25,12 +25,16 @@ import (
 // maxWaitTime is the simulated time after which a condition that runUntil awaits counts as never met.
 const maxWaitTime = time.Hour
 
+// maxRequestCount is the number of requests after which a process counts as one that never ends.
+const maxRequestCount = 150_000
+
 // world is one run. Its fields belong to the goroutine that calls runUntil, which handles one event
 // at a time while every simulated process is blocked. Processes only add to the inbox.
 type world struct {
 	// killsBackgroundSteps keeps maintenance from repairing what a directed test examines.
 	killsBackgroundSteps bool
 
+	seed      uint64
 	random    *rand.Rand
 	startTime time.Time
 	events    eventQueue
@@ -43,6 +47,8 @@ type world struct {
 
 	lockTimeout, retryTimeout time.Duration
 	sizes                     backend.Sizes
+	// lacksMarkFeature makes the remote of a schedule one that release 0.5 has created.
+	lacksMarkFeature bool
 	// hasDefaultReadBack selects the default of Sizes.ReadBack for a schedule with large parts.
 	hasDefaultReadBack bool
 	// intercept, if not nil, sees each request first, and returns true to take over its delivery.
@@ -69,8 +75,13 @@ type world struct {
 	announcementRate float64
 	// adjustWorkload, if not nil, plans the losses of each workload, and may add faults and commands.
 	adjustWorkload func(*workload)
+	// hasAcceptedLoss is set once a repair with --accept-loss has started.
+	hasAcceptedLoss bool
 	// isRecovering is set once no further fault may start.
 	isRecovering bool
+
+	// snapshotCount counts the snapshots that the servers have accepted.
+	snapshotCount int
 
 	processCount int
 	coverage     map[string]int
@@ -103,7 +114,7 @@ func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*wor
 		}
 		traceHash := crc32.NewIEEE()
 		w := &world{
-			random: rand.New(rand.NewPCG(seed, 0)), startTime: time.Now(), timer: time.NewTimer(time.Hour),
+			seed: seed, random: rand.New(rand.NewPCG(seed, 0)), startTime: time.Now(), timer: time.NewTimer(time.Hour),
 			history: newHistory(), lockTimeout: 3 * time.Second, sizes: backend.Sizes{Reserve: 2000},
 			coverage: map[string]int{}, hashInput: bufio.NewWriter(traceHash), traceOutput: traceOutput, wakeup: make(chan struct{}, 1),
 		}
