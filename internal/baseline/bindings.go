@@ -84,6 +84,10 @@ type directoryStatus struct {
 	token filetree.Marker
 	// isValid is set if the versions that were recorded with entry describe this directory.
 	isValid bool
+	// isRecreated is set by findRecreated.
+	isRecreated bool
+	// isMarkableAgain is set if the last replacement of the marker has failed, that marker is intact, and the cause has ended.
+	isMarkableAgain bool
 }
 
 // getSubstitute returns the token that identifies a directory whose marker cannot be replaced. marker may be zero. The token changes
@@ -119,6 +123,9 @@ func (x *Index) checkDirectories(ctx context.Context, mapping Mapping, names *fi
 			}
 		}
 	}
+	if err := x.findRecreated(ctx, statuses); err != nil {
+		return nil, err
+	}
 	if !slices.ContainsFunc(entries, func(entry tree.Entry) bool { return isLegacyEntry(entry.Value) }) {
 		return statuses, names.Err()
 	}
@@ -146,14 +153,16 @@ func (x *Index) compareBinding(status *directoryStatus, expected binding) {
 		status.token = status.Marker
 	} else if expected != (binding{}) {
 		if substitute := x.getSubstitute(status.path, status.Marker); expected.isExpected(substitute) {
-			status.token = substitute
+			status.token, status.isMarkableAgain = substitute, status.Marker != filetree.Marker{} && filetree.CanWriteMarker(status.path)
 		}
 	}
 	status.isValid = status.token != filetree.Marker{} && status.entry.Hash == expected.getEntry().Hash
 }
 
 // isUnmarked reports whether only a substitute shows that the directory is the recorded one.
-func (s directoryStatus) isUnmarked() bool { return s.isValid && s.token != s.Marker }
+func (s directoryStatus) isUnmarked() bool {
+	return s.isValid && s.token != s.Marker && !s.isMarkableAgain
+}
 
 // wasReplacedAfterAccess reports whether the files that the command has accessed may have been in another directory, or
 // another clone has marked the directory since.
@@ -168,13 +177,18 @@ func (x *Index) replaceMarkers(ctx context.Context, mapping Mapping, statuses []
 	markers := map[string]filetree.Marker{}
 	pendingEdits, edits := map[string]value.Ref{}, map[string]value.Ref{}
 	for _, status := range statuses {
+		isFirstBinding := status.binding == binding{}
+		if status.isRecreated {
+			edits[status.bindingKey+formerBindingSuffix] = encodeAsRef(status.binding)
+		}
 		if status.token == (filetree.Marker{}) {
 			rand.Read(status.binding.ID[:])
 		}
 		status.binding.Current = status.token
 		rand.Read(status.binding.Pending[:])
 		markers[status.path] = status.binding.Pending
-		if status.isValid || status.token != (filetree.Marker{}) { // otherwise a crash has no versions to lose
+		// Otherwise a crash has no versions to lose, and the recorded directory may return. A first marker would look foreign after one.
+		if status.isValid || status.token != (filetree.Marker{}) || isFirstBinding {
 			pendingEdits[status.bindingKey] = encodeAsRef(status.binding)
 		}
 	}

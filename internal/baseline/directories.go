@@ -81,10 +81,12 @@ func (x *Index) forgetDirectories(ctx context.Context, r *Record, mapping Mappin
 	// A file that returns in a new directory, after the deletion of the old one was recorded, is an addition. So isReplacedIfAbsent
 	// lacks those directories.
 	isReplaced, isReplacedIfAbsent, unlisted := map[string]bool{}, map[string]bool{}, map[string]value.Ref{}
+	isRecreated := map[string]bool{}
 	for _, status := range statuses {
 		if !status.exists {
 			continue
 		}
+		isRecreated[status.name] = status.isRecreated
 		if isReplaced[status.name] = !status.isValid; !status.isValid {
 			replaced = append(replaced, status.name)
 		}
@@ -104,7 +106,8 @@ func (x *Index) forgetDirectories(ctx context.Context, r *Record, mapping Mappin
 		isForgotten := func(directory tree.Entry) bool { return findInnermost(isReplaced, string(directory.Key)) }
 		return setValues(ctx, x.Objects, root, pipeline.Filter(scanPrefixes(*root, "/", replaced), isForgotten), value.Ref{})
 	}
-	if err := cmp.Or(r.forgetVersions(ctx, x.Objects, files), deleteForgotten(&r.Directories), deleteForgotten(&r.Listings)); err != nil {
+	forgetErr := r.forgetRecreatedVersions(ctx, x.Objects, files, func(key []byte) bool { return findInnermost(isRecreated, mapping.getRootedPath(key)) })
+	if err := cmp.Or(forgetErr, deleteForgotten(&r.Directories), deleteForgotten(&r.Listings)); err != nil {
 		return nil, err
 	}
 	r.Listings, err = tree.Apply(ctx, x.Objects, r.Listings, iterateEdits(unlisted))

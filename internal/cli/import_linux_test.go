@@ -72,6 +72,16 @@ chmod 755 out/locked; bkv export -q out --delete; cat out/*/x; ls out/locked`)
 	}
 }
 
+func TestEditAfterOneFailedMarkerNeedsNoDeclaration(t *testing.T) {
+	t.Parallel()
+	output := newUnprivilegedShell(t).runScript(`bkv init -q; mkdir results
+import_gain() { echo $1 > results/gain; $DROP_CAPABILITIES bkv import -q results 2> errors; echo "$? $(bkv get gain)"; }
+import_gain 1; chmod 555 results; import_gain 2; import_gain 3; chmod 755 results; import_gain 4`)
+	if expected := "0 1\n0 2\n9 2\n0 4\n"; output != expected {
+		t.Errorf("output:\n%s\nexpected:\n%s", output, expected)
+	}
+}
+
 func TestEditInReadOnlyDirectoryNeedsOneDeclaration(t *testing.T) {
 	t.Parallel()
 	output := newUnprivilegedShell(t).runScript(`bkv init -q; mkdir results; echo 1 > results/gain; chmod 555 results

@@ -93,6 +93,17 @@ func writeMarker(directory string, marker Marker, syncer *fileSystemSyncer) erro
 	return ignoreUnsupportedSync(vfs.OS.SyncDirectory(directory))
 }
 
+// CanWriteMarker reports whether this process has the access that WriteMarkers needs for directory. It leaves the marker as it is.
+func CanWriteMarker(directory string) bool {
+	if err := probeMarkerAttribute(directory); !errors.Is(err, errors.ErrUnsupported) {
+		return err == nil
+	}
+	path := filepath.Join(directory, markerFileName+".probe")
+	_ = os.Remove(path) // only a kill leaves one
+	file, err := os.OpenFile(path, createOpenFlags, 0o666)
+	return err == nil && errors.Join(file.Close(), os.Remove(path)) == nil
+}
+
 // writeMarkerFile follows no symbolic link, because other users may write to directory.
 func writeMarkerFile(directory string, text []byte) error {
 	path := filepath.Join(directory, markerFileName)

@@ -75,7 +75,7 @@ type ImportConfig struct {
 func (c *ImportConfig) getOptions(repositoryDirectory string) bkv.ImportOptions {
 	return bkv.ImportOptions{
 		Prefix: c.Prefix, Exclude: c.Exclude, AppendOnly: c.AppendOnly, PatternDirectory: repositoryDirectory, MinAge: c.minAge, Exclusive: c.IsExclusive,
-		UseStatCache: true, KeepReplacedLines: true, CommitMessage: "Import " + cmp.Or(c.Prefix, "files"),
+		UseStatCache: true, KeepReplacedLines: true, AcceptRecreated: true, CommitMessage: "Import " + cmp.Or(c.Prefix, "files"),
 	}
 }
 

@@ -210,6 +210,69 @@ func TestRenamedDirectoryIsImportedOfflineAfterEviction(t *testing.T) {
 	})
 }
 
+func TestRecreatedDirectoryConflictsOnlyIfItWouldUndoAChange(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 2), "")
+		startRun := func(number int, content string) {
+			MustSucceed(os.RemoveAll(l.getPath("current") + ".old"))
+			if number > 0 {
+				l.renameFile("current", "current.old")
+			}
+			l.writeConfig("", "exclude = ['*.old']")
+			l.restartService()
+			l.writeFile(fmt.Sprint("current/start", number), "the first file gives the directory a marker")
+			l.saveFiles()
+			for _, name := range []string{"current/data", "current/run.log"} {
+				l.writeFile(name, content)
+			}
+		}
+		for number, content := range []string{"first\n", "second run\n"} {
+			startRun(number, content)
+			l.saveFiles()
+			l.expectValue("current/data", content)
+			l.expectValue("current/run.log", content)
+		}
+		l.writeFile("current/run.log", "second run\nmore\n")
+		l.saveFiles()
+		MustReturn(l.repository.CollectGarbage(t.Context(), bkv.GCOptions{MaxSize: 1}))
+		startRun(2, "first\n")
+		l.writeFile("current/run.log", "second run\n")
+		l.expectScanError("an earlier value")
+		l.expectUnsaved("current/data:conflict", "current/run.log:conflict")
+
+		CommitKey(t, l.repository, testPrefix+"current/data", "corrected")
+		startRun(3, "the fourth run\n")
+		l.expectScanError("does not know which is newer")
+		MustSucceed(l.syncBranch())
+		l.expectUnsaved("current/data:conflict")
+
+		MustReturn(l.remote.OpenClone(false).ImportDirectory(t.Context(), l.directory, bkv.ImportOptions{}))
+		l.writeFile("current/run.log", "the fourth run\nmore\n")
+		l.expectScanError("does not know which is newer")
+		l.expectValue("current/run.log", "the fourth run\n")
+	})
+}
+
+func TestLogContinuesAfterItsDiskWasMountedLate(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 1), "")
+		disk, mountPoint := filepath.Join(t.TempDir(), "disk"), filepath.Join(t.TempDir(), "mount-point")
+		MustSucceed(os.Mkdir(mountPoint, 0o777))
+		for boot := range 3 {
+			lines := strings.Repeat("line\n", boot+1)
+			l.writeFile("run.log", lines)
+			l.writeFile("logs/table.csv", lines)
+			l.saveFiles()
+			l.expectValue("run.log", lines)
+			l.expectValue("logs/table.csv", lines)
+			MustSucceed(errors.Join(os.Rename(l.directory, disk), os.Rename(mountPoint, l.directory)))
+			l.writeFile("startup", lines)
+			l.saveFiles()
+			MustSucceed(errors.Join(os.Rename(l.directory, mountPoint), os.Rename(disk, l.directory)))
+		}
+	})
+}
+
 func TestOutageAfterAPullDelaysOnlyFilesWithoutLocalEntries(t *testing.T) {
 	for _, hasPrefetched := range []bool{true, false} {
 		runWithOldFiles(t, func(t *testing.T) {

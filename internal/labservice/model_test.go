@@ -70,7 +70,7 @@ func runLabModel(t *testing.T, seed uint64) {
 	scan, sync := func() { _ = m.scanFiles() }, func() { _ = m.syncBranch() }
 	collect := func() { m.job.disk.limitSize(t.Context()) }
 	steps := []func(){
-		m.addResults, m.addResults, m.appendToLog, m.appendToLog, m.rewriteSummary, m.rotateLog, m.renameRun, m.toggleLink, m.deleteSavedFile,
+		m.addResults, m.addResults, m.appendToLog, m.appendToLog, m.rewriteSummary, m.rotateLog, m.renameRun, m.recreateDirectory, m.toggleLink, m.deleteSavedFile,
 		m.correctKey, m.losePower, m.changeServers, m.changeDisk, m.reopenClone, scan, scan, scan, scan, sync, sync, sync, collect,
 	}
 	for m.stepCount = 1; m.stepCount <= 150; m.stepCount++ {
@@ -146,6 +146,14 @@ func (m *labModel) renameRun() {
 	if name := m.chooseFile("run*/*"); name != "" {
 		m.moveFiles(path.Dir(name), fmt.Sprint("done", m.stepCount))
 	}
+}
+
+// recreateDirectory starts a run in a directory with the same name, and the same file name, as the last one.
+func (m *labModel) recreateDirectory() {
+	if _, err := os.Stat(m.getPath("current")); err == nil {
+		m.moveFiles("current", fmt.Sprint("done", m.stepCount))
+	}
+	m.setFile("current/data", generateBytes(m.stepCount, 10+m.stepCount))
 }
 
 func (m *labModel) toggleLink() {

@@ -144,6 +144,35 @@ func TestCrashAfterAMarkerIsWrittenKeepsTheVersions(t *testing.T) {
 	}
 }
 
+func TestCrashAfterAFirstMarkerLeavesNoForeignDirectory(t *testing.T) {
+	t.Parallel()
+	w, ctx, errCrash := newWorkingDirectory(t), t.Context(), errors.New("crash")
+	w.commitValue("day/new", "1")
+	mustSucceed(w.repository.Delete(ctx, "day/new")) // only a search of the history would refuse the file
+	w.commitStaged()
+	w.importFiles(ImportOptions{})
+	mustSucceed(os.Mkdir(filepath.Join(w.path, "day"), 0o777))
+	w.writeFile("day/new", "2")
+	mapping := mustReturn(baseline.NewMapping(w.repository.Directory(), w.path, ""))
+	versions := mustReturn(tree.Apply(ctx, getWorktree(w.repository).Store, tree.EmptyRoot,
+		pipeline.IterateSlice([]tree.Entry{{Key: []byte("day/new"), Value: baseline.Unknown}})))
+	if err := getWorktree(w.repository).WriteBaseline(ctx, func(index *baseline.Index) error {
+		return errors.Join(index.AddClaims(ctx, mapping, versions), errCrash)
+	}); !errors.Is(err, errCrash) {
+		t.Fatalf("WriteBaseline = %v, expected the crash", err)
+	}
+	w.importFiles(ImportOptions{})
+	w.expectValue("day/new", "2")
+}
+
+func TestRecreatedFileReplacesNoExportedVersion(t *testing.T) {
+	t.Parallel()
+	w := newWorkingDirectory(t)
+	mustSucceed(errors.Join(os.RemoveAll(w.path), os.Mkdir(w.path, 0o777)))
+	w.writeFile("notes", "an edit of an older copy")
+	w.importFiles(ImportOptions{AcceptRecreated: true, CommitMessage: "scan"}, "notes:conflict")
+}
+
 func TestPrefixesOfOneCloneShareADirectory(t *testing.T) {
 	t.Parallel()
 	w := &workingDirectory{t, mustInit(t), t.TempDir()}

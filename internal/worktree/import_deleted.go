@@ -1,6 +1,7 @@
 package worktree
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -16,14 +17,15 @@ const filesPerHistorySearch = 1 << 16
 
 // checkNewFiles turns into a conflict each of outcomes that adds a file which may predate the deletion of its key, unless the
 // history shows that the key has never existed. A file at a listed path was created since the last import, and needs no search.
+// It also applies skipOlderVersions.
 func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq2[fileOutcome, error]) iter.Seq2[fileOutcome, error] {
-	if d.options.Force || d.options.AddNew || d.batch.after.Commit.IsZero() {
+	if d.options.Force || d.batch.after.Commit.IsZero() {
 		return outcomes
 	}
 	return func(yield func(fileOutcome, error) bool) {
 		for group, err := range pipeline.Group(outcomes, filesPerHistorySearch, pipeline.CountOne) {
 			if err == nil {
-				err = d.skipDeletedKeys(ctx, group)
+				err = cmp.Or(d.skipDeletedKeys(ctx, group), d.skipOlderVersions(ctx, group))
 			}
 			if err != nil {
 				yield(fileOutcome{}, err)
@@ -43,7 +45,7 @@ func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []file
 	keysByIndex := map[int][]string{}
 	var keys []string
 	for index, outcome := range outcomes {
-		if key := outcome.file.Key; outcome.isNew && (outcome.isDiscarded || !d.listings.IsListed(key) || d.unmarked.Contains(key)) {
+		if key := outcome.file.Key; outcome.isNew && !d.options.AddNew && (outcome.isDiscarded || !d.listings.IsListed(key) || d.unmarked.Contains(key)) {
 			for _, form := range filetree.ListNormalForms(d.getPath(key)) {
 				keysByIndex[index] = append(keysByIndex[index], d.options.Prefix+form)
 			}

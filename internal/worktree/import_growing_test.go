@@ -1,7 +1,12 @@
 package worktree_test
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,5 +39,25 @@ func TestRecentLogIsImportedUpToLastCompleteLine(t *testing.T) {
 		if actual != step.expected || !slices.Equal(result.Growing, expectedGrowing) {
 			t.Fatalf("the import of %q staged %q and reported %+v, expected %q", step.content, actual, result.Growing, step.expected)
 		}
+	}
+}
+
+func TestFileThatIsAppendedToWithoutAPauseIsImported(t *testing.T) {
+	t.Parallel()
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"samples": "line\n"})}
+	file := mustReturn(os.OpenFile(filepath.Join(w.path, "samples"), os.O_WRONLY|os.O_APPEND, 0))
+	ctx, stop := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			mustReturn(file.WriteString("line\n"))
+		}
+		mustSucceed(file.Close())
+	})
+	defer writer.Wait()
+	defer stop()
+	w.importFiles(ImportOptions{})
+	if content := string(mustReturn(w.repository.Get(t.Context(), Staged, "samples"))); content == "" || strings.ReplaceAll(content, "line\n", "") != "" {
+		t.Errorf("the value is %.40q, expected complete lines", content)
 	}
 }

@@ -27,6 +27,7 @@ type fileMerger struct {
 	record                          baseline.Record
 	unmarked                        baseline.Unmarked
 	isForced, addsNew, isCommitting bool
+	acceptsRecreated                bool
 	getRules                        func() (rules.Set, error)
 	index                           *baseline.Index
 	// earlierFiles is the root that Record.Files had before the files were read.
@@ -58,6 +59,8 @@ type fileOutcome struct {
 	isNew bool
 	// isDiscarded is set if the file is new again, because its first import was discarded.
 	isDiscarded bool
+	// isRecreated is set if the file is staged without a base, unless it is an earlier version of its key.
+	isRecreated bool
 }
 
 // keyVersions holds the versions of one key. A zero value is absent.
@@ -74,6 +77,8 @@ type keyVersions struct {
 	isOverwritten bool
 	// isUnavailable is set if only a download can show base.
 	isUnavailable bool
+	// isRecreated is set by findRecreatedFiles.
+	isRecreated bool
 }
 
 func (w *Worktree) newFileMerger(ctx context.Context, head repo.Head, directory *directoryBaseline,
@@ -81,7 +86,8 @@ func (w *Worktree) newFileMerger(ctx context.Context, head repo.Head, directory 
 	m := &fileMerger{
 		worktree: w, head: head, record: directory.record, index: directory.index, earlierFiles: earlierFiles,
 		unmarked: directory.unmarked, isForced: options.Force, addsNew: options.AddNew, isCommitting: options.CommitMessage != "",
-		forks: &forkFinder{worktree: w, head: head.Commit, record: directory.record, forks: map[Hash]*branchFork{}},
+		acceptsRecreated: options.AcceptRecreated,
+		forks:            &forkFinder{worktree: w, head: head.Commit, record: directory.record, forks: map[Hash]*branchFork{}},
 	}
 	m.getRules = sync.OnceValues(func() (rules.Set, error) {
 		ref, err := m.getValue(ctx, head.StagedTree, []byte(merge.RulesKey))
@@ -104,7 +110,7 @@ func (m *fileMerger) mergeFiles(ctx context.Context, files []tree.Entry) (outcom
 	if err != nil {
 		return nil, err
 	}
-	if err := m.findBases(ctx, differing); err != nil {
+	if err := cmp.Or(m.findBases(ctx, differing), m.findRecreatedFiles(ctx, differing)); err != nil {
 		return nil, err
 	}
 	for _, versions := range differing {
@@ -220,6 +226,8 @@ func (m *fileMerger) mergeFile(ctx context.Context, versions *keyVersions) (file
 		return fileOutcome{skipCause: SkipConflict, skipReason: "its key has a staged change; commit that, or discard it with `bkv restore KEY`"}, nil
 	case m.isForced:
 		return fileOutcome{staged: file}, nil
+	case versions.isRecreated:
+		return fileOutcome{staged: file, isRecreated: true}, nil
 	case versions.isUnavailable:
 		return newUnavailableOutcome(tree.Entry{}), nil
 	case base == baseline.Unknown:
