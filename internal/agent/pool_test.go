@@ -35,6 +35,17 @@ func TestOnlyOneConnectionOfTheAgentOutlastsTheIdleTimeout(t *testing.T) {
 	f.expectLoginCount(3)
 }
 
+func TestBackgroundConnectionIsClosedBeforeTheIdleTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.limits.backgroundIdleTimeout = time.Second
+	pool := f.newPool(f.proxy.GetOptions())
+	MustSucceed(t, errors.Join(f.runOperation(pool, Foreground), f.runOperation(pool, Background)))
+	f.waitUntilIdle(pool, 1)
+	MustSucceed(t, f.runOperation(pool, Foreground))
+	f.expectLoginCount(2)
+}
+
 func TestIdleConnectionsAreBounded(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

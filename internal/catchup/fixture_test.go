@@ -29,6 +29,8 @@ type fixture struct {
 	ends      map[string]slice.Address
 	valueSize int
 	pushCount int
+	// partLinks are added to the header of the next slice.
+	partLinks []slice.Link
 }
 
 type testPush struct {
@@ -65,7 +67,7 @@ func newRecord(kind object.Kind, body []byte) slice.Record {
 // prepare encodes a commit with one value. Its first parent, if any, is the previous push of name.
 func (f *fixture) prepare(name string, parents ...testPush) testPush {
 	f.pushCount++
-	commit, header := object.Commit{Tree: tree.EmptyRoot, Generation: 1, Message: fmt.Sprint(f.pushCount)}, slice.Header{Nonce: f.session.GenerateID()}
+	commit, header := object.Commit{Tree: tree.EmptyRoot, Generation: 1, Message: fmt.Sprint(f.pushCount)}, slice.Header{Nonce: f.session.GenerateID(), Links: f.partLinks}
 	next := testPush{name: name, Move: commitlog.Move{Kind: commitlog.MovePush, Sequence: 1, EarliestTime: int64(f.pushCount), Author: "lab"}}
 	for _, parent := range parents {
 		commit.Parents, commit.Generation = append(commit.Parents, parent.Head), max(commit.Generation, parent.Generation+1)

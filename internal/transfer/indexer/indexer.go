@@ -121,6 +121,13 @@ func (u *update) run(ctx context.Context) (hasMore bool, err error) {
 			break
 		}
 	}
+	// The time limit must not leave an index unverified.
+	if err == nil && hasMore && u.Verifies && !u.hasVerifiedAncestry {
+		_, err = u.extendAncestry(ctx)
+	}
+	if err == nil && hasMore && u.Verifies && u.commitLimit == 0 {
+		_, err = u.extendKeys(ctx)
+	}
 	if err == nil && !hasMore && u.Duration == 0 {
 		if stats := u.index.GetStats(); stats.MaxRunsPerHash > 1 && stats.EntryCount <= maxFullMergeCount {
 			err = u.runWrite(ctx, func() error { return u.index.MergeAll(ctx) })
