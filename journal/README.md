@@ -28,6 +28,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3-seeds.md](format-3-seeds.md): Failing seeds of format 3, and a review of the changed checks
 - [final-run-errors.md](final-run-errors.md): The unexpected errors of the last simulation run, and their causes
 - [remote-copy.md](remote-copy.md): Copies of a remote
+- [operator-procedures.md](operator-procedures.md): Testing the manual, retiring the source of a move, and copying to a damaged destination
 - [format-3-pack-model.md](format-3-pack-model.md): Model checks of packs, healing and `remote gc`
 - [format-3-ref-model.md](format-3-ref-model.md): Model checks of feeds, restores, tags, membership, offers and the upgrade
 

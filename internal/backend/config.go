@@ -122,8 +122,8 @@ type Environment struct {
 	OnWarning func(message string)
 }
 
-// Probe checks that a server's storage has the semantics of package transport. Unsafe storage is transport.ErrRejected.
-type Probe func(ctx context.Context, client *reliable.Client) error
+// Probe checks, with files in directory, that a server's storage has the semantics of package transport. Unsafe storage is transport.ErrRejected.
+type Probe func(ctx context.Context, client *reliable.Client, directory string) error
 
 // Sizes are the thresholds above which a large remote runs other code, in bytes unless a name says otherwise. A threshold may change a
 // cost, never an answer. A zero field selects the default; tests choose small ones, and each seed of the simulation draws its own.

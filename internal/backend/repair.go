@@ -98,6 +98,9 @@ type RepairRequest struct {
 	AcceptsLoss bool
 	// Admits puts a server in service even if another directory has replaced it, which retires that one.
 	Admits bool
+	// IsRolledBack and IsSingleServer need Admits. They state that the servers were restored under their old identities, and that a
+	// remote without any snapshot has one server.
+	IsRolledBack, IsSingleServer bool
 	// TemporaryDirectory is that of VerifyRequest, for the closure check that follows a loss on every server.
 	TemporaryDirectory string
 }

@@ -3,7 +3,6 @@
 package cli
 
 import (
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -82,28 +81,11 @@ func TestGuideMovesToNewServers(t *testing.T) {
 	shell.runShellBlock("Move to new servers", 0)
 	shell.saveInLabs("late", "push")
 	shell.runShellBlock("Move to new servers", 1)
+	shell.runShellBlock("Move to new servers", 2)
 	shell.runScript(`set -e; rm -r STORE1 STORE2; for lab in one two; do bkv -C $lab remote set-url origin "$NEW1" "$NEW2"; done; bkv -C operator fetch`)
 	shell.expectKeys("early late", "NEW1", "NEW2")
 	shell.saveInLabs("next", "push")
 	shell.expectKeys("early late next", "NEW1", "NEW2")
-}
-
-func TestGuideSeedsAServerByRsync(t *testing.T) {
-	if _, err := exec.LookPath("rsync"); err != nil {
-		t.Skip(err)
-	}
-	shell := newBackupShell(t)
-	shell.environment = append(shell.environment, "SEED=shipped")
-	shell.runScript("rm -r STORE2")
-	shell.runShellBlock("Seed a server by rsync or a shipped disk", 0)
-	shell.saveInLabs("late", "push || test $? = 5")
-	shell.runScript("mv shipped STORE2")
-	shell.runShellBlock("Seed a server by rsync or a shipped disk", 1)
-	if copies := strings.Fields(shell.runScript("find STORE2/*/packs -name '*.*-*' ! -name '.*'")); len(copies) != 2 {
-		t.Errorf("the repair has written %q, expected only the two pushes after the seeding", copies)
-	}
-	shell.saveInLabs("next", "push")
-	shell.expectKeys("early late next", "STORE2")
 }
 
 func TestRemoteCopyReportsEachOutcome(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 func newRemoteCopyCommand(a *app) *cobra.Command {
 	var options bkv.CopyOptions
 	command := &cobra.Command{
-		Use:   "copy SOURCE DESTINATION [--replace]",
+		Use:   "copy SOURCE DESTINATION [--replace | --retire-source]",
 		Short: "Save all branches and tags of one remote on another",
 		Long: `Save all branches and tags of one remote on another, with their reflogs. SOURCE and DESTINATION are each the
 name of a remote, or the URL of a single server. Create DESTINATION with "bkv remote init" first.
@@ -23,6 +23,7 @@ after an interruption. A ref that has diverged is refused, and the others are co
 		ValidArgsFunction: a.completeArguments(completeRemotes, completeRemotes),
 	}
 	command.Flags().BoolVar(&options.Replace, "replace", false, "let the clones of SOURCE, and of the remote that it is a copy of, use DESTINATION instead")
+	command.Flags().BoolVar(&options.RetireSource, "retire-source", false, "complete a move: like --replace, and take the servers of SOURCE out of service for good")
 	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = true }
 	command.RunE = a.withTransfer("Copying", func(command *cobra.Command, args []string) error {
 		var remotes [][]string

@@ -1,8 +1,10 @@
 package commitlog
 
 import (
+	"cmp"
 	"maps"
 	"math"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +19,9 @@ const (
 	// replacementPrefix lets the clones of that repository use this one instead. The value is the time of the replacement.
 	replacementPrefix = "replaces-"
 )
+
+// sourceSetting of a copy has the settings of its source, in the form of a URL's query. They take effect at a replacement.
+const sourceSetting = "source-settings"
 
 func formatTime(unixTime int64) string { return time.Unix(unixTime, 0).UTC().Format(time.RFC3339) }
 
@@ -42,6 +47,11 @@ func (s Snapshot) Replaces(repository codec.ID) bool {
 	return s.Settings[replacementPrefix+repository.String()] != ""
 }
 
+// IsCopyOf reports whether s is that of a copy of repository.
+func (s Snapshot) IsCopyOf(repository codec.ID) bool {
+	return s.Settings[copyPrefix+repository.String()] != ""
+}
+
 // listLineage returns the repository of s, and then those that s copies or replaces.
 func (s Snapshot) listLineage() []string {
 	ids := []string{s.Repository.String()}
@@ -62,16 +72,23 @@ func (s Snapshot) CompareLineage(source Snapshot) (isRelated, hasPredecessor boo
 }
 
 // MarkAsCopy records that s has every push of source up to unixTime, and so those of each repository that source copies or replaces.
-// It also takes the other settings that s lacks.
+// It also stores the other settings of source.
 func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
-	times := map[string]int64{source.Repository.String(): unixTime}
+	times, settings := map[string]int64{source.Repository.String(): unixTime}, url.Values{}
 	for name, value := range source.Settings {
 		if id, isCopy := strings.CutPrefix(name, copyPrefix); isCopy {
 			times[id] = min(unixTime, parseTime(value))
 		} else if id, isReplaced := strings.CutPrefix(name, replacementPrefix); isReplaced {
 			times[id] = unixTime
-		} else if s.Settings[name] == "" {
-			s.Settings[name] = value
+		} else if name != sourceSetting {
+			settings.Set(name, value)
+		}
+	}
+	// A copy passes on the settings of its own source. One that release 0.5 has written has taken them as its own.
+	s.Settings[sourceSetting] = settings.Encode()
+	if stored, isStored := source.Settings[sourceSetting]; isStored {
+		if _, isCopy := source.GetCopyTime(); isCopy {
+			s.Settings[sourceSetting] = stored
 		}
 	}
 	delete(times, s.Repository.String())
@@ -80,12 +97,17 @@ func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
 	}
 }
 
-// MarkAsReplacement makes a copy the successor of its sources. Their pushes since the copy count as a loss, which ends at unixTime
-// and follows each move up to order.
-func (s *Snapshot) MarkAsReplacement(unixTime, order int64) {
-	if startTime, isCopy := s.GetCopyTime(); isCopy {
+// MarkAsReplacement makes a copy the successor of its sources, and gives it those of their settings that it lacks. Unless isComplete,
+// their pushes since the copy count as a loss, which ends at unixTime and follows each move up to order.
+func (s *Snapshot) MarkAsReplacement(unixTime, order int64, isComplete bool) {
+	if startTime, isCopy := s.GetCopyTime(); isCopy && !isComplete {
 		s.Losses = append(s.Losses, Loss{StartTime: startTime, UnixTime: unixTime, Order: order})
 	}
+	settings, _ := url.ParseQuery(s.Settings[sourceSetting]) // it omits a malformed pair
+	for name := range settings {
+		s.Settings[name] = cmp.Or(s.Settings[name], settings.Get(name))
+	}
+	delete(s.Settings, sourceSetting)
 	for name := range maps.Clone(s.Settings) {
 		if id, isCopy := strings.CutPrefix(name, copyPrefix); isCopy {
 			delete(s.Settings, name)

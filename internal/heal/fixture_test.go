@@ -137,6 +137,7 @@ func newOperator(r *Remote) *bkv.Repository {
 // expectRepair differs from ExpectRepair in that it announces no replaced disk.
 func expectRepair(t *testing.T, repository *bkv.Repository, options bkv.RepairOptions, expectedErr error) bkv.RepairResult {
 	t.Helper()
+	options.RolledBack = options.Admit // The tests also restore servers under their old identities.
 	result, err := repository.Repair(t.Context(), options)
 	expectError(t, "Repair", err, expectedErr)
 	return result

@@ -82,6 +82,11 @@ func (t *task) rewriteSlices(ctx context.Context, m *replica.Member, c *catchup.
 
 // rebuildSlice is catchup.Copier.Rebuild.
 func (t *task) rebuildSlice(ctx context.Context, address slice.Address) ([]byte, error) {
+	if source := t.healer.source; source != nil {
+		if data, err := source.readSlice(ctx, address); data != nil || err != nil {
+			return data, err
+		}
+	}
 	data, lost, err := t.reassemble(ctx, t.listMembers(), address, true)
 	if err != nil || len(lost) > 0 {
 		return nil, err

@@ -2,15 +2,11 @@ package heal
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
-	"github.com/cuvela/bkv/internal/slice"
 )
 
 const (
@@ -23,21 +19,12 @@ const (
 // scrubMembers continues the scrub of the destination, which also writes again from the source what is corrupt. A slice without any
 // intact copy is a problem.
 func (c *remoteCopy) scrubMembers(ctx context.Context, budget *scrubBudget) error {
-	var sourceErr atomic.Pointer[error]
 	err := c.runOn(ctx, c.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 		copier, err := c.getCopier(ctx, m)
 		if err != nil {
 			return err
 		}
-		copier.ReserveSpace, copier.Rebuild = nil, func(ctx context.Context, address slice.Address) ([]byte, error) {
-			if data, err := c.readFromSource(ctx, address, c.source.ListUsable()...); err != nil {
-				sourceErr.Store(&err)
-				return nil, catchup.ErrStopped // The destination has not failed.
-			} else if data != nil {
-				return data, nil
-			}
-			return c.rebuildSlice(ctx, address)
-		}
+		copier.ReserveSpace = nil
 		progress, err := readScrubProgress(ctx, m)
 		// The lost slices are tried again beyond the daily limit. A batch takes half of its budget.
 		retryBudget := &scrubBudget{}
@@ -60,9 +47,7 @@ func (c *remoteCopy) scrubMembers(ctx context.Context, budget *scrubBudget) erro
 		}
 		return err
 	})
-	if failed := sourceErr.Load(); failed != nil && !isFatal(ctx, err) {
-		return fmt.Errorf("read the source: %w", *failed)
-	} else if err != nil && !isDeferred(err) {
+	if err != nil && !isDeferred(err) {
 		return err
 	}
 	return c.startNeededEpochs(ctx)

@@ -202,6 +202,9 @@ func (s *salvage) restoreObject(ctx context.Context, hash object.Hash) ([]byte, 
 	if err != nil && (s.isDelta[hash] || s.cache.ReadDelta(hash) != nil) {
 		kind, body, err = s.downloader.Read(ctx, hash)
 	}
+	if source := s.healer.source; source != nil && failure.IsUnavailable(err) {
+		kind, body, err = source.readObject(ctx, hash)
+	}
 	if err != nil && (!failure.IsUnavailable(err) || ctx.Err() != nil) {
 		return nil, err
 	}

@@ -44,6 +44,7 @@ func ExpectPush(t *testing.T, repository *bkv.Repository, expectedStatus bkv.Pus
 func ExpectRepair(t *testing.T, repository *bkv.Repository, options bkv.RepairOptions, expectedErr error) bkv.RepairResult {
 	t.Helper()
 	options.Admit = AnnounceReplacements(repository, options.Remote) || options.Admit
+	options.RolledBack = options.Admit // The tests also restore servers under their old identities.
 	result, err := repository.Repair(t.Context(), options)
 	if !errors.Is(err, expectedErr) {
 		t.Fatalf("repair = %v with problems %v, expected %v", err, result.Problems, expectedErr)

@@ -20,7 +20,7 @@ func TestAdmissionProbesANewDiskAtAProbedURL(t *testing.T) {
 		t.Run(fmt.Sprint("isEmpty=", isEmpty), func(t *testing.T) {
 			remote, isDefective := replicatest.New(t, 2), false
 			remote.Environment.GetProbe = func(url string) backend.Probe {
-				return func(context.Context, *reliable.Client) error {
+				return func(context.Context, *reliable.Client, string) error {
 					if isDefective && url == remote.URLs[1] {
 						return transport.ErrRejected
 					}

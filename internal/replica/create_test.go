@@ -79,7 +79,7 @@ func TestCreateRefusesUnsuitableDirectories(t *testing.T) {
 
 	clone = remote.NewClone()
 	clone.Config.Environment.GetProbe = func(string) backend.Probe {
-		return func(context.Context, *reliable.Client) error { return transport.ErrRejected }
+		return func(context.Context, *reliable.Client, string) error { return transport.ErrRejected }
 	}
 	ExpectError(t, create(clone), transport.ErrRejected)
 	if !remote.NewClone().Open().IsEmpty(t.Context()) {

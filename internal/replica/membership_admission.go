@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -15,20 +16,67 @@ import (
 // gone. It needs the URLs of all members, and returns the servers that it has admitted, which may be none. Only with isExplicit does
 // it replace one server of a pair while the other is out of service, or admit a retired directory.
 func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Member, _ error) {
-	next := s.GetSnapshot()
+	return s.admit(ctx, isExplicit, false)
+}
+
+// AdmitSingleServer is an explicit Admit for which the operator has stated that the remote has one server. Only a snapshot
+// records that otherwise.
+func (s *Session) AdmitSingleServer(ctx context.Context) (admitted []*Member, _ error) {
+	return s.admit(ctx, true, true)
+}
+
+// selectAdmissionBase returns the snapshot whose repository, settings and losses an admission continues: the newest one of the
+// session and, if no server has one that counts, of the restored directories.
+func (s *Session) selectAdmissionBase() commitlog.Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	base := s.snapshot
+	if slices.ContainsFunc(s.Members, (*Member).hasCountingSnapshot) {
+		return base
+	}
+	var notice commitlog.Snapshot
 	for _, m := range s.Members {
-		// A notice shows that a replacement may have the only copy of later pushes.
-		isReadmissible := isExplicit && m.Files.GetDirectory() != "" && (!m.hasRetirementNotice() || len(s.ListUsable()) > 0)
-		if err := m.GetError(); m.HasFailed() || (errors.Is(err, ErrRetired) && !isReadmissible) {
-			return nil, err
-		} else if m.GetIndex() < 0 {
-			admitted = append(admitted, m)
+		snapshot := m.snapshot.UndoMoveNotice()
+		if slices.ContainsFunc(snapshot.Members, commitlog.Membership.IsRetired) {
+			notice = snapshot // Its generation says nothing about the age of its settings.
+		} else if snapshot.Replaces(base.Repository) || snapshot.Compare(base) > 0 {
+			base = snapshot
 		}
-		if unlock := m.Files.lock(); s.snapshot.Generation == 0 && m.snapshot.Compare(next) > 0 {
-			next = m.snapshot // every directory has been restored
-			unlock()
-		} else {
-			unlock()
+	}
+	if base.Version == 0 && notice.Generation > 0 {
+		return notice
+	}
+	return base
+}
+
+// checkReadmission fails if a retired m would take the place of a server that may have the only copy of later pushes.
+func (s *Session) checkReadmission(m *Member, base commitlog.Snapshot) error {
+	if !m.hasRetirementNotice() || len(s.ListUsable()) > 0 {
+		return nil
+	}
+	// A member that is stale since its admission has never had a push.
+	if index := s.findVacancy(base); index >= 0 && base.Members[index].StaleReasons&commitlog.StaleAdmission != 0 && m.GetPeer() != nil && m.GetPeer().GetIndex() >= 0 {
+		return nil
+	}
+	return fmt.Errorf("%w; only if its replacement is lost for good, rename its store directory and run `bkv repair --admit`", m.GetError())
+}
+
+// findVacancy returns the index of the first member of snapshot that is at none of the session's URLs, or -1.
+func (s *Session) findVacancy(snapshot commitlog.Snapshot) int {
+	return slices.IndexFunc(snapshot.Members, func(member commitlog.Membership) bool {
+		return !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.Files.GetDirectory() == member.Directory })
+	})
+}
+
+func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (admitted []*Member, _ error) {
+	next := s.selectAdmissionBase()
+	for _, m := range s.Members {
+		if err := m.GetError(); m.HasFailed() || (errors.Is(err, ErrRetired) && (!isExplicit || m.Files.GetDirectory() == "")) {
+			return nil, err
+		} else if err := s.checkReadmission(m, next); err != nil {
+			return nil, err
+		} else if m.GetIndex() < 0 || next.FindMember(m.Files.GetDirectory()) < 0 {
+			admitted = append(admitted, m)
 		}
 	}
 	// Without any snapshot, an intact format file identifies the repository, and the URLs give the members.
@@ -38,6 +86,10 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 		if err != nil {
 			return nil, err
 		} else if json.Unmarshal(data, &format) == nil && slices.Equal(data, EncodeFormat(format.Repository)) {
+			if len(s.Members) == 1 && !isSingleServer {
+				return nil, failure.Errorf(failure.ErrInvalid, "%s lacks its file %q, which says whether the remote is a pair; "+
+					"give both URLs of a pair, and otherwise add --single-server", admitted[index].URL, StatePath)
+			}
 			next = commitlog.Snapshot{Repository: format.Repository, Members: make([]commitlog.Membership, len(s.Members))}
 			admitted[index].Files.Warnf("no server has its file %q, so the given URLs become the only members, and the settings return to their defaults", StatePath)
 		}
@@ -86,9 +138,7 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 		index := next.FindMember(m.Files.GetDirectory()) // The snapshot of a renamed directory can name one that has lost its own.
 		isNamed := index >= 0
 		if !isNamed {
-			index = slices.IndexFunc(next.Members, func(member commitlog.Membership) bool {
-				return !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.Files.GetDirectory() == member.Directory })
-			})
+			index = s.findVacancy(next)
 		}
 		vacant := &next.Members[index]
 		*vacant = commitlog.Membership{Directory: m.Files.GetDirectory(), Epoch: s.GenerateID(), EpochCount: vacant.EpochCount, StaleReasons: commitlog.StaleAdmission}
@@ -113,11 +163,8 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 // own configuration supplies url, never a file of the remote.
 type formerServer struct{ url, directory string }
 
-// retiredPrefix precedes the name of a directory in the snapshot that tells it of its replacement. No store directory has such a name.
-const retiredPrefix = "retired:"
-
 func (s *serverState) hasRetirementNotice() bool {
-	return s.snapshot.FindMember(retiredPrefix+s.directory) >= 0
+	return s.snapshot.FindMember(commitlog.RetiredPrefix+s.directory) >= 0
 }
 
 // retireFormerServer follows a new snapshot for successors. If one of them has taken the place of the former server, and that still
@@ -145,7 +192,7 @@ func (s *Session) retireFormerServer(ctx context.Context, successors []*Member) 
 	if index := m.snapshot.FindMember(former.directory); directory == former.directory && index >= 0 &&
 		m.snapshot.Repository == newest.Repository && (!isCopied || m.snapshot.Compare(newest) < 0) {
 		notice := m.snapshot.NewVersion(s.GenerateID())
-		notice.Generation, notice.Members[index].Directory = max(notice.Generation, newest.Generation)+1, retiredPrefix+directory
+		notice.Generation, notice.Members[index].Directory = max(notice.Generation, newest.Generation)+1, commitlog.RetiredPrefix+directory
 		err = m.writeSnapshot(ctx, logView{}, notice, func(commitlog.Snapshot) bool { return true })
 	}
 	if err != nil {

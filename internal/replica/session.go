@@ -62,6 +62,8 @@ type Session struct {
 	storedLossCount int
 	former          formerServer
 	forbidsFlags    bool
+	// ignoresMoveNotices is set by IgnoreMoveNotices.
+	ignoresMoveNotices bool
 	// attempt has the background requests of the current attempt at an operation, and writes those that outlive it.
 	attempt, writes *taskGroup
 

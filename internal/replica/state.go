@@ -334,7 +334,7 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 	if err != nil {
 		return change, err
 	}
-	if change.Previous = s.GetSeenState(); change.Previous.ServerCount == 1 && len(next) == 2 {
+	if change.Previous = s.GetSeenState(); change.Previous.ServerCount == 1 && len(next) == 2 && slices.Contains(next, config.URLs[0]) {
 		return change, backend.NewSingleServerError(config.URLs[0])
 	}
 	stored := storedState{State: newState()}
@@ -351,9 +351,9 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 		}
 	}
 	if len(stored.servers) == 0 && len(next) > 0 && s.snapshot.Generation > 0 {
-		// Every real snapshot outranks this one, which keeps the repository and the number of its servers.
+		// Every real snapshot outranks this one, which keeps the repository and the number of its servers. A successor may have more.
 		stored.snapshot = commitlog.Snapshot{Generation: 1, Repository: s.snapshot.Repository}
-		for index := range s.snapshot.Members {
+		for index := range max(len(s.snapshot.Members), len(next)) {
 			stored.snapshot.Members = append(stored.snapshot.Members, commitlog.Membership{Directory: fmt.Sprint("unknown-", index)})
 		}
 		stored.DeferredAncestors, stored.SavedAt, stored.SentCommits = s.State.DeferredAncestors, s.State.SavedAt, s.State.SentCommits

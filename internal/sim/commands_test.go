@@ -391,6 +391,7 @@ func runRepair(options bkv.RepairOptions) step {
 	return func(p *process, r *bkv.Repository) error {
 		options := options
 		options.Admit = options.Admit || p.mustAdmit
+		options.RolledBack = options.Admit // The schedules also restore servers under their old identities.
 		_, err := r.Repair(p.ctx, options)
 		return err
 	}

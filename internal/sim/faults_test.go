@@ -105,7 +105,7 @@ func (w *world) drawDelivery(r *request) (plan delivery) {
 	// Two damaged replies for one file cannot be told from a damaged file, and the probe rightly refuses
 	// a server for one.
 	p := r.process
-	mayBeZeroed := r.operation == operationRead && !p.zeroedPaths[r.path] && !strings.HasPrefix(r.path, ".bkv-probe")
+	mayBeZeroed := r.operation == operationRead && !p.zeroedPaths[r.path] && !strings.Contains(r.path, ".bkv-probe")
 	if mayBeZeroed && drawFault("zeroed reply", rates.zeroedReply) {
 		if plan.isReplyZeroed = true; p.zeroedPaths == nil {
 			p.zeroedPaths = map[string]bool{}

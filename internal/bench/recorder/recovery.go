@@ -27,7 +27,7 @@ func (c *client) recoverFromLoss(ctx context.Context, fault *history.Operation) 
 	if fault.Kind == history.KindBitRot {
 		return c.repairFromClones(ctx)
 	}
-	return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin", "--admit")
+	return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin", "--rolled-back") // It also admits a new directory.
 }
 
 // runFromNewRepository repeats a command in a new, empty repository until it succeeds.

@@ -312,6 +312,7 @@ func expectRepair(t *testing.T, repository *bkv.Repository, options bkv.RepairOp
 	before := listStores()
 	AnnounceReplacements(repository, "")
 	options.Admit = options.Admit || !slices.Equal(before, listStores()) || (filepath.IsAbs(urls[0]) && len(before) < len(urls))
+	options.RolledBack = options.Admit // The tests also restore servers under their old identities.
 	result, err := repository.Repair(t.Context(), options)
 	if !errors.Is(err, expectedErr) {
 		t.Fatalf("repair = %v with problems %v, expected %v", err, result.Problems, expectedErr)

@@ -629,7 +629,7 @@ func runGeneratedRaces(t *testing.T, seed uint64) {
 		}
 	}
 
-	if _, err := createEmptyClone(h.Remote).Repair(ctx, bkv.RepairOptions{Admit: true}); err != nil {
+	if _, err := createEmptyClone(h.Remote).Repair(ctx, bkv.RepairOptions{RolledBack: true}); err != nil {
 		expectRepair(t, h.saved[len(h.saved)-1].lab, bkv.RepairOptions{}, nil)
 	}
 	recordedCount := len(h.saved)

@@ -155,6 +155,7 @@ func needsAdmission(url string) bool {
 func expectRepair(t *testing.T, repository *bkv.Repository, options bkv.RepairOptions, expectedErr error) bkv.RepairResult {
 	t.Helper()
 	options.Admit = options.Admit || slices.ContainsFunc(MustReturn(repository.GetRemote("")).URLs, needsAdmission)
+	options.RolledBack = options.Admit // The tests also restore servers under their old identities.
 	result, err := repository.Repair(t.Context(), options)
 	if !errors.Is(err, expectedErr) {
 		t.Fatalf("repair = %v with problems %v, expected %v", err, result.Problems, expectedErr)

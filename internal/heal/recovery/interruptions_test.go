@@ -293,7 +293,7 @@ func TestFullDiskDoesNotBlockTheProbeOfMaintenanceAndRepair(t *testing.T) {
 	var needsReserve atomic.Bool
 	AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) {
 		environment.GetProbe = func(string) backend.Probe {
-			return func(context.Context, *reliable.Client) error {
+			return func(context.Context, *reliable.Client, string) error {
 				if needsReserve.Load() && len(servers.GlobFiles(0, "store-*/reserve")) > 0 {
 					return transport.ErrNoSpace
 				}

@@ -34,7 +34,7 @@ func TestAdmissionNeedsNoSnapshot(t *testing.T) {
 				if _, err := operator.Repair(t.Context(), bkv.RepairOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 					t.Fatalf("Repair without Admit = %v, expected ErrCorrupt", err)
 				}
-				expectRepair(t, operator, bkv.RepairOptions{Admit: true}, nil)
+				expectRepair(t, operator, bkv.RepairOptions{Admit: true, SingleServer: serverCount == 1}, nil)
 				if lostPattern != "store-*" {
 					ExpectRevision(t, servers.CloneFrom(), "main", head)
 				}
@@ -45,7 +45,7 @@ func TestAdmissionNeedsNoSnapshot(t *testing.T) {
 	}
 }
 
-// The admission cannot know that the remote is a pair. The labs must then save no push on one server, and must learn the remedy.
+// The admission cannot know that the remote is a pair, so it needs SingleServer. If that is wrong, the labs must save no push on one server, and must learn the remedy.
 func TestAdmissionOfOneURLWithoutASnapshotCanBeUndone(t *testing.T) {
 	for _, lostPattern := range []string{"store-*/state", "store-*"} {
 		for lostIndex := range 2 {
@@ -62,7 +62,8 @@ func TestAdmissionOfOneURLWithoutASnapshotCanBeUndone(t *testing.T) {
 				operator := MustReturn(bkv.Init(t.TempDir(), servers.Options))
 				defer operator.Close()
 				MustSucceed(operator.AddRemote(t.Context(), "origin", servers.URLs[lostIndex]))
-				expectRepair(t, operator, bkv.RepairOptions{Admit: true}, nil)
+				expectRepair(t, operator, bkv.RepairOptions{Admit: true}, bkv.ErrInvalid)
+				expectRepair(t, operator, bkv.RepairOptions{SingleServer: true}, nil)
 
 				CommitKey(t, lab, "second", "1")
 				if _, err := lab.Push(t.Context(), bkv.PushOptions{}); !strings.Contains(fmt.Sprint(err), servers.URLs[lostIndex]+" has been admitted without") {

@@ -110,7 +110,7 @@ func probeTransport(t *testing.T, server transport.Transport) error {
 		DrawDuration: rand.N[time.Duration],
 	})
 	MustSucceed(t, err)
-	return Probe(t.Context(), client)
+	return Probe(t.Context(), client, "")
 }
 
 func probeLocation(t *testing.T, location string, options transport.Options) error {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"sync"
 	"time"
 
@@ -27,15 +28,15 @@ type selfTester interface {
 	FindStorageDefect(ctx context.Context, firstFile, secondFile, directory string, onStart func()) (defect string, err error)
 }
 
-// Probe checks that client's existing directory appends, truncates and creates directories as package
+// Probe checks that the existing directory of client appends, truncates and creates directories as package
 // transport requires. Unsafe storage is transport.ErrRejected, with the reason. Probe uses uniquely
 // named files, deletes them, and is retried like any request of client.
-func Probe(ctx context.Context, client *reliable.Client) error {
+func Probe(ctx context.Context, client *reliable.Client, directory string) error {
 	var mutex sync.Mutex
 	var remainingNames []string
 	_, err := reliable.Run(ctx, client, reliable.Request{IsWrite: true}, func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, client.UseTransport(ctx, func(ctx context.Context, server transport.Transport) error {
-			names, err := probeOnce(ctx, server)
+			names, err := probeOnce(ctx, server, directory)
 			mutex.Lock()
 			defer mutex.Unlock()
 			remainingNames = append(remainingNames, names...)
@@ -58,9 +59,9 @@ func Probe(ctx context.Context, client *reliable.Client) error {
 }
 
 // probeOnce makes one attempt, and returns the names of the paths that it may have left.
-func probeOnce(ctx context.Context, server transport.Transport) (remainingNames []string, _ error) {
+func probeOnce(ctx context.Context, server transport.Transport, directory string) (remainingNames []string, _ error) {
 	// A request of a failed attempt may still be applied, so each attempt has its own names.
-	prefix := ".bkv-probe-" + rand.Text()
+	prefix := path.Join(directory, ".bkv-probe-"+rand.Text())
 	names := []string{prefix + ".append", prefix + ".truncate", prefix + ".directory"}
 	if tester, isTester := server.(selfTester); isTester {
 		defect, err := tester.FindStorageDefect(ctx, names[0], names[1], names[2], func() { remainingNames = names })

@@ -1,0 +1,125 @@
+package heal_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// admit runs a plain admission, which expectRepair does not.
+func (f *fixture) admit(repository *bkv.Repository, expectedErr error) {
+	f.T.Helper()
+	_, err := repository.Repair(f.T.Context(), bkv.RepairOptions{Admit: true})
+	expectError(f.T, "the admission", err, expectedErr)
+}
+
+func (f *fixture) configure(name, value string) string {
+	f.T.Helper()
+	return MustReturn(newOperator(f.Remote).ConfigureRemote(f.T.Context(), bkv.DefaultRemote, name, value))[name]
+}
+
+func (f *fixture) restoreBackups(backups ...string) {
+	for index, backup := range backups {
+		f.restore(index, backup)
+	}
+}
+
+func TestAdmissionKeepsTheSettingsAndLossesOfBackupsThatAreNewerThanItsClone(t *testing.T) {
+	for _, changesURLs := range []bool{false, true} {
+		t.Run(map[bool]string{false: "idle clone", true: "new URLs"}[changesURLs], func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				other := f.newDestination(2)
+				f.Options.Remote = getJointOptions(f.Remote, other.Remote)
+				main := f.newLab("main")
+				main.save(1)
+				operator, backups := f.OpenClone(true), []string{f.BackUp(0), f.BackUp(1)}
+				lost := f.newLab("main").saveHourly(1)
+				f.restoreBackups(backups...)
+				f.admit(newOperator(f.Remote), nil)
+				f.configure("max-push-size", "50G")
+				main.save(1)
+
+				f.restoreBackups(f.BackUp(0), f.BackUp(1))
+				if changesURLs {
+					MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, other.URLs...))
+					MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs...))
+				}
+				f.admit(operator, nil)
+				if value := f.configure("max-push-size", ""); value != "50G" {
+					t.Errorf("max-push-size is %q, expected 50G", value)
+				}
+				f.expectDates(lost, true)
+				f.expectHealed()
+			})
+		})
+	}
+}
+
+func TestAdmissionKeepsTheRepositoryOfASuccessorThatItsCloneHasNotUsed(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		t.Run(map[int]string{1: "from one server", 2: "from a pair"}[serverCount], func(t *testing.T) {
+			runOnRemote(t, serverCount, func(t *testing.T, f *fixture) {
+				successor := f.newDestination(2)
+				f.Options.Remote = getJointOptions(f.Remote, successor.Remote)
+				main := f.newLab("main")
+				main.save(1)
+				operator := f.OpenClone(true)
+				f.copyTo(successor, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+				for _, repository := range []*bkv.Repository{operator, main.Repository} {
+					MustSucceed(repository.SetRemoteURLs(t.Context(), bkv.DefaultRemote, successor.URLs...))
+				}
+				main.save(1)
+				successor.restoreBackups(successor.BackUp(0), successor.BackUp(1))
+				f.admit(operator, nil)
+				main.save(1)
+				successor.expectHealed()
+			})
+		})
+	}
+}
+
+func TestRepeatedAdmissionRecordsNoLoss(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		var warnings []string
+		main := f.newLab("main")
+		heads := main.saveHourly(2)
+		f.ReplaceDisk(1, "")
+		f.admit(newOperator(f.Remote), nil)
+		f.Options.Remote.OnWarning = func(message string) { warnings = append(warnings, message) }
+		f.admit(newOperator(f.Remote), nil)
+		if len(warnings) != 1 || !strings.Contains(warnings[0], "--rolled-back") {
+			t.Errorf("the warnings are %q, expected one that names --rolled-back", warnings)
+		}
+		time.Sleep(time.Hour)
+		main.save(1)
+		f.expectDates(heads, false)
+	})
+}
+
+func TestReplacementOfTheOnlyIntactServerCanBeUndone(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		spare := f.newDestination(1)
+		spare.ReplaceDisk(0, "")
+		f.Options.Remote = getJointOptions(f.Remote, spare.Remote)
+		main := f.newLab("main")
+		value := main.getValue(main.save(1))
+		operator := f.OpenClone(true)
+		path, _ := f.findValue(1, value)
+		MustSucceed(os.Remove(path))
+		MustReturn(operator.GetRemoteStatus(t.Context(), ""))
+
+		MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, spare.URLs[0], f.URLs[1]))
+		f.admit(operator, bkv.ErrCorrupt)
+		if f.isInService(0) {
+			t.Fatal("the first server has not been retired")
+		}
+		MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs...))
+		f.admit(operator, nil)
+		main.save(1)
+		f.expectHealed()
+	})
+}
