@@ -86,6 +86,7 @@ type endpoint struct {
 
 	session *Session
 	ranges  packstore.RangeCache
+	reserve reserveState
 	// probeTurn is held during the probe. Unlike a mutex, it lets a cancelled step stop waiting.
 	probeTurn chan struct{}
 	// hasOnlyFormat is set if the last search for the store directory has found the format file of a remote, and no snapshot.

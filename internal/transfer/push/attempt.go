@@ -180,7 +180,7 @@ func newAttempt(ctx context.Context, p *push) (*attempt, error) {
 		if s := (&server{Member: m, index: m.GetIndex(), refs: make([]serverRef, len(a.refs))}); s.index >= 0 {
 			a.servers = append(a.servers, s)
 			destinations[s.index] = upload.Server{
-				Packs: m.Files.GetPacks(), Prepare: m.Files.ProbeStorage, UseReserve: m.Files.UseReserve, ListUnreadable: a.newReadBack(m), CheckSlices: m.CheckSlices,
+				Packs: m.Files.GetPacks(), Prepare: m.Files.ProbeStorage, ListUnreadable: a.newReadBack(m), CheckSlices: m.CheckSlices,
 				StartClockReading: func() func(time.Time) {
 					observeClock := m.StartClockReading()
 					return func(modTime time.Time) { observeClock(modTime); a.hasClock.Store(true) }

@@ -18,7 +18,9 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/heal"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -428,25 +430,39 @@ func TestSecondServerGetsNoEntryThatTheFirstHasRefused(t *testing.T) {
 	})
 }
 
+// Without room for the seal, the rollback is left to maintenance, since no push may spend the reserve.
 func TestFullDiskIsRolledBack(t *testing.T) {
-	runOnServers(t, 2, func(t *testing.T, f *fixture) {
-		writer := f.newLab()
-		writer.save("first")
-		path := f.listPackFiles(0, "*.data")[0]
-		size, head := MustReturn(os.Stat(path)).Size(), writer.commit("second")
-		f.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
-			if _, err := os.Stat(f.Servers[0].GetPath("reserve")); isDataAppend(request) || err == nil && request.Operation == replicatest.OperationReplace {
-				if isDataAppend(request) {
-					_, _ = apply(halve(request))
+	for _, hasRoomForSeal := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasRoomForSeal=", hasRoomForSeal), func(t *testing.T) {
+			runOnServers(t, 2, func(t *testing.T, f *fixture) {
+				writer := f.newLab()
+				writer.save("first")
+				path := f.listPackFiles(0, "*.data")[0]
+				size, head := MustReturn(os.Stat(path)).Size(), writer.commit("second")
+				f.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+					_, err := os.Stat(f.Servers[0].GetPath("reserve"))
+					if isDataAppend(request) {
+						_, _ = apply(halve(request))
+					} else if hasRoomForSeal || err != nil || request.Operation != replicatest.OperationReplace {
+						return apply(request)
+					}
+					return transport.Reply{}, transport.ErrNoSpace
+				})
+				writer.expectPush(backend.Partial, head)
+				MustReturn(os.Stat(f.Servers[0].GetPath("reserve")))
+				if !hasRoomForSeal {
+					config := writer.config
+					config.Environment.LockTimeout = time.Second
+					time.Sleep(2 * time.Second)
+					session := MustReturn(replica.Open(config))
+					defer session.Close()
+					_, _ = heal.New(session).RunStep(t.Context(), backend.Step{Kind: backend.StepComplete}) // its copy may meet the full disk too
 				}
-				return transport.Reply{}, transport.ErrNoSpace
-			}
-			return apply(request)
+				expectEqual(t, "the size of the pack", MustReturn(os.Stat(path)).Size(), size)
+				f.Servers[0].SetHook(nil)
+				writer.expectPush(backend.Saved, head)
+				f.expectHeads(head)
+			})
 		})
-		writer.expectPush(backend.Partial, head)
-		expectEqual(t, "the size of the pack", MustReturn(os.Stat(path)).Size(), size)
-		f.Servers[0].SetHook(nil)
-		writer.expectPush(backend.Saved, head)
-		f.expectHeads(head)
-	})
+	}
 }

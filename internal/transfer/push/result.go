@@ -147,6 +147,8 @@ func (p *push) getRefResult(ctx context.Context, index int, refusal error) (back
 	cause, class := p.session.GetFailure(ctx), failure.ErrUnreachable
 	if errors.Is(cause, failure.ErrServerLost) {
 		class = failure.ErrServerLost
+	} else if errors.Is(cause, transport.ErrNoSpace) {
+		class = transport.ErrNoSpace
 	}
 	return backend.Unknown, failure.Errorf(class, format, tag, cause)
 }

@@ -220,14 +220,9 @@ func (u *Uploader) retirePack(pack *OpenPack, except *target) {
 	}
 }
 
-// startRollback removes an incomplete slice that follows validLength. Maintenance repeats a rollback that fails.
+// startRollback removes an incomplete slice that follows validLength. Maintenance repeats a rollback that fails, and may use the reserve for its seal.
 func (u *Uploader) startRollback(t *target, packID codec.ID, validLength int64) {
-	u.cleanUps.Go(func() {
-		_ = t.UseReserve(t.cleanUpContext, func() error {
-			_, err := t.Packs.RollBack(t.cleanUpContext, packID, validLength)
-			return err
-		})
-	})
+	u.cleanUps.Go(func() { _, _ = t.Packs.RollBack(t.cleanUpContext, packID, validLength) })
 }
 
 func (u *Uploader) startUnlock(t *target, packID codec.ID) {

@@ -37,10 +37,12 @@ func (c *Client) ReplaceOrExtend(ctx context.Context, path string, data []byte) 
 	if !isExtended {
 		return false, err
 	}
-	return true, c.extendFile(ctx, path, data)
+	return true, c.ExtendFile(ctx, path, 0, data, extensionSize)
 }
 
-func (c *Client) extendFile(ctx context.Context, path string, data []byte) error {
+// ExtendFile appends pieces of data, which belongs at offset, until the file has at least offset + len(data) bytes. It is for a file of
+// which only the size matters. After a failure, pieceSize falls to extensionSize.
+func (c *Client) ExtendFile(ctx context.Context, path string, offset int64, data []byte, pieceSize int64) error {
 	const maxRestartCount = 4 // other clients may delete the file meanwhile
 	var size atomic.Int64
 	acknowledgedBytes := 0
@@ -49,14 +51,14 @@ func (c *Client) extendFile(ctx context.Context, path string, data []byte) error
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if info.Size >= int64(len(data)) {
+		if info.Size >= offset+int64(len(data)) || info.Size < offset { // Another client needs the space of a file that has shrunk.
 			return nil
 		}
 		if info.Size > size.Load() {
 			attemptCount, backoff = 0, c.StartBackoff()
 		}
 		size.Store(info.Size)
-		piece := data[info.Size:min(info.Size+extensionSize, int64(len(data)))]
+		piece := data[info.Size-offset : min(info.Size-offset+pieceSize, int64(len(data)))]
 		request := transport.Request{Operation: transport.OperationAppend, Path: path, Data: piece, IsBulk: true}
 		if _, err = c.AppendMonitored(ctx, []transport.Request{request}, &size, attemptCount); err == nil {
 			if acknowledgedBytes += len(piece); acknowledgedBytes > maxRestartCount*len(data) {
@@ -64,6 +66,7 @@ func (c *Client) extendFile(ctx context.Context, path string, data []byte) error
 			}
 			continue
 		}
+		pieceSize = extensionSize
 		if err := backoff.Wait(ctx, err); err != nil {
 			return err
 		}
