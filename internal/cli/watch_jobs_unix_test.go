@@ -88,6 +88,18 @@ func TestWatcherFollowsEditsOfItsConfigAndReportsFailingImports(t *testing.T) {
 	shell.waitForOutput(printHeartbeatError, "0\n")
 }
 
+func TestWatcherSharesItsStateWithTheGroupOfItsClone(t *testing.T) {
+	t.Parallel()
+	shell := newLabShell(t, `min-age = "0s"`)
+	output := shell.runScript(`chmod 2770 lab/.bkv; umask 077; bkv -C lab sync --watch --interval 200ms > /dev/null 2>&1 & watcher=$!
+trap 'kill $watcher; wait $watcher' EXIT
+until [ -e lab/.bkv/watch-branches.json ] && [ -e lab/.bkv/watch-state.json ]; do kill -0 $watcher || exit 1; sleep 0.05; done
+ls -l lab/.bkv/watch-*.json | cut -c 1-10`)
+	if output != "-rw-rw----\n-rw-rw----\n" {
+		t.Errorf("the modes are %q, expected access for the group", output)
+	}
+}
+
 func TestWatcherOutlivesTheReaderOfItsLog(t *testing.T) {
 	t.Parallel()
 	shell := newLabShell(t, `min-age = "0s"`)

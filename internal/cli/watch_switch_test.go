@@ -67,6 +67,14 @@ func TestWatcherLogsEachNewCommitEvenIfItWasSavedAlready(t *testing.T) {
 	}
 }
 
+func TestFailedHeartbeatIsDueAgainBeforeAnHour(t *testing.T) {
+	w := &watcher{repository: remotetest.StartLocal(t, 1).CloneFrom(), interval: time.Second, logger: slog.New(slog.DiscardHandler)}
+	w.options.Remote = "absent"
+	if w.sendHeartbeat(t.Context(), "main", nil); time.Until(w.nextHeartbeatTime) > heartbeatRetryFactor*w.interval {
+		t.Errorf("the next heartbeat is due at %v", w.nextHeartbeatTime)
+	}
+}
+
 type writerFunc func([]byte) (int, error)
 
 func (write writerFunc) Write(data []byte) (int, error) { return write(data) }

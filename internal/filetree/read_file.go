@@ -32,7 +32,7 @@ type fileReader struct {
 	sourceFile
 	source *Source
 	file   *os.File
-	// previous is set once isRecent has found the file younger than MinAge.
+	// previous is set by getPreviousSighting.
 	previous *sightings
 	// hasLostObject is set by hashAndRestore.
 	hasLostObject bool

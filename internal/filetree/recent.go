@@ -15,7 +15,8 @@ const (
 )
 
 // RecentFiles remembers the files that imports have found younger than MinAge, and follows them through renames. A rename resets the
-// status change time, so that alone would keep a file that is renamed often from ever being old enough. It is safe for concurrent use.
+// status change time, so that alone would keep a file that is renamed often from ever being old enough. So would a time
+// in the future, after the clock was set back. It is safe for concurrent use.
 type RecentFiles struct {
 	mutex     sync.Mutex
 	sightings map[sightingKey]sighting
@@ -32,6 +33,9 @@ type sighting struct {
 	inode                     uint64
 	size, modificationTime    int64
 	unchangedSince, foundTime time.Time
+	// digest has been the same since digestSince.
+	digest      StatDigest
+	digestSince time.Time
 }
 
 type sightings struct{ ofFile, atPath sighting }
@@ -44,12 +48,15 @@ func (s sighting) describes(info fs.FileInfo) bool {
 	return s.hasSameFile(info) && s.size == info.Size() && s.modificationTime == info.ModTime().UnixNano()
 }
 
-// dropExpired and addSighting accept a nil f, which remembers nothing.
-func (f *RecentFiles) dropExpired() {
+// dropExpired also makes room, if f is full, by dropping the files that have reached minAge. It and addSighting accept a nil f.
+func (f *RecentFiles) dropExpired(minAge time.Duration) {
 	if f != nil {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		maps.DeleteFunc(f.sightings, func(_ sightingKey, s sighting) bool { return time.Since(s.foundTime) > sightingLifetime })
+		isFull := len(f.sightings) >= maxSightingCount
+		maps.DeleteFunc(f.sightings, func(_ sightingKey, s sighting) bool {
+			return time.Since(s.foundTime) > sightingLifetime || (isFull && s.foundTime.Sub(s.digestSince) >= max(minAge, maxTimestampResolution))
+		})
 	}
 }
 
@@ -65,9 +72,12 @@ func (f *RecentFiles) addSighting(directory, path string, info fs.FileInfo) (pre
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	previous = sightings{f.sightings[inodeKey], f.sightings[pathKey]}
-	next := sighting{getInode(info), info.Size(), info.ModTime().UnixNano(), time.Now(), time.Now()}
+	next := sighting{getInode(info), info.Size(), info.ModTime().UnixNano(), time.Now(), time.Now(), getStatDigest(info), time.Now()}
 	if previous.ofFile.describes(info) {
 		next.unchangedSince = previous.ofFile.unchangedSince
+	}
+	if previous.ofFile.digest == next.digest {
+		next.digestSince = previous.ofFile.digestSince
 	}
 	if f.sightings == nil {
 		f.sightings = map[sightingKey]sighting{}
@@ -104,10 +114,16 @@ func (r *fileReader) isRecent(info fs.FileInfo) bool {
 	if minAge == 0 || getAge(info) >= minAge {
 		return false
 	}
+	previous := r.getPreviousSighting(info)
+	return !previous.describes(info) || time.Since(previous.unchangedSince) < minAge
+}
+
+// getPreviousSighting adds a sighting at its first call.
+func (r *fileReader) getPreviousSighting(info fs.FileInfo) sighting {
 	if r.previous == nil {
 		r.previous = new(r.source.options.RecentFiles.addSighting(r.source.directory, r.path, info))
 	}
-	return !r.previous.ofFile.describes(info) || time.Since(r.previous.ofFile.unchangedSince) < minAge
+	return r.previous.ofFile
 }
 
 func (r *fileReader) isTooRecent(info fs.FileInfo) bool { return r.isRecent(info) && !r.isRotatedLog() }

@@ -27,10 +27,19 @@ func getStatDigest(info fs.FileInfo) (digest StatDigest) {
 
 // getReliableStatDigest must precede the read of the file. It returns zero if a later write could leave the metadata unchanged.
 func (r *fileReader) getReliableStatDigest(info fs.FileInfo) StatDigest {
-	if r.source.options.SelectUnchanged == nil || getAge(info) < maxTimestampResolution {
+	if r.source.options.SelectUnchanged == nil {
 		return StatDigest{}
 	}
-	return getStatDigest(info)
+	digest, age := getStatDigest(info), getAge(info)
+	if age < 0 { // its times are those of another clock
+		if previous := r.getPreviousSighting(info); previous.digest == digest {
+			age = time.Since(previous.digestSince)
+		}
+	}
+	if age < maxTimestampResolution {
+		return StatDigest{}
+	}
+	return digest
 }
 
 // omitUnchangedFiles returns those of files that must be read.

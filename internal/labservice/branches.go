@@ -8,8 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-
-	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // branchesFileName holds the branch to which each import is bound. Unlike the state file, it is durable.
@@ -56,7 +54,7 @@ func (s *Service) bindBranch(config ImportConfig, currentBranch string) (string,
 	if err != nil {
 		return "", err
 	}
-	return branch, vfs.ReplaceFile(vfs.OS, getStorePath(s.Repository.Directory(), branchesFileName), data, true)
+	return branch, replaceStoreFile(getStorePath(s.Repository.Directory(), branchesFileName), data, true)
 }
 
 func checkBranch(boundBranch, currentBranch string) error {

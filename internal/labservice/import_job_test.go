@@ -104,6 +104,18 @@ func TestFileThatIsRenamedMoreOftenThanMinAgeIsImported(t *testing.T) {
 	})
 }
 
+func TestFileFromBeforeACorrectionOfTheClockIsImportedOnce(t *testing.T) {
+	runWithRecentFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 1), "")
+		l.writeFile("a", "1")
+		for range 4 {
+			MustSucceed(l.scanFiles())
+		}
+		l.expectValue("a", "1")
+		l.expectUnsaved("a:unsaved") // only an entry of the stat cache shows that
+	})
+}
+
 func TestLogThatRotatesAtEachScanLosesNoLine(t *testing.T) {
 	for _, rotatedName := range []string{"pump.log.1", "pump.log-20270110", "pump.1.log"} {
 		runWithRecentFiles(t, func(t *testing.T) {

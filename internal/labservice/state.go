@@ -3,6 +3,7 @@ package labservice
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -60,6 +61,11 @@ func (s *JobState) recordRun(result runResult, startTime time.Time, interval tim
 	} else {
 		s.LastSuccessAt = s.LastRunAt
 	}
+}
+
+// replaceStoreFile gives the file the access of the others in its store, which a group may share.
+func replaceStoreFile(path string, data []byte, isDurable bool) error {
+	return vfs.ReplaceFile(vfs.ProtectOwner(vfs.OS, filepath.Dir(path)), path, data, isDurable)
 }
 
 func getStatePath(repositoryDirectory string) string {
@@ -123,7 +129,7 @@ func (f *stateFile) storeJob(index int, job JobState) error {
 	if err != nil {
 		return err
 	}
-	err = vfs.ReplaceFile(vfs.OS, f.path, data, false)
+	err = replaceStoreFile(f.path, data, false)
 	f.isUnwritten = err != nil
 	return err
 }

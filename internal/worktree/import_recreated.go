@@ -23,6 +23,11 @@ func (m *fileMerger) findRecreatedFiles(ctx context.Context, allVersions []*keyV
 	return explainCorruptBaseline(err)
 }
 
+type fileVersion struct {
+	key   string
+	value value.Ref
+}
+
 // skipOlderVersions turns into a conflict, in place, each of outcomes whose recreated file is an earlier version of its key.
 func (d *directoryImporter) skipOlderVersions(ctx context.Context, outcomes []fileOutcome) error {
 	files, isOlder := map[string]value.Ref{}, map[string]bool{}
@@ -33,7 +38,9 @@ func (d *directoryImporter) skipOlderVersions(ctx context.Context, outcomes []fi
 		if log, isLog := d.segmentedFiles[key]; outcome.isRecreated && isLog && d.options.KeepReplacedLines {
 			isOlder[key] = log.ImportedSize > 0 && !slices.ContainsFunc(log.SegmentEdits, func(edit tree.Entry) bool { return !edit.Value.IsZero() })
 		} else if outcome.isRecreated && outcome.file.Value.Size > 0 { // an empty file recurs without a restore, and has no older data
-			files[key], keys = outcome.file.Value, append(keys, key)
+			if _, isOlder[key] = d.worktree.olderVersions.Load(fileVersion{key, outcome.file.Value}); !isOlder[key] {
+				files[key], keys = outcome.file.Value, append(keys, key)
+			}
 		}
 	}
 	var found map[string]bool
@@ -50,6 +57,7 @@ func (d *directoryImporter) skipOlderVersions(ctx context.Context, outcomes []fi
 			outcomes[index] = fileOutcome{file: outcome.file, skipCause: SkipConflict, skipReason: fmt.Sprintf(
 				"its directory was replaced, and the history cannot be searched for its content (%v)", searchErr)}
 		case isOlder[key] || found[key]:
+			d.worktree.olderVersions.Store(fileVersion{key, outcome.file.Value}, true)
 			outcomes[index] = fileOutcome{file: outcome.file, skipCause: SkipConflict, skipReason: "its directory was replaced, and it has an " +
 				"earlier value of its key, as after a restore; `bkv put KEY --file FILE` returns to that value"}
 		}

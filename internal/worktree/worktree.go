@@ -18,6 +18,8 @@ type Worktree struct {
 	*rev.Resolver
 	unchangedGroups unchangedGroups
 	recentFiles     filetree.RecentFiles
+	// olderVersions holds each fileVersion that skipOlderVersions has found in the history, so that no later scan searches again.
+	olderVersions sync.Map
 	// prefetchedRoots holds, for each prefix, the staged tree of the last PrefetchKeys.
 	prefetchedRoots sync.Map
 }
