@@ -31,7 +31,7 @@ dist:
 		name=bkv-$(VERSION)-$$platform; \
 		GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/ \
 			-ldflags '-s -w $(LDFLAGS)' ./cmd/bkv ./cmd/bkv-fileserver; \
-		cp -R $(wildcard README.md CHANGELOG.md LICENSE) docs deploy examples python dist/$$name/; \
+		cp -R $(wildcard README.md CHANGELOG.md CONTRIBUTING.md LICENSE) docs deploy examples journal python dist/$$name/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done

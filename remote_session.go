@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
 	"github.com/cuvela/bkv/internal/upgrade"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // RemoteOptions configures the methods that contact servers. The zero value is ready for use.
@@ -259,15 +259,20 @@ func (r *Repository) runTransferOnce(ctx context.Context, remoteName string, run
 	return TransferCounters(counters), err
 }
 
+// createParentDirectories durably creates the parent of each of urls that is a local path. Session.Create reports one that stays missing.
+func createParentDirectories(fileSystem vfs.FS, urls []string) {
+	for _, url := range urls {
+		if dial.IsPath(url) {
+			_ = vfs.MkdirAll(fileSystem, filepath.Dir(filepath.Clean(url)), true)
+		}
+	}
+}
+
 // InitRemote creates an empty remote in one directory, or a mirrored pair in two. Each must be absent
 // or empty, and on storage that is safe for appends.
 func InitRemote(ctx context.Context, urls []string, options RemoteOptions) error {
 	return runOnURLs(ctx, urls, options, func(ctx context.Context, session backend.Session) error {
-		for _, url := range urls {
-			if dial.IsPath(url) {
-				_ = os.MkdirAll(filepath.Dir(filepath.Clean(url)), 0o777) // Create reports a missing parent
-			}
-		}
+		createParentDirectories(vfs.OS, urls)
 		err := session.Create(ctx)
 		if errors.Is(err, fs.ErrNotExist) {
 			return failure.Errorf(ErrInvalid, "%w; create the parent directory on the server", err)

@@ -63,7 +63,7 @@ type RepairProgress struct {
 	RemainingSeconds int64 `json:"remaining_seconds,omitempty"`
 	// ScrubbedPercent is the part of the server whose objects the current scrub has hashed.
 	ScrubbedPercent int `json:"scrubbed_percent"`
-	// LastScrubTime is when a scrub last completed, on the clock of the client that completed it.
+	// LastScrubTime is when a scrub last completed, on the server's clock.
 	LastScrubTime time.Time `json:"last_scrub_time,omitzero"`
 	// MissingCommitCount is the number of commits of which the scrub has found no intact copy, and of lost
 	// heads that keep the server out of service.

@@ -6,6 +6,17 @@ groups:
         expr: time() - bkv_metrics_timestamp_seconds > 1800
         labels: {severity: warning}
         annotations: {summary: "bkv metrics has not run in {{ $labels.repository }} for 30 minutes."}
+      # An empty or malformed file has no samples at all.
+      - alert: BkvMetricsMissing
+        expr: max_over_time(bkv_metrics_timestamp_seconds[1d]) unless bkv_metrics_timestamp_seconds
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The metrics of {{ $labels.repository }} on {{ $labels.instance }} have vanished."}
+      - alert: BkvRemoteUnmonitored
+        expr: absent(bkv_server_health)
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "No machine reports the servers; run bkv metrics origin in one clone."}
       # The rules for servers cover the exit codes 5, 6 and 8 of a remote.
       - alert: BkvMetricsFailing
         expr: bkv_metrics_exit_code > 0 unless ignoring(server, health) (bkv_server_health{health=~"lost|unreachable"} == 1)
@@ -50,12 +61,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} has less than 10% of its space left."}
       - alert: BkvScrubOverdue
-        expr: time() - bkv_server_last_scrub_timestamp_seconds > 45 * 86400
+        expr: time() - (bkv_server_last_scrub_timestamp_seconds != 0) > 45 * 86400
         labels: {severity: warning}
         annotations: {summary: "No scrub of {{ $labels.server }} has completed for 45 days."}
-      # A watcher sends a heartbeat every hour.
+      - alert: BkvNeverScrubbed
+        expr: bkv_server_last_scrub_timestamp_seconds == 0
+        for: 30d
+        labels: {severity: warning}
+        annotations: {summary: "No scrub of {{ $labels.server }} has ever completed."}
+      # A watcher sends a heartbeat every hour. A restore can remove the last one.
       - alert: BkvLabSilent
-        expr: time() - bkv_branch_heartbeat_timestamp_seconds > 3 * 3600
+        expr: time() - last_over_time(bkv_branch_heartbeat_timestamp_seconds[1d]) > 3 * 3600
         labels: {severity: warning}
         annotations: {summary: "The watcher of {{ $labels.branch }} has sent no heartbeat for 3 hours."}
       - alert: BkvLabFailing

@@ -57,3 +57,37 @@ tests:
           - {labels: '{alertname="BkvScrubOverdue"}', value: 1}
           - {labels: '{alertname="BkvLabSilent"}', value: 1}
           - {labels: '{alertname="BkvLabFailing"}', value: 1}
+
+  - name: a series that vanishes raises an alert
+    interval: 5m
+    input_series:
+      - {series: 'bkv_metrics_timestamp_seconds{repository="empty"}', values: 0+300x6 stale}
+      - {series: 'bkv_metrics_timestamp_seconds{repository="admin"}', values: 0+300x48}
+      - {series: 'bkv_server_health{server="a", health="lost"}', values: 0x48}
+      - {series: 'bkv_branch_heartbeat_timestamp_seconds{branch="lab/1"}', values: 0x6 stale}
+    promql_expr_test:
+      - expr: 'count by (alertname, repository, branch) (ALERTS{alertstate="firing"})'
+        eval_time: 4h
+        exp_samples:
+          - {labels: '{alertname="BkvMetricsMissing", repository="empty"}', value: 1}
+          - {labels: '{alertname="BkvLabSilent", branch="lab/1"}', value: 1}
+
+  - name: a remote without any series raises an alert
+    interval: 5m
+    input_series:
+      - {series: 'bkv_metrics_timestamp_seconds{repository="lab"}', values: 0+300x48}
+    promql_expr_test:
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 4h
+        exp_samples: [{labels: '{alertname="BkvRemoteUnmonitored"}', value: 1}]
+
+  - name: a new server has 30 days for its first scrub
+    interval: 5m
+    input_series:
+      - {series: 'bkv_server_health{server="a", health="lost"}', values: 0x9000}
+      - {series: 'bkv_server_last_scrub_timestamp_seconds{server="a"}', values: 0x9000}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 29d, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 31d
+        exp_samples: [{labels: '{alertname="BkvNeverScrubbed"}', value: 1}]

@@ -80,7 +80,7 @@ type RepairProgress struct {
 	RemainingSeconds int64
 	// ScrubbedPercent is the part of the server whose objects the current scrub has hashed.
 	ScrubbedPercent int
-	// LastScrubTime is when a scrub last completed, on the clock of the client that completed it.
+	// LastScrubTime is when a scrub last completed, on the server's clock.
 	LastScrubTime time.Time
 	// MissingCommitCount is the number of commits of which the scrub has found no intact copy, and of lost heads that keep
 	// the server out of service.

@@ -352,3 +352,24 @@ func TestManualUpgradesOneServerOfAPair(t *testing.T) {
 		s.runOn("workstation", `bkv repair --admit; bkv verify origin; bkv clone --allow-partial "$STORE2" /tmp/check; bkv -C /tmp/check ls | grep .`)
 	})
 }
+
+func TestManualMonitoringKeepsTheLastMetricsIfBkvWritesNone(t *testing.T) {
+	runInEachMode(t, func(s *manualScenario) {
+		s.startServers("store1")
+		s.environment = append(s.environment, "TEXTFILES=/var/textfiles")
+		s.runOn("workstation", `bkv remote init "$STORE1"; mkdir -p /var/lib/bkv "$TEXTFILES"; mount -t tmpfs -o size=64k tmpfs "$TEXTFILES"; bkv clone "$STORE1" /var/lib/bkv/lab`)
+		var blocks []manualBlock
+		for _, line := range regexp.MustCompile(`(?m)^    (bkv -C /var/lib/bkv/lab (status --json \||metrics) .*\n)`).FindAllStringSubmatch(s.readPage("docs/unattended.md"), -1) {
+			blocks = append(blocks, manualBlock{"workstation", line[1]})
+		}
+		readMetrics := func() string { return s.runOn("workstation", `grep -o ^bkv_[a-z_]* "$TEXTFILES/bkv.prom" || true`) }
+		s.runProcedure(blocks, readMetrics, nil)
+		expected := readMetrics()
+		for _, fault := range []string{"PATH=/usr/bin:/bin\n", `cat /dev/urandom > "$TEXTFILES/filler"` + "\n"} {
+			_, _, _ = s.pasteScript("workstation", fault+blocks[len(blocks)-1].script, s.environment...)
+			if actual := readMetrics(); actual != expected || !strings.Contains(actual, "bkv_metrics_timestamp_seconds") {
+				s.Errorf("after %q the metrics are %q, expected %q", fault, actual, expected)
+			}
+		}
+	})
+}

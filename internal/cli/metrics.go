@@ -153,7 +153,7 @@ func (s *metricSet) addServer(server bkv.ServerStatus) (isInService bool) {
 		s.add("server_committed_bytes", "Size of the stored uploads.", float64(server.CommittedBytes), labels)
 		s.add("server_uncommitted_bytes", "Size of the uploads that are in progress or interrupted.", float64(server.UncommittedBytes), labels)
 	}
-	s.addTime("server_last_scrub", "When a scrub of the server last completed.", server.LastScrubTime, labels)
+	s.add("server_last_scrub_timestamp_seconds", "When a scrub of the server last completed; 0 if none has.", float64(max(server.LastScrubTime.Unix(), 0)), labels)
 	if server.FreeBytes != nil {
 		s.add("server_free_bytes", "Free space of the server's file system.", float64(*server.FreeBytes), labels)
 		s.add("server_size_bytes", "Size of the server's file system.", float64(server.TotalBytes), labels)

@@ -72,7 +72,8 @@ func (s Snapshot) CompareLineage(source Snapshot) (isRelated, hasPredecessor boo
 }
 
 // MarkAsCopy records that s has every push of source up to unixTime, and so those of each repository that source copies or replaces.
-// It also stores the other settings of source.
+// A unixTime of 0 keeps the earlier times, and any other replaces them, since a fast clock may have given those. It also stores the
+// other settings of source.
 func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
 	times, settings := map[string]int64{source.Repository.String(): unixTime}, url.Values{}
 	for name, value := range source.Settings {
@@ -92,8 +93,11 @@ func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
 		}
 	}
 	delete(times, s.Repository.String())
-	for id, unixTime := range times {
-		s.Settings[copyPrefix+id] = formatTime(max(unixTime, parseTime(s.Settings[copyPrefix+id])))
+	for id, copyTime := range times {
+		if unixTime == 0 {
+			copyTime = parseTime(s.Settings[copyPrefix+id])
+		}
+		s.Settings[copyPrefix+id] = formatTime(copyTime)
 	}
 }
 

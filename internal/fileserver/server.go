@@ -115,12 +115,16 @@ func Start(config Config) (*Server, error) {
 	return server, nil
 }
 
-// createRoot durably creates the directory root and its parents, unless it exists.
+// createRoot durably creates the directory root and its parents, unless it exists. Only its owner can enter a new root.
 func createRoot(fileSystem vfs.FS, root string) error {
 	if _, err := os.Stat(root); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return vfs.MkdirAll(fileSystem, root, true)
+	if err := vfs.MkdirAll(fileSystem, root, true); err != nil {
+		return err
+	}
+	fileSystem.RestrictDirectory(root)
+	return fileSystem.SyncDirectory(root)
 }
 
 // delayFirstRequests makes httpServer wait for latency before it passes a connection's first request to handler.

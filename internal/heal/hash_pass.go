@@ -171,6 +171,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 		} else {
 			progress.IsHashing, progress.Percent, progress.LastHashEnd = false, 100, t.session.Config.Environment.Now()
 			progress.LastLostCount = progress.LostCount
+			progress.LastHashServerTime, _ = readServerTime(ctx, t.session, m) // The write of progress reports a failure.
 		}
 		progress.ByteCount, progress.HashedSinceListing = progress.ByteCount+byteCount, progress.HashedSinceListing+byteCount
 		continues, err = finishBatch(byteCount)

@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -48,7 +49,7 @@ func newProgressWriter(session *replica.Session, m *replica.Member) func(context
 // ReadProgress returns how far the healing and the scrub of m have come. isBehind says whether m lacks a head, or is out of service.
 func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result backend.RepairProgress, _ error) {
 	scrub, err := readScrubProgress(ctx, m)
-	result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: scrub.LastHashEnd, MissingCommitCount: scrub.LostCount}
+	result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: cmp.Or(scrub.LastHashServerTime, scrub.LastHashEnd), MissingCommitCount: scrub.LostCount}
 	if scrub.IsHashing {
 		result.MissingCommitCount = max(scrub.LostCount, scrub.LastLostCount)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/failure"
@@ -119,7 +120,7 @@ func (c *remoteCopy) restoreAcceptedLosses(ctx context.Context, m *replica.Membe
 		}
 	}
 	if len(broken) == 0 {
-		if canRestore, err := c.canRestoreAny(ctx, copier.Absent.ListEntries()); err != nil || !canRestore {
+		if canRestore, err := c.canRestoreAny(ctx, m, copier.Absent.ListEntries()); err != nil || !canRestore {
 			return err
 		}
 	}
@@ -127,8 +128,8 @@ func (c *remoteCopy) restoreAcceptedLosses(ctx context.Context, m *replica.Membe
 	return err
 }
 
-// canRestoreAny reports whether the source has one of the objects of entries, and the destination does not.
-func (c *remoteCopy) canRestoreAny(ctx context.Context, entries []loss.Entry) (bool, error) {
+// canRestoreAny reports whether the source has one of the objects of entries, and m does not.
+func (c *remoteCopy) canRestoreAny(ctx context.Context, m *replica.Member, entries []loss.Entry) (bool, error) {
 	// A routine run must not search for each loss that it has copied. A restoration on the source comes with a move.
 	if len(entries) > 0 && !c.mode.replaces() {
 		absent, err := catchup.ReadAbsent(ctx, c.source.GetPrimary())
@@ -137,26 +138,42 @@ func (c *remoteCopy) canRestoreAny(ctx context.Context, entries []loss.Entry) (b
 		}
 		entries = slices.DeleteFunc(entries, func(entry loss.Entry) bool { return absent.HasValue(entry.Object) })
 	}
-	if entries = slices.DeleteFunc(entries, func(entry loss.Entry) bool { return entry.Object.IsZero() }); len(entries) == 0 {
-		return false, nil
-	}
-	cache := objectcache.NewOverlay(nil)
-	defer cache.Close()
-	destination, err := newHeadDownloader(ctx, c.session, cache)
+	entries, err := c.selectLackingEntries(ctx, m, slices.DeleteFunc(entries, func(entry loss.Entry) bool { return entry.Object.IsZero() }))
 	if err != nil {
 		return false, err
 	}
-	errFound := errors.New("only the source has the object")
+	errFound := errors.New("the source has the object")
 	err = replica.RunParallel(ctx, entries, func(ctx context.Context, entry loss.Entry) error {
-		_, _, err := destination.Read(ctx, entry.Object)
-		if failure.IsUnavailable(err) {
-			if _, _, err = c.reader.readObject(ctx, entry.Object); err == nil {
-				return errFound
-			} else if failure.IsUnavailable(err) {
-				return nil
-			}
+		if _, _, err := c.reader.readObject(ctx, entry.Object); !failure.IsUnavailable(err) {
+			return cmp.Or(err, errFound)
+		}
+		return nil
+	})
+	return errors.Is(err, errFound), failure.Ignore(err, errFound)
+}
+
+// selectLackingEntries returns those of entries whose object, or else whose discarded commit, the moves on m do not reach.
+func (c *remoteCopy) selectLackingEntries(ctx context.Context, m *replica.Member, entries []loss.Entry) ([]loss.Entry, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	cache := objectcache.NewOverlay(nil)
+	defer cache.Close()
+	downloader, err := newHeadDownloader(ctx, c.session, cache, m)
+	if err != nil {
+		return nil, err
+	}
+	var isFound sync.Map
+	err = replica.RunParallel(ctx, entries, func(ctx context.Context, entry loss.Entry) error {
+		hash := cmp.Or(entry.Object, entry.Commit)
+		_, _, err := downloader.Read(ctx, hash)
+		if isFound.Store(hash, err == nil); failure.IsUnavailable(err) {
+			return nil
 		}
 		return err
 	})
-	return errors.Is(err, errFound), failure.Ignore(err, errFound)
+	return slices.DeleteFunc(entries, func(entry loss.Entry) bool {
+		found, _ := isFound.Load(cmp.Or(entry.Object, entry.Commit))
+		return found == true
+	}), err
 }

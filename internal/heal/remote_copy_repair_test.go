@@ -3,7 +3,10 @@ package heal_test
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
@@ -155,5 +158,54 @@ func TestSuccessorGetsTheLastSettingsOfTheSourceAndACopyKeepsItsOwn(t *testing.T
 				t.Errorf("%s of the successor is %q, expected %q", name, actual, expected)
 			}
 		}
+	})
+}
+
+// The copy keeps the value of the first loss, and lacks that of the second, which has no slice on either remote.
+func TestCopyListsEachAcceptedLossWhoseObjectItLacks(t *testing.T) {
+	forEachRemoteSize(t, func(t *testing.T, f *fixture) {
+		main, offsite := f.newLab("main"), f.newDestination(1)
+		key := main.save(1)
+		value := main.getValue(key)
+		main.save(1)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		f.corruptValue(0, value)
+		f.corruptValue(1, value)
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		expectRepair(t, main.Repository, bkv.RepairOptions{}, nil)
+		backups := []string{f.BackUp(0), f.BackUp(1)}
+		CommitKey(t, main.Repository, "overwritten", string(value[1:]))
+		main.push(nil)
+		CommitKey(t, main.Repository, "overwritten", "small")
+		main.push(nil)
+		analyst := f.OpenClone(true)
+		ExpectValue(t, analyst, "HEAD", "overwritten", "small")
+		f.restoreBackups(backups...)
+		expectRepair(t, analyst, bkv.RepairOptions{Admit: true, AcceptLoss: true}, nil)
+		for range 2 {
+			MustReturn(bkv.CopyRemote(t.Context(), f.URLs, offsite.URLs, bkv.CopyOptions{}, getJointOptions(f.Remote, offsite.Remote)))
+			ExpectValue(t, offsite.OpenClone(false), "origin/main", key, string(value))
+		}
+		if problems := offsite.verify(false, bkv.ErrCorrupt).Problems; slices.ContainsFunc(problems, func(problem bkv.Problem) bool {
+			return !strings.Contains(problem.Message, "accepted loss")
+		}) {
+			t.Errorf("the copy has the problems %v, expected only accepted losses", problems)
+		}
+	})
+}
+
+// The copy is on a disk of the machine that runs it, so both have the same wrong clock.
+func TestCopyUnderAFastClockGivesNoOldHeadForALaterDate(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main, offsite := f.newLab("main"), f.newDestination(1)
+		main.saveHourly(1)
+		options := getJointOptions(f.Remote, offsite.Remote)
+		AdjustEnvironment(&options, func(environment *backend.Environment) {
+			environment.Now = func() time.Time { return time.Now().Add(24 * time.Hour) }
+		})
+		offsite.Servers[0].ClockOffset.Store(int64(24 * time.Hour))
+		MustReturn(bkv.CopyRemote(t.Context(), f.URLs, offsite.URLs, bkv.CopyOptions{}, options))
+		offsite.Servers[0].ClockOffset.Store(0)
+		offsite.expectDates(main.saveHourly(2), true)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
@@ -70,18 +71,19 @@ func (r *sourceReader) getDownloader(ctx context.Context) (_ *download.Downloade
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.downloader == nil {
-		r.downloader, err = newHeadDownloader(ctx, r.session, r.cache)
+		r.downloader, err = newHeadDownloader(ctx, r.session, r.cache, r.session.GetPrimary())
 	}
 	return r.downloader, err
 }
 
-// newHeadDownloader returns a Downloader into cache that finds what the heads of the usable members of session reach.
-func newHeadDownloader(ctx context.Context, session *replica.Session, cache *objectcache.Overlay) (*download.Downloader, error) {
-	records, err := listRecords(ctx, session.GetPrimary())
+// newHeadDownloader returns a Downloader into cache that finds, on any server of session, what the moves on m reach.
+func newHeadDownloader(ctx context.Context, session *replica.Session, cache *objectcache.Overlay, m *replica.Member) (*download.Downloader, error) {
+	records, err := listRecords(ctx, m)
 	if err != nil {
 		return nil, err
 	}
-	return download.NewDownloader(session, cache, download.Options{Members: session.ListUsable(), Heads: listTargets(records), IsStrict: true, IsQuiet: true}), nil
+	members := sliceutil.RemoveDuplicates(append([]*replica.Member{m}, session.ListUsable()...))
+	return download.NewDownloader(session, cache, download.Options{Members: members, Heads: listTargets(records), IsStrict: true, IsQuiet: true}), nil
 }
 
 // readSlice returns the verified slice at address from one of members, or nil if none has an intact copy.

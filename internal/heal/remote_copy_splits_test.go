@@ -89,6 +89,7 @@ func TestCopyRefusesOnlyTheDatesAroundASplit(t *testing.T) {
 		h.syncWithout(1, 0)
 		h.sync(0)
 		h.sync(1)
+		h.sendHeartbeat()
 		h.copyWithout(-1)
 		if refused := fmt.Sprint(h.compareDates()); refused != "[3 4 5]" {
 			t.Errorf("the copy refuses the dates %s, expected [3 4 5]", refused)

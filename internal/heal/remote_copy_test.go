@@ -266,6 +266,7 @@ func TestLabsContinueOnAPairThatIsRebuiltFromACopy(t *testing.T) {
 				f.ReplaceDisk(1, "") // The pair then has a later generation than the rebuilt one.
 				f.repair(bkv.RepairOptions{Admit: true}, nil)
 				copied, offsite := main.saveHourly(2), f.newDestination(1)
+				f.sendHeartbeat()
 				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
 				time.Sleep(time.Hour)
 				lost := main.saveHourly(2)
@@ -293,6 +294,7 @@ func TestLabsContinueOnAPairThatIsRebuiltFromACopy(t *testing.T) {
 				f.expectHealed()
 				time.Sleep(time.Hour)
 				later := main.saveHourly(2)
+				f.sendHeartbeat()
 
 				// The offsite copy continues, and a new one has the moves from before the push back too.
 				for _, remote := range []*fixture{f, offsite, f.newDestination(1)} {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -228,5 +229,25 @@ func TestRepeatedReplacementRecordsNoFurtherLoss(t *testing.T) {
 		offsite.copyTo(successor, bkv.CopyOptions{Replace: true}, bkv.PushUpToDate, nil)
 		main.save(1)
 		successor.expectDates(heads, false)
+	})
+}
+
+// sendHeartbeat writes to the servers as an idle watcher does. A copy then knows that their clocks have reached this time.
+func (f *fixture) sendHeartbeat() {
+	session := MustReturn(OpenBackend(newOperator(f.Remote), bkv.DefaultRemote))
+	defer session.Close()
+	MustSucceed(session.SendHeartbeat(f.T.Context(), "heads/main", backend.Heartbeat{Release: "test"}))
+}
+
+func TestSuccessorReportsAWatcherThatHasNotReachedIt(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		f.sendHeartbeat()
+		offsite, successor := f.newDestination(1), f.newDestination(2)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		offsite.copyTo(successor, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		if statuses := MustReturn(newOperator(successor.Remote).ListBranchStatuses(t.Context(), "")); statuses[0].HeartbeatTime.IsZero() || statuses[0].Release != "test" {
+			t.Errorf("the branches are %+v, expected the heartbeat of main", statuses)
+		}
 	})
 }

@@ -104,6 +104,7 @@ func TestCopyOfAnUnrelatedRemoteIsRefusedAndItsClonesAcceptNoSuccessor(t *testin
 		stranger := unrelated.newLab("other")
 		stranger.save(1)
 		heads := f.newLab("main").saveHourly(1)
+		f.sendHeartbeat()
 		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
 
 		unrelated.copyTo(offsite, bkv.CopyOptions{}, bkv.PushUnknown, bkv.ErrInvalid)

@@ -53,7 +53,7 @@ func ChangeURLs(ctx context.Context, config backend.Config, next []string) (chan
 		return replica.ChangeURLs(ctx, config, next)
 	}
 	previous := state.GetSeenState()
-	if previous.ServerCount == 1 && len(next) == 2 {
+	if previous.ServerCount == 1 && len(next) == 2 && slices.Contains(next, config.URLs[0]) {
 		return change, backend.NewSingleServerError(config.URLs[0])
 	}
 	marker := readMarker(config)
@@ -138,7 +138,7 @@ func ConvertClone(ctx context.Context, s *replica.Session) error {
 	if err := s.RunOperation(ctx, func(ctx context.Context) error {
 		if err := s.Refresh(ctx, nil); err != nil {
 			return err
-		} else if found := s.GetSnapshot().Repository; found != repository {
+		} else if found := s.GetSnapshot().Repository; found != repository && !s.GetSnapshot().Replaces(repository) {
 			return failure.Errorf(failure.ErrInvalid, "%s holds repository %s, expected %s; check the URL, or add it as another remote", s.Members[0].URL, found, repository)
 		}
 		return s.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {

@@ -156,3 +156,21 @@ func TestOldCloneRefusesAnotherRepositoryAtNewURLs(t *testing.T) {
 	MustSucceed(errors.Join(lab.RemoveRemote(ctx, bkv.DefaultRemote), lab.AddRemote(ctx, bkv.DefaultRemote, other.URLs...)))
 	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
 }
+
+// In the fixture "rolled-back", the successor lacks the clone's last push.
+func TestOldCloneAcceptsTheSuccessorOfItsRemote(t *testing.T) {
+	forEachFixture(t, []string{"small-0.4", "small-single", "rolled-back"}, func(t *testing.T, name string) {
+		ctx, f := t.Context(), openFixture(t, name)
+		f.completeUpgrade()
+		oldURLs, newURLs := f.URLs, []string{t.TempDir(), t.TempDir()}
+		f.URLs, f.Roots = slices.Concat(oldURLs, newURLs), slices.Concat(f.Roots, newURLs)
+		MustSucceed(bkv.InitRemote(ctx, newURLs, f.Options.Remote))
+		MustReturn(bkv.CopyRemote(ctx, oldURLs, newURLs, bkv.CopyOptions{RetireSource: true}, f.Options.Remote))
+		f.URLs, f.Roots = newURLs, newURLs
+		lab := f.openClone("lab")
+		MustSucceed(lab.SetRemoteURLs(ctx, bkv.DefaultRemote, newURLs...))
+		CommitKey(t, lab, "after the move", "1")
+		MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+		f.expectContent(lab)
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -21,12 +20,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-const (
-	// heartbeatDirectory has a file for each watched branch, under the digest of its name. A heartbeat's time is that of the file.
-	heartbeatDirectory = replica.BucketDirectory + "/heartbeats"
-	maxFieldSize       = 500
-	maxHeartbeatSize   = 16 << 10
-)
+const maxFieldSize = 500
 
 // SendHeartbeat implements backend.Administrator. A heartbeat is a hint, so it skips the checks for a loss.
 func (r Reporter) SendHeartbeat(ctx context.Context, name string, heartbeat backend.Heartbeat) error {
@@ -36,17 +30,7 @@ func (r Reporter) SendHeartbeat(ctx context.Context, name string, heartbeat back
 	encoded, _ := json.Marshal(heartbeat) // no field can fail
 	return r.session.RunOperation(ctx, func(ctx context.Context) error {
 		return r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
-			filePath := m.Files.GetPath(path.Join(heartbeatDirectory, commitlog.GetRefID(name).Digest.String()))
-			err := m.Client.Replace(ctx, filePath, encoded)
-			if !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			for _, directory := range []string{replica.BucketDirectory, heartbeatDirectory} {
-				if err := m.Client.Mkdir(ctx, m.Files.GetPath(directory)); err != nil && !errors.Is(err, fs.ErrExist) {
-					return err
-				}
-			}
-			return m.Client.Replace(ctx, filePath, encoded)
+			return m.Files.WriteHeartbeat(ctx, commitlog.GetRefID(name).Digest.String(), encoded)
 		})
 	})
 }
@@ -75,18 +59,26 @@ func (r Reporter) ListBranchStatuses(ctx context.Context) (statuses []backend.Br
 		for _, name := range reader.refs.ListNames() {
 			var last commitlog.Move
 			for _, m := range s.ListUsable() {
-				if move := reader.refs[m][name].GetMove(); move.Sequence > last.Sequence {
+				if move := reader.refs[m][name].GetMove(); move.Sequence > last.Sequence || (move.Sequence == last.Sequence && last.LatestTime == 0) {
 					last = move
 				}
 			}
 			if status := reader.heartbeats[commitlog.GetRefID(name).Digest.String()]; last.Sequence > 0 {
-				status.Head, status.Author, status.Time = backend.Head{Name: name, Commit: last.Head}, last.Author, time.Unix(last.EarliestTime+last.ClockLead, 0)
+				status.Head, status.Author, status.Time = backend.Head{Name: name, Commit: last.Head}, last.Author, getServerTime(last)
 				statuses = append(statuses, status)
 			}
 		}
 		return nil
 	})
 	return statuses, err
+}
+
+// getServerTime returns the time of move on the servers' clocks. Where the author's clock disagrees, the move's interval spans both.
+func getServerTime(move commitlog.Move) time.Time {
+	if isAuthorSlow := move.ClockLead == 0 && move.LatestTime > move.EarliestTime+60 && move.LatestTime < commitlog.UnknownTime; isAuthorSlow {
+		return time.Unix(move.LatestTime, 0)
+	}
+	return time.Unix(move.EarliestTime, 0)
 }
 
 // branchReader collects the branches of each server, and the heartbeats by their file names.
@@ -105,8 +97,8 @@ func (r *branchReader) readShare(ctx context.Context, m *replica.Member) error {
 		records, err = m.ReadRefs(ctx, backend.Patterns{backend.BranchPrefix + "*"})
 		return err
 	})
-	files, err := m.Client.List(ctx, m.Files.GetPath(heartbeatDirectory))
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
+	files, err := m.Files.ListHeartbeats(ctx)
+	if err == nil {
 		err = r.readHeartbeats(ctx, m, slices.DeleteFunc(slices.Clone(files), func(file transport.FileInfo) bool { return (file.Name < "8") == (m.GetIndex() > 0) }))
 	}
 	err = cmp.Or(group.Wait(), err)
@@ -125,7 +117,7 @@ func (r *branchReader) readHeartbeats(ctx context.Context, m *replica.Member, fi
 		if _, isDigest := codec.ParseID(file.Name); !isDigest || file.ModTime.Before(status.HeartbeatTime.Add(time.Minute)) {
 			return nil
 		}
-		data, err := m.Client.ReadReplaceable(ctx, m.Files.GetPath(path.Join(heartbeatDirectory, file.Name)), 0, maxHeartbeatSize)
+		data, err := m.Files.ReadHeartbeat(ctx, file.Name)
 		if status = (backend.BranchStatus{HeartbeatTime: file.ModTime}); err == nil && json.Unmarshal(data, &status.Heartbeat) == nil {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
