@@ -147,6 +147,11 @@ type backlog struct {
 	// goal is that of Copier.Goals, or 0. appended is the last move that the target has got.
 	goal     int64
 	appended commitlog.Move
+	// isDropped has the sequences of the moves that the target must not get, and is complete if isScanned is set. omitted are the
+	// moves of earlier windows since the last one that the target has got.
+	isDropped map[int64]bool
+	isScanned bool
+	omitted   []commitlog.Move
 }
 
 // NewLink returns the link to the slice of a move of ref.
@@ -279,6 +284,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 	}
 	last.IsMirrored = last.IsMirrored && !c.IsForeign
 	b := &backlog{ref: ref, name: record.Name, head: head.Head, generation: head.Generation, last: last, readSequence: head.Sequence, moveSequence: head.Sequence}
+	b.isDropped = map[int64]bool{}
 	var isBehind, isAhead bool
 	switch {
 	case last.Head == head.Head && last.Kind == commitlog.MoveHealing && last.Slice != head.Slice && last.Sequence > head.Sequence:
@@ -446,6 +452,11 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 			if err != nil {
 				return err
 			}
+			if c.target.GetError() == nil && (isRepairMove(stored) || slices.ContainsFunc(gap, isRepairMove)) {
+				for _, move := range gap { // The source has omitted them, perhaps because they were dropped.
+					b.isDropped[move.Sequence] = true
+				}
+			}
 			for _, move := range append(gap, stored) {
 				move.IsMirrored = move.IsMirrored && !c.IsForeign
 				b.moves, b.moveSequence, b.readSequence = append(b.moves, move), move.Sequence, move.Sequence
@@ -455,49 +466,16 @@ func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
 			break
 		}
 	}
-	// A repair can move a head backwards. A member in service must never do that, so it gets only the last move.
-	if c.target.GetError() != nil {
-		return nil
-	} else if mayGoBack, err := c.mayMoveBackwards(ctx, b); err != nil || !mayGoBack {
-		return err
-	}
-	if b.moves, b.readSequence = []commitlog.Move{b.last}, b.last.Sequence; b.generation == 0 {
-		return nil
-	}
-	isBehind, err := IsAncestor(ctx, c.session, c.source, b.head, b.generation, b.last)
-	if err == nil && !isBehind || errors.Is(err, ErrNoCopy) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		b.moves, c.Diverged, err = nil, append(c.Diverged, b.ref), nil
-	}
-	return err
-}
-
-// mayMoveBackwards reports whether a repair has written one of b.moves. A foreign target has no peer with the other moves, so there
-// it counts only a move that is no fast-forward.
-func (c *Copier) mayMoveBackwards(ctx context.Context, b *backlog) (bool, error) {
-	previous := commitlog.Move{Head: b.head, Generation: b.generation}
-	for _, move := range b.moves {
-		if move.Kind == commitlog.MoveRemoval || (move.Kind == commitlog.MoveHealing && !c.IsForeign) {
-			return true, nil
-		} else if move.Kind == commitlog.MoveHealing && previous.Generation > 0 {
-			if isForward, err := IsAncestor(ctx, c.session, c.source, previous.Head, previous.Generation, move); err != nil && !errors.Is(err, ErrNoCopy) {
-				return false, err
-			} else if !isForward {
-				return true, nil
-			}
-		}
-		previous = move
-	}
-	return false, nil
+	return c.findDroppedMoves(ctx, b)
 }
 
 // appendWindow appends those of the taken moves of b whose closure is complete.
 func (c *Copier) appendWindow(ctx context.Context, b *backlog, closure Closure) error {
 	taken := b.moves[:b.takenCount]
-	moves := slices.DeleteFunc(slices.Clone(taken), func(move commitlog.Move) bool {
-		return !closure.IsComplete(move.Slice) || (move.Sequence != b.last.Sequence && c.Absent.HasSlice(move.Slice))
-	})
+	moves, err := c.selectMoves(ctx, b, taken, closure)
+	if err != nil {
+		return err
+	}
 	if c.EditMoves != nil {
 		if err := c.EditMoves(ctx, b.ref, moves); err != nil {
 			return WrapSourceError(err)
@@ -569,8 +547,7 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 // mayDropCommit reports whether one of moves, which follow previous, is a repair's move from one head to another.
 func mayDropCommit(previous commitlog.Move, moves []commitlog.Move) bool {
 	for _, move := range moves {
-		isRepair := move.Kind == commitlog.MoveHealing || move.Kind == commitlog.MoveRemoval
-		if isRepair && !previous.Head.IsZero() && move.Head != previous.Head {
+		if isRepairMove(move) && !previous.Head.IsZero() && move.Head != previous.Head {
 			return true
 		}
 		previous = move

@@ -71,15 +71,22 @@ func (c *Copier) FillGap(ctx context.Context, ref commitlog.RefID, previous, nex
 	if len(moves) < 2 || common.Sequence != previous.Sequence || common.Head != previous.Head {
 		return nil
 	}
-	for batch := range slices.Chunk(moves[1:], maxGapMoveCount) {
-		slices.Reverse(batch)
+	slices.Reverse(moves)
+	return c.writeGap(ctx, ref, moves[:len(moves)-1], next)
+}
+
+// writeGap stores moves, which are oldest first, as those that directly precede next on the target.
+func (c *Copier) writeGap(ctx context.Context, ref commitlog.RefID, moves []commitlog.Move, next commitlog.Move) error {
+	for len(moves) > 0 {
+		batch := moves[max(len(moves)-maxGapMoveCount, 0):]
 		payload := commitlog.Update{Moves: batch}.Encode()
 		digest := codec.ComputeDigest(payload)
 		if err := c.target.Client.Replace(ctx, getGapPath(c.target, ref, next), append(digest[:], payload...)); errors.Is(err, transport.ErrNoSpace) {
 			return nil // The next hash pass repeats it.
-		} else if next = batch[0]; err != nil {
+		} else if err != nil {
 			return err
 		}
+		moves, next = moves[:len(moves)-len(batch)], batch[0]
 	}
 	return nil
 }

@@ -191,3 +191,26 @@ func TestFailedSyncOfTheAbsentListTakesTheServerOutOfService(t *testing.T) {
 		t.Errorf("Append returned %v, and HasSyncFailure is %t; expected a failed fsync", err, target.HasSyncFailure())
 	}
 }
+
+func TestTargetInServiceGetsEveryMoveThatNoRepairHasDropped(t *testing.T) {
+	for _, test := range []struct {
+		windowSize int
+		isForeign  bool
+	}{{100, false}, {100, true}, {1, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			f := newFixture(t)
+			early := f.pushChain(mainRef, 3)
+			dropped, back := f.pushChain(mainRef, 6, early[2]), early[2]
+			back.Kind, back.Sequence = commitlog.MoveHealing, 10
+			later := f.pushChain(mainRef, 6, f.push(back, 0))
+			c := f.newCopier()
+			c.WindowSize, c.IsForeign = test.windowSize, test.isForeign
+			MustSucceed(t, f.catchUp(c, mainRef))
+			f.expectMoves(mainRef, slices.Concat(early, []testPush{back}, later)...)
+			gap, err := ReadGap(t.Context(), c.target, commitlog.GetRefID(mainRef), early[2].Sequence, back.Move)
+			if err != nil || !slices.EqualFunc(gap, dropped, func(move commitlog.Move, p testPush) bool { return move.Head == p.Head }) {
+				t.Errorf("ReadGap returned %d moves and %v, expected the %d dropped ones", len(gap), err, len(dropped))
+			}
+		})
+	}
+}

@@ -32,6 +32,7 @@ var lowThresholds = map[string][]int64{
 	"AncestryObjectCount":  {1, 30},
 	"AncestryLagCount":     {1, 3},
 	"FirstWindow":          {1, 2 << 10},
+	"PreparedRefCount":     {1, 2},
 	"MarkBatchCount":       {1, 3},
 	"ScrubBytesPerSecond":  {10},
 	"MaxStepDuration":      {int64(100 * time.Millisecond), int64(time.Second)},
