@@ -106,6 +106,8 @@ type Copier struct {
 	// windowBytes is the weight of the next window, or 0. copiedHeaders has the durable slices of the moves that an earlier one has left.
 	windowBytes   int64
 	copiedHeaders map[slice.Address]*slice.Header
+	// lostCauses has the incomplete slices of the current call's windows. No move proves those, so each window would walk them again.
+	lostCauses Closure
 	// isComplete has the slices whose closure is durable on the target, and isMirrored those that it has acknowledged to their writer.
 	isComplete, isMirrored map[slice.Address]bool
 	pacer                  Pacer
@@ -175,7 +177,7 @@ func (c *Copier) CatchUp(ctx context.Context, refs []commitlog.RefID) error {
 		b.isOutdated = true
 		delete(c.unplanned, b.ref)
 	}
-	c.initialBytes = c.CopiedBytes.Load()
+	c.initialBytes, c.lostCauses = c.CopiedBytes.Load(), Closure{}
 	for initialCount := c.progressCount.Load(); ; {
 		// 1. Find the last common move of each ref.
 		err := c.planRefs(ctx)

@@ -13,7 +13,7 @@ const (
 	maxActiveBytes = 40 << 20
 	minRunWeight   = 128 << 10
 	// smallBufferDivisor reduces both in a process with small buffers.
-	smallBufferDivisor = 4
+	smallBufferDivisor = 2
 	// targetRunDuration is about how long a run may be in transit, beyond the roundTripsPerRun that it takes on an idle link.
 	targetRunDuration = 1500 * time.Millisecond
 	roundTripsPerRun  = 10

@@ -119,6 +119,12 @@ func (c *Copier) copyWindow(ctx context.Context, roots []slice.Link) (_ Closure,
 		return nil, 0, err
 	}
 	maps.DeleteFunc(c.copiedHeaders, func(address slice.Address, _ *slice.Header) bool { return !w.isDeferred[closure[address]] })
+	for address, cause := range closure {
+		if !cause.IsZero() && !w.isDeferred[cause] {
+			closure[address] = cmp.Or(c.lostCauses[cause], cause)
+			c.lostCauses[address] = closure[address]
+		}
+	}
 	for _, b := range c.backlogs {
 		index := slices.IndexFunc(b.moves[:b.takenCount], func(move commitlog.Move) bool { return w.isDeferred[closure[move.Slice]] })
 		for ; index >= 0 && b.takenCount > index; b.takenCount-- {
@@ -140,7 +146,7 @@ func (w *windowWalk) selectLinks(ctx context.Context, links []slice.Link) ([]sli
 
 func (w *windowWalk) visit(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
 	needed := slices.DeleteFunc(slices.Clone(addresses), func(address slice.Address) bool {
-		return w.isDeferred[address] || w.copiedHeaders[address] != nil
+		return w.isDeferred[address] || w.copiedHeaders[address] != nil || !w.lostCauses[address].IsZero()
 	})
 	var err error
 	if !w.hasStopped {

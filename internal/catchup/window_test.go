@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -212,5 +213,18 @@ func TestTargetInServiceGetsEveryMoveThatNoRepairHasDropped(t *testing.T) {
 				t.Errorf("ReadGap returned %d moves and %v, expected the %d dropped ones", len(gap), err, len(dropped))
 			}
 		})
+	}
+}
+
+func TestWindowsWalkTheHistoryBehindALostSliceOnce(t *testing.T) {
+	const moveCount = 40
+	f := newFixture(t)
+	lost := f.pushChain(labRef, 1)[0]
+	f.pushChain(mainRef, moveCount, lost)
+	MustSucceed(t, os.Remove(f.getDataPath(0, lost.Slice.Pack)))
+	c, checkCount := f.newCopier(), f.countCopyChecks()
+	c.WindowSize = 1
+	if err := f.catchUp(c, mainRef); !errors.Is(err, ErrNoCopy) || !strings.Contains(err.Error(), lost.Slice.String()) || checkCount.Load() > 0 {
+		t.Errorf("CatchUp returned %v after %d checks of its own copies, expected the loss of %s and none", err, checkCount.Load(), lost.Slice)
 	}
 }
