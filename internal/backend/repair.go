@@ -94,6 +94,8 @@ type RepairRequest struct {
 	Tracked []Head
 	// SavedHeads are further heads, which the clone has seen on every server, and of which it may lack objects.
 	SavedHeads []Head
+	// Resumes makes a RepairFull count what an interrupted one has hashed.
+	Resumes bool
 	// AcceptsLoss returns a server to service even if some of its commits cannot be restored.
 	AcceptsLoss bool
 	// Admits puts a server in service even if another directory has replaced it, which retires that one.

@@ -34,6 +34,7 @@ After a server is replaced, emptied or restored from a backup, the repair needs 
 		ValidArgsFunction: a.completeArguments(completeRemotes),
 	}
 	command.Flags().BoolVar(&options.Quick, "quick", false, "hash a server's objects only if it is known to have lost data")
+	command.Flags().BoolVar(&options.Resume, "resume", false, "do not hash again what an interrupted repair has hashed")
 	command.Flags().BoolVar(&options.Start, "start", false, "admit an empty server and return; the clients then fill it")
 	command.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "put a server back in service even if some heads cannot be restored")
 	command.Flags().BoolVar(&options.Admit, "admit", false, "put a replaced or restored server in service, and retire the one that it replaces")

@@ -317,3 +317,19 @@ func TestRepeatedCollectionsAddNothingToAQuietRecordOrItsFeed(t *testing.T) {
 		f.expectHealed()
 	})
 }
+
+func TestResumedRepairHashesOnlyWhatTheInterruptedOneHasLeft(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.commit(80, 100<<10)
+		main.push(nil)
+		f.interruptRepair(t, 4)
+		size := f.sumSizes(0, ".data")
+		if hashed := f.repair(bkv.RepairOptions{Resume: true}, nil).Servers[0].CheckedBytes; hashed == 0 || hashed > size/2 {
+			t.Errorf("the resumed repair has hashed %d bytes, expected between 1 and %d", hashed, size/2)
+		}
+		if hashed := f.repair(bkv.RepairOptions{Resume: true}, nil).Servers[0].CheckedBytes; hashed != size {
+			t.Errorf("a repair with nothing to resume has hashed %d of %d bytes", hashed, size)
+		}
+	})
+}
