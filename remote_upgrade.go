@@ -34,6 +34,7 @@ type ConvertOptions struct {
 
 // ConvertRemote converts a remote of format 1 or 2 to LatestFormat. It copies all data on each server, while other clients
 // continue, and then fences out every earlier release. After an interruption, another call in any clone finishes the work.
+// On a remote that release 0.5 has created or converted, it only fences out that release, and marks the saved heads.
 func (r *Repository) ConvertRemote(ctx context.Context, request ConvertOptions) error {
 	if request.DeleteOldFiles && (request.Prepare || request.SurvivorURL != "") {
 		return failure.Errorf(ErrInvalid, "the deletion of the old files cannot be combined with a preparation or a survivor")

@@ -12,7 +12,7 @@ import (
 
 // VerifyRemoteOptions configures VerifyRemote.
 type VerifyRemoteOptions struct {
-	// Quick only compares the object sets of two copies by their digests, and reads no object.
+	// Quick only compares the object sets of two copies by their listings, and reads no object.
 	Quick bool
 }
 

@@ -201,7 +201,9 @@ server, so each needs as much free space as the remote takes. Earlier releases c
 afterwards: their commits stay in their clones until the machine has this release. There is no downgrade.
 
 Run it with --prepare first, which copies the data while earlier releases keep working. Every server must be
-reachable and in service. After an interruption, run the command again.`,
+reachable and in service. After an interruption, run the command again.
+
+On a remote of release 0.5, it copies nothing, and only makes that release refuse the remote.`,
 		Example: `  bkv remote upgrade origin --prepare
   bkv remote upgrade origin`,
 		Args:              acceptArguments(0, 1),

@@ -25,7 +25,7 @@ server and this clone, are also compared by digests. Nothing is written to a ser
 		Args:              acceptArguments(0, 2),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
 	}
-	command.Flags().BoolVar(&options.Quick, "quick", false, "only compare a remote's object sets by their digests")
+	command.Flags().BoolVar(&options.Quick, "quick", false, "only compare a remote's object sets by their listings")
 	verifyLocal := a.withRepository(func(ctx context.Context, repository *bkv.Repository, _ []string) error {
 		result, err := repository.Verify(ctx)
 		a.printProblems(result.Problems)

@@ -30,7 +30,14 @@ func (f *fixture) pushTwoBranches() *lab {
 }
 
 // collectMaintenanceWarnings returns the warnings of a successful maintenance in a new repository.
-func (f *fixture) collectMaintenanceWarnings() (warnings string) {
+func (f *fixture) collectMaintenanceWarnings() string {
+	return f.collectWarnings(func(operator *bkv.Repository) {
+		MustReturn(operator.PerformMaintenance(f.T.Context(), bkv.MaintenanceOptions{}))
+	})
+}
+
+// collectWarnings returns the warnings of run, which gets a new repository.
+func (f *fixture) collectWarnings(run func(*bkv.Repository)) (warnings string) {
 	var mutex sync.Mutex
 	previous := f.Options.Remote.OnWarning
 	f.Options.Remote.OnWarning = func(message string) {
@@ -40,7 +47,7 @@ func (f *fixture) collectMaintenanceWarnings() (warnings string) {
 	}
 	operator := newOperator(f.Remote)
 	f.Options.Remote.OnWarning = previous
-	MustReturn(operator.PerformMaintenance(f.T.Context(), bkv.MaintenanceOptions{}))
+	run(operator)
 	return warnings
 }
 

@@ -14,7 +14,7 @@ import (
 func (c *remoteCopy) addMarkedRefs(ctx context.Context, replaces bool) error {
 	var servers [2]markSet
 	if err := c.runOnSource(ctx, c.source.ListUsable(), func(ctx context.Context, m *replica.Member) error {
-		server, err := readServerMarks(ctx, c.source, m, func(int64) bool { return false })
+		server, err := readServerMarks(ctx, m, func(int64) bool { return false })
 		servers[m.GetIndex()] = server.marks
 		return err
 	}); err != nil {

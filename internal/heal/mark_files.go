@@ -78,7 +78,7 @@ var errCursorLost = errors.New("the file lacks the bytes before the cursor")
 
 // readServerMarks reads the checkpoint of m, and every mark behind it. It returns catchup.ErrStopped with a part of them if shouldStop,
 // which gets the bytes of each read, ends a long one.
-func readServerMarks(ctx context.Context, session *replica.Session, m *replica.Member, shouldStop func(byteCount int64) bool) (*serverMarks, error) {
+func readServerMarks(ctx context.Context, m *replica.Member, shouldStop func(byteCount int64) bool) (*serverMarks, error) {
 	checkpoint, err := readDerivedFile[markCheckpoint](ctx, m, markCheckpointFileName)
 	s := &serverMarks{marks: markSet{}, cursors: checkpoint.Cursors}
 	for _, mark := range commitlog.IterateMarks(checkpoint.Marks) {
@@ -87,7 +87,7 @@ func readServerMarks(ctx context.Context, session *replica.Session, m *replica.M
 	shouldStop(int64(len(checkpoint.Marks)))
 	// The releases are in the second file, so it is read last.
 	readFiles := func() error {
-		if session.GetSnapshot().HasMarkFeature() {
+		if m.Files.GetWitnessStride() > commitlog.WitnessSize {
 			if err := s.readFile(ctx, m, m.Files.GetWitnessPath(), &s.cursors[0], shouldStop); err != nil {
 				return err
 			}
@@ -140,6 +140,27 @@ func (s *serverMarks) readFile(ctx context.Context, m *replica.Member, path stri
 			return catchup.ErrStopped
 		}
 	}
+}
+
+// ListMarkedRefs returns the refs of the marks on m, in order.
+func ListMarkedRefs(ctx context.Context, m *replica.Member) ([]commitlog.RefID, error) {
+	server, err := readServerMarks(ctx, m, func(int64) bool { return false })
+	return listMarkedRefs(server.marks.listSorted()), err
+}
+
+// listEveryRecord is listRecords with the refs of the marks and the recent witnesses of m. OpenSSH omits from a listing what its disk
+// fails to read.
+func listEveryRecord(ctx context.Context, m *replica.Member) ([]replica.Record, error) {
+	marked, markErr := ListMarkedRefs(ctx, m)
+	witnessed, witnessErr := m.Files.ReadWitnessedPositions(ctx, m)
+	sizes, err := listRecordSizes(ctx, m)
+	if err = cmp.Or(markErr, witnessErr, err); err != nil {
+		return nil, err
+	}
+	for _, ref := range slices.Concat(marked, sortRefs(witnessed)) {
+		sizes[ref] = 0
+	}
+	return readRecords(ctx, m, sortRefs(sizes))
 }
 
 // writeCheckpoint follows readServerMarks, and precedes any change of s.

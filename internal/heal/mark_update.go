@@ -121,7 +121,13 @@ func (t *task) finishReturn(ctx context.Context, begun commitlog.Snapshot, stale
 	if !begun.HasMarkFeature() { // The new epochs void the witnesses, which are the only evidence of a recent push of release 0.5.
 		unmarked = u.listRefsWithLostPush(ctx)
 	}
-	if err = replica.FinishRepairWithLoss(ctx, t.session, begun, len(u.lost)+len(unmarked) > 0, stale...); err == nil && !t.request.AcceptsLoss {
+	hasLostPush := len(u.lost)+len(unmarked) > 0
+	if len(unmarked) > 0 || !slices.ContainsFunc(u.members, func(m *replica.Member) bool { return !isStale(m) }) {
+		if err := t.recordLaterPacks(ctx, u.members); err != nil {
+			return err
+		}
+	}
+	if err = replica.FinishRepairWithLoss(ctx, t.session, begun, hasLostPush, stale...); err == nil && !t.request.AcceptsLoss {
 		warnOfLostPushes(t.session, u.lost.listSorted(), unmarked...)
 	}
 	return err
@@ -182,10 +188,10 @@ func (u *markUpdate) runPass(ctx context.Context, pass markPass) error {
 		if pass.IsRunning, pass.End = len(refs) > 0, environment.Now(); pass.IsRunning {
 			pass.NextRef = refs[0]
 		}
-		stops := u.shouldStop(int64(len(batch)*len(u.members)) * markedRefSize)
-		if err := u.runOn(ctx, u.members[:1], func(ctx context.Context, m *replica.Member) error {
+		err := u.runOn(ctx, u.members[:1], func(ctx context.Context, m *replica.Member) error {
 			return writeDerivedFile(ctx, m, markPassFileName, pass)
-		}); err != nil || !pass.IsRunning {
+		})
+		if stops := u.shouldStop(int64(len(batch)*len(u.members)) * markedRefSize); err != nil || !pass.IsRunning {
 			return err
 		} else if stops {
 			return catchup.ErrStopped
@@ -299,12 +305,6 @@ func (u *markUpdate) updateRefs(ctx context.Context, refs []commitlog.RefID) err
 		}
 		return err
 	})
-}
-
-// isRecovered reports whether listMissing has found the head of mark under recovered/. The head of its ref then does not supersede it.
-func (u *markUpdate) isRecovered(mark commitlog.Mark) bool {
-	name := backend.GetRecoveredName(backend.Head{Name: getCachedName(u.members, mark.Ref), Commit: mark.Head})
-	return getCachedName(u.members, commitlog.GetRefID(name)) != ""
 }
 
 // recordLoss adds a loss without an intact peer to the snapshot if one of lost is new. That stops the dates, and the `remote gc` of

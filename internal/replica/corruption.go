@@ -38,20 +38,20 @@ type storedCorruption struct {
 	Directory string
 }
 
-func readCorruptions(config backend.Config) (list []storedCorruption) {
-	if data, _ := readFile(config, corruptionSuffix); json.Unmarshal(data, &list) != nil {
-		return nil
-	}
-	return list
-}
-
-// ListCorruptions returns what the clone has found on config.URLs, and has not seen repaired.
-func ListCorruptions(config backend.Config) (list []Corruption) {
-	for _, stored := range readCorruptions(config) {
+// readCorruptions returns what the clone has found on config.URLs, and has not seen repaired.
+func readCorruptions(config backend.Config) (list []Corruption, _ error) {
+	all, err := readJSONFile[[]storedCorruption](config, corruptionSuffix)
+	for _, stored := range all {
 		if slices.Contains(config.URLs, stored.URL) {
 			list = append(list, stored.Corruption)
 		}
 	}
+	return list, err
+}
+
+// ListCorruptions is readCorruptions for the work that heals them, which a read error only postpones.
+func ListCorruptions(config backend.Config) []Corruption {
+	list, _ := readCorruptions(config)
 	return list
 }
 
@@ -59,7 +59,11 @@ func ListCorruptions(config backend.Config) (list []Corruption) {
 func (s *Session) UpdateCorruptions(found, repaired []Corruption) {
 	corruptionMutex.Lock()
 	defer corruptionMutex.Unlock()
-	stored := readCorruptions(s.Config)
+	stored, err := readJSONFile[[]storedCorruption](s.Config, corruptionSuffix)
+	if err != nil { // A write would drop the stored list.
+		s.Config.Environment.OnWarning(fmt.Sprintf("cannot update the evidence of a server's corruption: %v", err))
+		return
+	}
 	next := slices.DeleteFunc(slices.Clone(stored), func(c storedCorruption) bool { return slices.Contains(repaired, c.Corruption) })
 	for _, m := range s.Members {
 		for index, c := range next {

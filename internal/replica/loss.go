@@ -260,7 +260,11 @@ func (s *Session) saveFindings() {
 	if s.Config.Files == nil {
 		return
 	}
-	stored := readLossFile(s.Config)
+	stored, err := readJSONFile[lossFile](s.Config, lossSuffix)
+	if err != nil { // A write would drop the stored findings.
+		s.Config.Environment.OnWarning(fmt.Sprintf("cannot update the evidence of a server's loss: %v", err))
+		return
+	}
 	next := lossFile{Findings: slices.Clone(stored.Findings), LostURLs: slices.Clone(stored.LostURLs), SupersededEpochs: stored.SupersededEpochs}
 	s.mutex.Lock()
 	// If no member has kept its epoch, saved heads may be gone. Only an exclusive session goes on to compare them.

@@ -51,6 +51,8 @@ type Session struct {
 	*Random
 	// MergedOfferCount counts the offers that the session has merged as a leader, until maintenance has considered them.
 	MergedOfferCount atomic.Int64
+	// ListMarkedRefs, if not nil, returns the refs of the marks on a member.
+	ListMarkedRefs func(context.Context, *Member) ([]commitlog.RefID, error)
 
 	counters *counters
 	// stored is the content of the state file, and storedServers are its servers, also those of other URLs.
@@ -158,7 +160,7 @@ func (s *Session) Fork() *Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	fork := &Session{Config: s.Config, State: newState(), Random: s.Random, counters: s.counters, writes: s.writes, snapshot: s.snapshot}
-	fork.storedFindings = s.storedFindings
+	fork.storedFindings, fork.ListMarkedRefs = s.storedFindings, s.ListMarkedRefs
 	fork.Config.IsExclusive = false
 	for _, m := range s.Members {
 		copied := newMember(fork, m.URL, m.clone())

@@ -168,11 +168,14 @@ func readFile(config backend.Config, suffix string) ([]byte, error) {
 	return data, err
 }
 
-func readLossFile(config backend.Config) (file lossFile) {
-	if data, _ := readFile(config, lossSuffix); json.Unmarshal(data, &file) != nil {
-		return lossFile{}
+// readJSONFile is readFile for a JSON value, which is zero for a missing or corrupt file.
+func readJSONFile[T any](config backend.Config, suffix string) (value T, _ error) {
+	data, err := readFile(config, suffix)
+	var decoded T
+	if json.Unmarshal(data, &decoded) == nil {
+		value = decoded
 	}
-	return file
+	return value, err
 }
 
 // loadSession returns a session that has the stored state, and no connections.
@@ -188,7 +191,11 @@ func loadSession(config backend.Config) (*Session, error) {
 			break
 		}
 	}
-	s.storedFindings = readLossFile(config).Findings
+	losses, err := readJSONFile[lossFile](config, lossSuffix)
+	if err != nil {
+		return nil, err
+	}
+	s.storedFindings = losses.Findings
 	for _, url := range config.URLs {
 		m := newMember(s, url, newServerState(url))
 		if index := slices.IndexFunc(s.storedServers, func(server serverState) bool { return server.url == url }); index >= 0 {
@@ -289,7 +296,11 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 	}
 	saved := backend.SavedState{Heads: map[string]object.Hash{}, DeferredAncestors: s.State.DeferredAncestors, SavedAt: s.State.SavedAt}
 	// A server may have lost a head before its latest epoch began.
-	losses := readLossFile(config)
+	losses, lossErr := readJSONFile[lossFile](config, lossSuffix)
+	corruptions, err := readCorruptions(config)
+	if err = errors.Join(lossErr, err); err != nil {
+		return backend.SavedState{}, err
+	}
 	for _, m := range s.Members {
 		for name, seen := range m.seen {
 			if slices.Contains(losses.SupersededEpochs, seen.Epoch) {
@@ -314,7 +325,6 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 		saved.SeenHeads = append(saved.SeenHeads, heads[name])
 	}
 	saved.LostServers = slices.DeleteFunc(losses.LostURLs, func(url string) bool { return !slices.Contains(config.URLs, url) })
-	corruptions := ListCorruptions(config)
 	saved.HasOnlyCorruption = len(saved.LostServers) == 0 && len(corruptions) > 0
 	for _, corruption := range corruptions {
 		if !slices.Contains(saved.LostServers, corruption.URL) {

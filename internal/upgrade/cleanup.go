@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"path"
 	"slices"
 	"strings"
@@ -20,7 +19,7 @@ import (
 )
 
 // DeleteOldFiles deletes the old packs and derived files of an upgraded remote. They may be the last intact copy, so every member must
-// be in service and have a record for each old ref, and pass a verification.
+// be in service and have each old head, and pass a verification.
 // The length record and the marker stay, as they are the fence.
 func DeleteOldFiles(ctx context.Context, options Options) error {
 	u, err := openUpgrade(options)
@@ -32,7 +31,7 @@ func DeleteOldFiles(ctx context.Context, options Options) error {
 		if err := u.session.Refresh(ctx, nil); err != nil || !u.session.IsEveryServerUsable() {
 			return err
 		}
-		return u.runOnServers(ctx, (*server).checkConverted)
+		return u.runOnServers(ctx, func(s *server, ctx context.Context) error { return s.checkConverted(ctx, u.session) })
 	})
 	if err == nil && u.session.IsEveryServerUsable() {
 		u.reportPhase("verifying every server before the old files are deleted")
@@ -56,8 +55,9 @@ func DeleteOldFiles(ctx context.Context, options Options) error {
 	})
 }
 
-// checkConverted fails if the old length record has a ref of which the store directory has no move, or has lost its fence.
-func (s *server) checkConverted(ctx context.Context) error {
+// checkConverted fails if the old length record has a head that the store directory lacks, or has lost its fence. The upgrade of
+// release 0.5 has written no marks.
+func (s *server) checkConverted(ctx context.Context, session *replica.Session) error {
 	s.old = oldformat.Server{Client: s.member.Client}
 	defer s.releaseHistory()
 	if err := s.readHistory(ctx); err != nil {
@@ -65,12 +65,18 @@ func (s *server) checkConverted(ctx context.Context) error {
 	} else if len(s.history.moves) > 0 && !s.history.isFenced {
 		return failure.Errorf(failure.ErrCorrupt, "%q has no fence, so the old files are not those that were converted", oldformat.LengthsPath)
 	}
-	return replica.RunParallel(ctx, slices.Collect(maps.Keys(s.history.refs)), func(ctx context.Context, name string) error {
-		for _, err := range s.member.IterateMoves(ctx, commitlog.GetRefID(name), math.MaxInt64) {
-			return err
+	var marks []commitlog.Mark
+	names := map[commitlog.RefID]string{}
+	for _, name := range slices.Sorted(maps.Keys(s.history.refs)) {
+		if moves, ref := s.history.refs[name], commitlog.GetRefID(name); len(moves) > 0 {
+			marks, names[ref] = append(marks, commitlog.Mark{Ref: ref, Head: moves[len(moves)-1].Head}), name
 		}
-		return failure.Errorf(failure.ErrCorrupt, "%s has no record in format 3; run `bkv repair`", name)
-	})
+	}
+	missing, err := heal.SelectMissingMarks(ctx, session, s.member, marks)
+	if len(missing) > 0 {
+		return failure.Errorf(failure.ErrCorrupt, "%s lacks its old head %.12s in format 3; run `bkv repair`", names[missing[0].Ref], missing[0].Head)
+	}
+	return err
 }
 
 // emptyDirectory deletes everything in directory, except the marker of the fence, and the packs that release 0.4 has retained after a loss.

@@ -7,9 +7,19 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
+
+// removeLastMove returns record without the newest move of its last entry, if that has several.
+func removeLastMove(record []byte) []byte {
+	accepted := commitlog.Extent{Data: record}.Decode().Accepted
+	last := accepted[len(accepted)-1]
+	update := MustReturn(commitlog.DecodeUpdate(last.Payload))
+	update.Moves = update.Moves[:max(len(update.Moves)-1, 1)]
+	return append(record[:last.Start], MustReturn(commitlog.EncodeEntry(last.Nonce, last.Base, update.Encode()))...)
+}
 
 func TestOldFilesAreDeletedOnlyWhileFormat3IsIntact(t *testing.T) {
 	t.Parallel()
@@ -18,6 +28,13 @@ func TestOldFilesAreDeletedOnlyWhileFormat3IsIntact(t *testing.T) {
 		"empty server": func(f fixture) fixture { f.ReplaceDisk(1, ""); return f },
 		"corrupt value": func(f fixture) fixture {
 			CorruptValue(t, f.GlobFiles(1, "store-*/packs/*/*.data"), "a value that rots")
+			return f
+		},
+		"old head after an upgrade without marks": func(f fixture) fixture {
+			for index := range f.Roots {
+				MustSucceed(os.Remove(f.GlobFiles(index, "store-*/marks")[0]))
+				f.EditFiles(index, "store-*/heads/*/*", removeLastMove)
+			}
 			return f
 		},
 		"lost tags": func(f fixture) fixture {

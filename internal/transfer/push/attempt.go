@@ -80,6 +80,9 @@ func (a *attempt) run(ctx context.Context) error {
 		return err
 	}
 	slog.Debug("records read")
+	if err := a.refuseLostTags(ctx); err != nil {
+		return err
+	}
 	a.compareTags(ctx)
 	a.recordUnpublished(ctx)
 	if err := a.assignFoundValues(ctx); err != nil {

@@ -56,3 +56,10 @@ func TestShortExactReadIsUnreadableIfTheFileIsLonger(t *testing.T) {
 	_, err := new(Transport).finishPipeline(t.Context(), s, pipeline{}, []transport.Request{transport.NewReadRequest("file", 0, 8)})
 	ExpectError(t, err, transport.ErrUnreadable)
 }
+
+func TestListingWithoutTheDotEntryIsUnreadableIfOthersHaveIt(t *testing.T) {
+	var server Transport
+	MustSucceed(t, server.checkListing(nil))
+	MustSucceed(t, server.checkListing([]transport.FileInfo{{Name: "."}, {Name: ".."}}))
+	ExpectError(t, server.checkListing(nil), transport.ErrUnreadable)
+}

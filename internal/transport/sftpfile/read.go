@@ -53,8 +53,10 @@ func (t *Transport) List(ctx context.Context, name string) (entries []transport.
 	err = t.runOperation(ctx, "list", name, func(s *session) error {
 		for readdirCount := initialReaddirCount; readdirCount <= maxReaddirCount; readdirCount *= readdirGrowth {
 			var isComplete bool
-			if entries, isComplete, err = s.listDirectory(ctx, t.getServerPath(name), readdirCount); isComplete || err != nil {
+			if entries, isComplete, err = s.listDirectory(ctx, t.getServerPath(name), readdirCount); err != nil {
 				return err
+			} else if isComplete {
+				return t.checkListing(entries)
 			}
 		}
 		return failure.Errorf(transport.ErrRejected, "the directory needs more than %d READDIR requests", maxReaddirCount)
@@ -62,16 +64,29 @@ func (t *Transport) List(ctx context.Context, name string) (entries []transport.
 	if err != nil {
 		return nil, err
 	} else if remotepath.ShowsTemporaryFiles(ctx) {
-		return entries, nil
+		return slices.DeleteFunc(entries, isDotEntry), nil
 	}
 	return omitTemporaryFiles(entries), nil
 }
 
-func omitTemporaryFiles(entries []transport.FileInfo) []transport.FileInfo {
-	return slices.DeleteFunc(entries, func(entry transport.FileInfo) bool { return remotepath.IsTemporary(entry.Name) })
+func isDotEntry(entry transport.FileInfo) bool { return entry.Name == "." || entry.Name == ".." }
+
+// checkListing fails for a listing without any entry, if the server's other listings have "." and "..". OpenSSH answers a failed
+// readdir with the end of the directory.
+func (t *Transport) checkListing(entries []transport.FileInfo) error {
+	if slices.ContainsFunc(entries, isDotEntry) {
+		t.listsDotEntries.Store(true)
+	} else if len(entries) == 0 && t.listsDotEntries.Load() {
+		return failure.Errorf(transport.ErrUnreadable, "the listing lacks the entry \".\", so the directory is unreadable")
+	}
+	return nil
 }
 
-// listDirectory includes temporary files.
+func omitTemporaryFiles(entries []transport.FileInfo) []transport.FileInfo {
+	return slices.DeleteFunc(entries, func(entry transport.FileInfo) bool { return remotepath.IsTemporary(entry.Name) || isDotEntry(entry) })
+}
+
+// listDirectory includes temporary files, "." and "..".
 func (s *session) listDirectory(ctx context.Context, serverPath string, readdirCount int) (entries []transport.FileInfo, isComplete bool, err error) {
 	var requests batch
 	requests.addListing(serverPath, readdirCount)
@@ -102,11 +117,7 @@ func decodeListing(replies []reply) (entries []transport.FileInfo, isComplete bo
 		} else if err != nil {
 			return nil, false, err
 		}
-		for _, entry := range names {
-			if entry.Name != "." && entry.Name != ".." {
-				entries = append(entries, entry)
-			}
-		}
+		entries = append(entries, names...)
 	}
 	return entries, false, nil
 }

@@ -16,6 +16,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unicode"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -32,6 +33,8 @@ type Transport struct {
 	connect  Connector
 	onSignal func(transport.Signal)
 	entries  entryCache
+	// listsDotEntries is set once a listing has had "." or "..". Some file systems return neither.
+	listsDotEntries atomic.Bool
 
 	mutex    sync.Mutex
 	session  *session

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
@@ -169,6 +170,7 @@ func (t *Transport) removePath(ctx context.Context, s *session, name string, isD
 // removeTemporaryFiles empties a directory, or fails with fs.ErrExist if it has other entries.
 func (s *session) removeTemporaryFiles(ctx context.Context, serverPath string) error {
 	entries, _, err := s.listDirectory(ctx, serverPath, 2)
+	entries = slices.DeleteFunc(entries, isDotEntry)
 	if err != nil || len(entries) == 0 {
 		return err
 	}
