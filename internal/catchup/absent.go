@@ -38,6 +38,7 @@ type Absent struct {
 	// entries are the accepted losses of objects.
 	entries  []loss.Entry
 	slices   []listedSlice
+	facts    []Fact
 	isListed map[any]bool
 }
 
@@ -58,6 +59,8 @@ func ReadAbsent(ctx context.Context, m *replica.Member) (*Absent, error) {
 		marker, _ := hex.DecodeString(string(encoded))
 		if address, isValid := slice.DecodeMarker(marker); isValid {
 			a.add(nil, Listing(listing), []slice.Address{address})
+		} else if fact, isValid := decodeFact(string(line)); isValid {
+			a.addFacts([]Fact{fact})
 		}
 	}
 	return a, err
@@ -80,7 +83,7 @@ func (a *Absent) Sync(ctx context.Context, m *replica.Member) error {
 	if err != nil {
 		return err
 	}
-	return appendLines(ctx, m, append(synced.add(entries, Broken, broken), synced.add(nil, Replaced, replaced)...))
+	return appendLines(ctx, m, slices.Concat(synced.addFacts(a.listFacts()), synced.add(entries, Broken, broken), synced.add(nil, Replaced, replaced)))
 }
 
 func appendLines(ctx context.Context, m *replica.Member, data []byte) error {

@@ -68,6 +68,9 @@ func (t *task) catchUpAndReport(ctx context.Context, m *replica.Member, refs []c
 			c.Blocked[c.Diverged[0]], err = err, nil
 		}
 	}
+	if err == nil && !isStale(m) {
+		err = t.reachSubstitutes(ctx, m, false)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.totals[m].MovedRefCount += int(c.MovedRefCount.Load() - movedCount)
@@ -83,7 +86,7 @@ func copyAbsent(ctx context.Context, m *replica.Member, c *catchup.Copier) error
 	if err != nil {
 		return catchup.WrapSourceError(err)
 	}
-	return c.Absent.Append(ctx, m, absent.ListEntries(), catchup.Replaced, absent.ListAddresses(catchup.Replaced))
+	return c.Absent.AppendShared(ctx, m, absent)
 }
 
 // settleDivergence gives m a recovered/ branch for each head of ref that would otherwise be on one server only, or on none.

@@ -54,6 +54,8 @@ type salvage struct {
 	substitute  []slice.Link
 	pending     []slice.Record
 	pendingSize int
+	// substituteMove is the first move that reaches the substitute of a settled salvage.
+	substituteMove slice.Link
 }
 
 // salvage gives each of broken a complete head on m, or reports the objects that it lacks.
@@ -82,9 +84,16 @@ func (t *task) salvage(ctx context.Context, m *replica.Member, c *catchup.Copier
 	return writeDerivedFile(ctx, m, requestedHeadsFileName, incomplete)
 }
 
-// checkSubstitutes checks the closure of members, which have the same moves, if none of them is in service and a slice is listed as
-// replaced. No walk notices that slice, and a loss can have removed the move to its substitute but not the other server's copy of the list.
+// checkSubstitutes enforces I11 on members, which have the same moves. It also checks their closure if none of them is in service and a
+// slice is listed as replaced, since a loss can have removed the move to its substitute and the line that names that move.
 func (t *task) checkSubstitutes(ctx context.Context, members []*replica.Member) error {
+	for index := 0; index < len(members) && len(t.problems) == 0; index++ {
+		if err := t.runOn(ctx, members[index:index+1], func(ctx context.Context, m *replica.Member) error {
+			return t.reachSubstitutes(ctx, m, true)
+		}); err != nil {
+			return err
+		}
+	}
 	if len(members) < 2 || !isStale(members[0]) || !isStale(members[1]) || len(t.problems) > 0 {
 		return nil
 	}
@@ -92,12 +101,8 @@ func (t *task) checkSubstitutes(ctx context.Context, members []*replica.Member) 
 		c, err := t.getCopier(ctx, m)
 		if err != nil || len(c.Absent.ListAddresses(catchup.Replaced)) == 0 {
 			return err
-		} else if t.duration == 0 {
-			_, err = t.runSalvage(ctx, m, nil, nil)
-		} else {
-			t.addProblem(m, m.Files.GetPath(replica.AbsentPath), object.Hash{}, "the substitute of a replaced slice may be lost; run `bkv repair`")
 		}
-		return err
+		return t.checkClosureWithoutSubstitute(ctx, m)
 	})
 }
 
@@ -226,13 +231,20 @@ func (t *task) runSalvage(ctx context.Context, m *replica.Member, broken []broke
 	}
 	if err == nil && isSettled {
 		err = h.recoverCommits(ctx)
+	} else if err == nil {
+		err = s.restoreHiddenCommits(ctx, broken)
 	}
 	if err == nil {
 		err = s.flushSubstitute(ctx)
 	}
 	// 3. List the losses, move the refs, and only then release the slices.
+	lost := slices.SortedFunc(maps.Keys(s.damaged), catchup.CompareLocations)
 	if err == nil && isSettled {
-		err = s.copier.Absent.Append(ctx, m, h.describeLosses(), "", nil)
+		var accepted []catchup.Fact
+		if t.request.AcceptsLoss {
+			accepted = sliceutil.Map(lost, func(address slice.Address) catchup.Fact { return catchup.NewFact(catchup.Accepted, address) })
+		}
+		err = s.copier.Absent.AppendFacts(ctx, m, accepted, h.describeLosses(), nil)
 	}
 	if err == nil {
 		err = s.moveRefs(ctx, h, broken, isSettled)
@@ -242,9 +254,36 @@ func (t *task) runSalvage(ctx context.Context, m *replica.Member, broken []broke
 	}
 	t.requestClosureCheck(m, false)
 	clear(t.broken[m])
-	lost := slices.SortedFunc(maps.Keys(s.damaged), catchup.CompareLocations)
 	t.hasVoidedEvidence = t.hasVoidedEvidence || (len(lost)+len(s.substitute) > 0 && !isStale(m))
-	return incomplete, s.copier.Absent.Append(ctx, m, nil, catchup.Replaced, lost)
+	return incomplete, s.copier.Absent.AppendFacts(ctx, m, s.listSubstituteFacts(), nil, lost)
+}
+
+// listSubstituteFacts returns the lines that name the move of this salvage (I11). Its check has also shown that the member needs no
+// other substitute.
+func (s *salvage) listSubstituteFacts() (facts []catchup.Fact) {
+	links := s.copier.Absent.ListSubstitutes()
+	if !s.substituteMove.Address.IsZero() {
+		links, facts = append(links, s.substituteMove), []catchup.Fact{{Kind: catchup.Substitute, Link: s.substituteMove}}
+	}
+	for _, link := range links {
+		facts = append(facts, catchup.NewFact(catchup.Reached, link.Address))
+	}
+	return facts
+}
+
+// restoreHiddenCommits restores the earlier heads of broken, and those that the clone has seen. A lost commit hides them from the check
+// of the last heads, and the clone that has it may run its repair after this one.
+func (s *salvage) restoreHiddenCommits(ctx context.Context, broken []brokenRef) error {
+	heads := sliceutil.Map(slices.Concat(s.request.Tracked, s.request.SavedHeads), func(head backend.Head) object.Hash { return head.Commit })
+	for _, ref := range broken {
+		for move, err := range s.member.IterateMoves(ctx, ref.Ref, ref.GetMove().Sequence) {
+			if err != nil {
+				return err
+			}
+			heads = append(heads, move.Head)
+		}
+	}
+	return s.check.findGaps(ctx, heads)
 }
 
 // moveRefs writes the moves that h has chosen, and those that make the substitute reachable. New refs come first, so that an
@@ -281,8 +320,11 @@ func (s *salvage) moveRefs(ctx context.Context, h *history, broken []brokenRef, 
 				return err
 			}
 		}
-		if err := s.moveRef(ctx, ref, links, isSettled); err != nil {
+		link, err := s.moveRef(ctx, ref, links, isSettled)
+		if err != nil {
 			return err
+		} else if isSettled && s.substituteMove.Address.IsZero() {
+			s.substituteMove = link
 		}
 	}
 	return nil
@@ -334,7 +376,8 @@ func (s *salvage) linkCommit(commit object.Hash) []slice.Link {
 }
 
 // moveRef appends a move to ref.head, whose slice reaches shared and all that the last move reaches. The check has hashed those slices.
-func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.Link, isSettled bool) (err error) {
+// If the salvage keeps the head, the move follows any pushes since the check. It returns a link to the move.
+func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.Link, isSettled bool) (none slice.Link, err error) {
 	m, last := s.member, ref.record.GetMove()
 	links := s.linkCommit(ref.head)
 	if !last.Head.IsZero() {
@@ -355,7 +398,7 @@ func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.
 	if peer := getSource(m); peer != nil && isSettled {
 		record, err := peer.ReadRecord(ctx, commitlog.GetRefID(ref.name))
 		if other := record.GetMove(); err != nil {
-			return catchup.WrapSourceError(err)
+			return none, catchup.WrapSourceError(err)
 		} else if other.Kind == commitlog.MoveHealing && other.Head == move.Head {
 			move.Sequence = max(move.Sequence, other.Sequence+1)
 		}
@@ -365,23 +408,33 @@ func (s *salvage) moveRef(ctx context.Context, ref *salvagedRef, shared []slice.
 		m.Files.Warnf("%s moves from commit %.12s, which is incomplete, to %.12s", ref.name, last.Head, ref.head)
 	}
 	if move.Slice, err = s.writeSlice(ctx, m, links, nil); err != nil {
-		return err
+		return none, err
 	}
 	if ref.head != last.Head {
 		s.totals[m].MovedRefCount++
 	}
-	s.broken[m][move.Slice] = !isSettled
-	_, _, err = m.MoveRef(ctx, replica.Record{Ref: commitlog.GetRefID(ref.name)}, func(current replica.Record) (*commitlog.Update, error) {
+	keepsHead, id := ref.head == last.Head, commitlog.GetRefID(ref.name)
+	var update *commitlog.Update
+	_, _, err = m.MoveRef(ctx, replica.Record{Ref: id}, func(current replica.Record) (_ *commitlog.Update, err error) {
 		switch head := current.GetMove(); {
 		case head.Slice == move.Slice:
-			return &commitlog.Update{Name: ref.name, IsRepeat: true, Moves: []commitlog.Move{head}}, nil
-		case head.Head != last.Head || head.Slice != last.Slice: // A push or another salvage has built on the old head.
+			update = &commitlog.Update{Name: ref.name, IsRepeat: true, Moves: []commitlog.Move{head}}
+			return update, nil
+		case head.Head == last.Head && head.Slice == last.Slice:
+		case keepsHead && head.Kind == commitlog.MovePush && head.Sequence > last.Sequence && !s.copier.Absent.HasSlice(head.Slice):
+			last = head
+			move, err = s.newLinkingMove(ctx, m, current, links)
+		default: // Another salvage has moved the ref, or a push has built on a head that this one replaces.
 			return nil, replica.ErrChanged
-		default:
-			return catchup.NewUpdate(ref.name, head.Sequence, []commitlog.Move{move}), nil
 		}
+		s.broken[m][move.Slice] = !isSettled
+		update = catchup.NewUpdate(ref.name, current.GetMove().Sequence, []commitlog.Move{move})
+		return update, err
 	})
-	return err
+	if err != nil {
+		return none, err
+	}
+	return catchup.NewLink(id, update.GetLastMove()), nil
 }
 
 // salvageHeads restores heads, which no ref of m has and which the clone cannot upload alone. It returns those that stay incomplete.

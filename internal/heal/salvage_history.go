@@ -149,13 +149,24 @@ func (h *history) listNewLosses(heads []object.Hash) (gaps []gap) {
 			hashes = []object.Hash{commit}
 		}
 		for _, hash := range hashes {
-			if !wasGivenUp && !h.salvage.copier.Absent.HasValue(hash) {
+			if !wasGivenUp && (!h.salvage.copier.Absent.HasValue(hash) || h.salvage.mayBeLostAgain(hash)) {
 				gaps = append(gaps, gap{commit, hash})
 			}
 		}
 		return true
 	})
 	return gaps
+}
+
+// mayBeLostAgain reports whether a slice that was damaged after the last acceptance of a loss has had hash, or may have. A clone has then
+// restored that object in the meantime.
+func (s *salvage) mayBeLostAgain(hash object.Hash) bool {
+	for address, damaged := range s.damaged {
+		if !s.copier.Absent.HasFact(catchup.Accepted, address) && (!damaged.hasTable || slices.Contains(damaged.hashes, hash)) {
+			return true
+		}
+	}
+	return false
 }
 
 // reportNewLosses adds a problem for each new loss of the refs, and reports whether there is none.

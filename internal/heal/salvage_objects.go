@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
@@ -111,19 +111,46 @@ func (s *salvage) cacheSlice(ctx context.Context, address slice.Address) (*damag
 	headers, err := newHeaderVisitor(s.session, s.listMembers()...)(ctx, []slice.Address{address})
 	result.header = headers[0]
 	for _, m := range s.listMembers() {
-		for path, start := range map[string]int64{getDataPath(m, address): address.Offset, m.Files.GetPacks().GetSidePath(address): 0} {
-			var extent commitlog.Extent
-			if err == nil {
-				extent, err = m.Files.ReadExtent(ctx, path, start+address.GetRecordsOffset(), address.Length-address.GetRecordsOffset())
-			}
-			if _, _, entries := pack.FindTable(extent.Data); len(entries) > 0 {
-				err = cmp.Or(err, addEntries(extent.Data, entries, true))
+		var copies [][]byte
+		if err == nil {
+			copies, err = readRemains(ctx, m, address)
+		}
+		for _, records := range copies {
+			if _, _, entries := pack.FindTable(records); len(entries) > 0 {
+				err = cmp.Or(err, addEntries(records, entries, true))
 			} else {
-				err = cmp.Or(err, addEntries(extent.Data, slices.Collect(pack.ScanRecords(extent.Data)), false))
+				err = cmp.Or(err, addEntries(records, slices.Collect(pack.ScanRecords(records)), false))
 			}
 		}
 	}
 	return result, err
+}
+
+// readRemains returns what each file of m has of the slice at address, from its first record on. The last result joins its fragments.
+func readRemains(ctx context.Context, m *replica.Member, address slice.Address) (copies [][]byte, _ error) {
+	directory, err := m.Files.GetPacks().ListDirectory(ctx, packstore.GetDirectoryName(address.Pack))
+	if err != nil {
+		return nil, err
+	}
+	start := address.Offset + address.GetRecordsOffset()
+	var joined []byte
+	for _, file := range directory[address.Pack].Files {
+		from, to := max(file.From, start), min(file.To, address.GetEnd())
+		if from >= to {
+			continue
+		}
+		extent, err := m.Files.ReadExtent(ctx, file.Path, from-file.From, to-from)
+		if err != nil {
+			return nil, err
+		} else if from == start {
+			copies = append(copies, extent.Data)
+		}
+		if !file.IsData() && (from > start || to < address.GetEnd()) {
+			joined = append(joined, make([]byte, address.GetEnd()-start-int64(len(joined)))...)
+			copy(joined[from-start:], extent.Data)
+		}
+	}
+	return append(copies, joined), nil
 }
 
 // indexUnreached fills s.unreached and s.unreachedCommits.

@@ -160,7 +160,7 @@ func (v storeView) hasSlice(address slice.Address) bool {
 
 // isListedAbsent reports whether a repair has declared the moves that name address incomplete.
 func (v storeView) isListedAbsent(address slice.Address) bool {
-	return bytes.Contains(v.readFile("absent"), hex.AppendEncode(nil, slice.EncodeMarker(address)))
+	return bytes.Contains(v.readFile("absent"), hex.AppendEncode([]byte(" "), slice.EncodeMarker(address)))
 }
 
 // isReplaced reports whether a repair has put the objects of the lost slice at address in other slices.
