@@ -19,6 +19,10 @@ const minSnapshotCount = 4
 // reportingCommand matches the commands whose job is to report a loss on any server.
 var reportingCommand = regexp.MustCompile(`verify|status|repair|maint|step|upkeep|gc`)
 
+// inheritedDifference matches the partial results that another process's fault causes: a backlog whose lease that holds, a split
+// branch, and a head that only one server has.
+var inheritedDifference = regexp.MustCompile(`another client is still copying|that this clone's branch lacks|no saved value was freed, because only`)
+
 // recordFault notes that a request of p to s has met a fault.
 func (p *process) recordFault(s *server) { p.hasMetFault[s.index] = true }
 
@@ -49,8 +53,7 @@ func (w *world) checkFailureCause(p *process) {
 		needsBothServers := strings.Contains(p.command, "tag") // P24
 		w.require(servedCount == 0 || needsBothServers || reportingCommand.MatchString(p.command), "false alarm: %s (%s) reports corruption beside an intact server: %v", p.name, p.command, p.err)
 	case errors.Is(p.err, bkv.ErrUnreachable) || errors.Is(p.err, bkv.ErrPartial):
-		// A push leaves a backlog to the holder of the copy lease, who may have met the fault.
-		isCopying := errors.Is(p.err, bkv.ErrPartial) && strings.Contains(p.err.Error(), "another client is still copying")
-		w.require(servedCount < len(w.servers) || isCopying, "liveness: %s (%s) has failed without a fault: %v", p.name, p.command, p.err)
+		isInherited := errors.Is(p.err, bkv.ErrPartial) && inheritedDifference.MatchString(p.err.Error())
+		w.require(servedCount < len(w.servers) || isInherited, "liveness: %s (%s) has failed without a fault: %v", p.name, p.command, p.err)
 	}
 }
