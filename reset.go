@@ -39,7 +39,8 @@ func (r *Repository) ResetTo(ctx context.Context, revision string, options Reset
 	err = r.worktree.ResetTo(ctx, options.KeepChanges, func(head repo.Head) (_ Hash, err error) {
 		result.Previous = head.Commit
 		if result.Commit, err = r.local.resolveResetTarget(ctx, head.Commit, revision); err == nil {
-			result.DroppedCount, err = r.remotes.checkDroppedCommits(ctx, head.Commit, result.Commit, options)
+			listOlderHeads := func(commits []Hash) ([]Hash, error) { return r.worktree.ListOlderHeads(ctx, head.Branch, commits) }
+			result.DroppedCount, err = r.remotes.checkDroppedCommits(ctx, head.Commit, result.Commit, options, listOlderHeads)
 		}
 		return result.Commit, err
 	})
@@ -62,7 +63,8 @@ func (r *localRepository) resolveResetTarget(ctx context.Context, head Hash, rev
 }
 
 // checkDroppedCommits returns the number of commits that head has and target lacks. Either may be zero.
-func (r *remoteAccess) checkDroppedCommits(ctx context.Context, head, target Hash, options ResetOptions) (droppedCount int, err error) {
+func (r *remoteAccess) checkDroppedCommits(ctx context.Context, head, target Hash, options ResetOptions,
+	listOlderHeads func(commits []Hash) ([]Hash, error)) (droppedCount int, err error) {
 	var bases, dropped []Hash
 	if !head.IsZero() && !target.IsZero() {
 		bases, err = r.revisions.FindMergeBases(ctx, head, target)
@@ -75,9 +77,11 @@ func (r *remoteAccess) checkDroppedCommits(ctx context.Context, head, target Has
 		dropped, _, err = r.graph.ListNew(ctx, []Hash{head}, bases)
 	}
 	_, published, listErr := r.listOwnAndPublishedHeads()
-	if err := cmp.Or(err, listErr); err != nil {
+	olderHeads, olderErr := listOlderHeads(dropped)
+	if err := cmp.Or(err, listErr, olderErr); err != nil {
 		return 0, err
 	}
+	published = slices.DeleteFunc(published, func(head Hash) bool { return slices.Contains(olderHeads, head) })
 	for _, commit := range dropped {
 		if isPublished, err := r.isInAnyHead(ctx, commit, published); err != nil {
 			return 0, err

@@ -26,7 +26,7 @@ func (x *Index) ListReferences(ctx context.Context) (references References, _ er
 			return references, err
 		}
 		references.Commits, references.OriginTrees = append(references.Commits, r.Commit, r.StagedAt), append(references.OriginTrees, r.Origins)
-		references.Trees = append(references.Trees, r.Files, r.Initial, r.Observed, r.Exporting, r.Staged, r.Directories, r.Merged, r.ClaimCounts, r.Listings, r.Stats, r.Former)
+		references.Trees = append(references.Trees, r.Files, r.Initial, r.Observed, r.Exporting, r.Staged, r.Directories, r.Merged, r.ClaimCounts, r.Listings, r.Stats, r.Former, r.Followed)
 	}
 	return references, nil
 }

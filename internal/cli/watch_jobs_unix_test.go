@@ -100,6 +100,18 @@ ls -l lab/.bkv/watch-*.json | cut -c 1-10`)
 	}
 }
 
+func TestAdviceForAnEditedExportWorks(t *testing.T) {
+	t.Parallel()
+	shell := newLabShell(t, `min-age = "0s"`)
+	shell.startWatchProcess("lab", 200*time.Millisecond)
+	shell.waitForOutput("cat instrument/gain", "1.00")
+	shell.runScript("echo 1.05 > instrument/gain")
+	const printAdvice = "bkv -C lab status | grep -o '`bkv [^`]*`' | tr -d '`' | grep 'put\\|commit'"
+	shell.waitForOutput(printAdvice, "bkv put KEY --file FILE\nbkv commit -m MESSAGE\n")
+	shell.runScript(printAdvice + ` | sed 's,KEY,calibration/gain,; s,FILE,../instrument/gain,' > advice; cd lab; sh -e ../advice`)
+	shell.waitForOutput("bkv -C lab status | grep -o 'merge that commit'; cat instrument/gain", "merge that commit\n1.05\n")
+}
+
 func TestWatcherOutlivesTheReaderOfItsLog(t *testing.T) {
 	t.Parallel()
 	shell := newLabShell(t, `min-age = "0s"`)

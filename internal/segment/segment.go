@@ -13,6 +13,7 @@ import (
 	"iter"
 	"strconv"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
@@ -74,6 +75,14 @@ func getOffset(segmentKey []byte) int64 {
 func IsKey(key []byte) bool {
 	start := len(key) - numberWidth
 	return start > len(keyInfix) && bytes.HasSuffix(key[:start], []byte(keyInfix)) && len(bytes.TrimLeft(key[start:], "0123456789")) == 0
+}
+
+// CheckUserKey returns ErrInvalid for the key of a segment, which changes only together with its manifest.
+func CheckUserKey(key string) error {
+	if owner, isSegment := CutKey(key); isSegment {
+		return failure.Errorf(failure.ErrInvalid, "key %q is reserved for a segment of the append-only key %q; name that key instead", key, owner)
+	}
+	return nil
 }
 
 // CutKey returns the key to which the segment with the key segmentKey belongs.

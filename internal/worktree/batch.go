@@ -1,6 +1,7 @@
 package worktree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -30,6 +31,8 @@ type Batch struct {
 	mayReplaceImports bool
 	// isPartialCommit is set if the new commit omits earlier staged changes, so that their imports stay staged.
 	isPartialCommit bool
+	// hasNewCommit is set if after.Commit, and each ancestor that before.Commit lacks, was made by the batch.
+	hasNewCommit bool
 	// unlock, before and after are set once the batch holds the write lock.
 	unlock        func()
 	before, after repo.Head
@@ -97,7 +100,7 @@ func (b *Batch) writeState(ctx context.Context) error {
 		if b.after == b.before && len(options) == 0 {
 			return b.worktree.Store.Flush() // a value that was stored again replaces its corrupt record
 		}
-		return b.worktree.WriteHead(b.before, b.after, options...)
+		return b.worktree.WriteHead(b.before, b.after, append(options, b.recordNewCommits(ctx)...)...)
 	})
 }
 
@@ -125,7 +128,7 @@ func (b *Batch) Delete(key string) error {
 func (b *Batch) setValue(key string, storeValue func() (value.Ref, error)) error {
 	edit := tree.Entry{Key: []byte(key)}
 	if b.err == nil {
-		b.err = tree.ValidateKey(edit.Key)
+		b.err = cmp.Or(tree.ValidateKey(edit.Key), segment.CheckUserKey(key))
 	}
 	if b.err == nil {
 		edit.Value, b.err = storeValue()
@@ -151,7 +154,7 @@ func (b *Batch) Commit(ctx context.Context, message string) (Hash, error) {
 		b.err = err
 		return Hash{}, err
 	}
-	b.after.Commit, b.after.Tree = commit, b.after.StagedTree
+	b.after.Commit, b.after.Tree, b.hasNewCommit = commit, b.after.StagedTree, true
 	return commit, nil
 }
 

@@ -150,6 +150,9 @@ func (w *Worktree) StageRestore(ctx context.Context, revision string, keys, pref
 			source.Root = sourceCommit.Tree
 		}
 		for _, key := range keys {
+			if err := segment.CheckUserKey(key); err != nil {
+				return err
+			}
 			sourceRef, sourceErr := source.FindValue(ctx, key)
 			stagedRef, stagedErr := w.NewStagedSnapshot(batch.after).FindValue(ctx, key)
 			for _, err := range []error{sourceErr, stagedErr} {

@@ -65,6 +65,10 @@ type exporter struct {
 	result           ExportResult
 	skippedMutex     sync.Mutex // guards the skipped keys of result
 	hasUnwritableKey bool
+	// unreadableErr is the error of the first value that could not be read.
+	unreadableErr error
+	// getReplaceable is one of the two methods of recorder.
+	getReplaceable func(ctx context.Context, key string) (value.Ref, error)
 	// recorder and hasKeys, which says whether a key is selected, are set for an export to a directory.
 	hasKeys  bool
 	recorder *exportRecorder
@@ -154,6 +158,9 @@ func (w *Worktree) ExportDirectory(ctx context.Context, s *repo.Snapshot, direct
 		if e.hasUnwritableKey {
 			err = fmt.Errorf("%w; a .jsonl file can hold every key", err)
 		}
+		if e.unreadableErr != nil {
+			err = fmt.Errorf("%w: %w", err, e.unreadableErr)
+		}
 	}
 	return e.result, err
 }
@@ -186,14 +193,19 @@ func (e *exporter) writeAndRecord(ctx context.Context, destination *filetree.Des
 	defer e.recorder.corrections.Close()
 	defer e.recorder.foundVersions.Close()
 	entries := e.snapshot.ScanSelection(ctx, e.selection)
-	if err := e.recorder.runRecording(func() error { return e.recorder.recordStart(ctx, entries, e.isDeletable) }); err != nil {
+	isAbsent := func(key string) bool {
+		return filetree.IsAbsent(directory, e.recorder.names.GetPath(key[len(e.strippedPrefix):]))
+	}
+	if e.getReplaceable = e.recorder.getReplaceable; e.options.KeepUnrecorded {
+		e.getReplaceable, e.recorder.followedBefore = e.recorder.getFollowedReplaceable, opened.record.Followed
+		e.recorder.recordSelection = func() error { return e.recorder.recordFollowed(ctx, e.strippedPrefix, isAbsent) }
+	}
+	isDeletable := func(key string) bool { return e.isDeletable(key) && !e.isForeign(ctx, key) }
+	if err := e.recorder.runRecording(func() error { return e.recorder.recordStart(ctx, entries, isDeletable) }); err != nil {
 		return err
 	}
 	if err := e.writeDirectory(ctx, destination); err != nil {
 		return err
-	}
-	isAbsent := func(key string) bool {
-		return filetree.IsAbsent(directory, e.recorder.names.GetPath(key[len(e.strippedPrefix):]))
 	}
 	err = e.recorder.runRecording(func() error { return e.recorder.recordEnd(ctx, isAbsent) })
 	if e.recorder.unwritableErr != nil {
@@ -213,7 +225,7 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 	entries := e.snapshot.ScanSelection(ctx, e.selection)
 	counts, err := destination.Write(ctx, e.snapshot.NewValueReader(), entries, filetree.WriteOptions{
 		StrippedPrefix: e.strippedPrefix,
-		GetReplaceable: e.recorder.getReplaceable,
+		GetReplaceable: e.getReplaceable,
 		IsForced:       e.options.Force,
 		Names:          e.recorder.names,
 		IsPrivate:      e.isPrivate(),
@@ -224,6 +236,10 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 			} else {
 				e.hasUnwritableKey = true
 			}
+		},
+		ReportUnreadable: func(key string, err error) {
+			e.addSkippedKey(key, err.Error())
+			e.unreadableErr = cmp.Or(e.unreadableErr, err)
 		},
 		RecordPending: func(ctx context.Context, entries []tree.Entry) error {
 			err := e.recorder.runRecording(func() error { return e.recorder.recordPending(ctx, pipeline.IterateSlice(entries)) })
@@ -283,9 +299,9 @@ func (e *exporter) deleteObsoleteFiles(ctx context.Context, destination *filetre
 	e.result.DeletedCount, err = destination.DeleteObsolete(ctx, pathPrefixes, filetree.DeleteOptions{
 		SelectObsolete: selectObsolete,
 		GetDeletable: func(ctx context.Context, path string) (value.Ref, error) {
-			return e.recorder.getReplaceable(ctx, e.getKey(path))
+			return e.getReplaceable(ctx, e.getKey(path))
 		},
-		IsForced: e.options.Force,
+		IsForced: e.options.Force && !e.options.KeepUnrecorded,
 		ReportResult: func(path, reason string) {
 			if reason == "" {
 				e.recorder.correctVersion(e.getKey(path), baseline.Absent)
@@ -300,6 +316,11 @@ func (e *exporter) deleteObsoleteFiles(ctx context.Context, destination *filetre
 // isDeletable reports whether the export deletes the file of key if key does not exist.
 func (e *exporter) isDeletable(key string) bool {
 	return e.options.DeleteMissing && e.hasKeys && e.isSelected(key)
+}
+
+// isForeign reports whether KeepUnrecorded makes the export ignore the file of key.
+func (e *exporter) isForeign(ctx context.Context, key string) bool {
+	return e.options.KeepUnrecorded && !e.recorder.isFollowed(ctx, key)
 }
 
 func (e *exporter) isSelected(key string) bool {
@@ -327,6 +348,6 @@ func (e *exporter) selectObsoletePaths(ctx context.Context, paths []string) ([]s
 	}
 	return slices.DeleteFunc(candidates, func(path string) bool {
 		key := e.getKey(path)
-		return !refs[key].IsZero() || (e.options.KeepUnrecorded && (recorded[key].IsZero() || recorded[key] == baseline.Absent))
+		return !refs[key].IsZero() || (e.options.KeepUnrecorded && (recorded[key].IsZero() || recorded[key] == baseline.Absent)) || e.isForeign(ctx, key)
 	}), nil
 }

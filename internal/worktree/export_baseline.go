@@ -31,8 +31,12 @@ type exportRecorder struct {
 	names    *filetree.NameMap
 	// selected is the tree of the exported keys, and pending that of the entries that this export has added to Record.Exporting.
 	selected, pending Hash
+	// followedBefore is Record.Followed before this export.
+	followedBefore Hash
 	// wasEmpty is set if the directory had no files before the export.
 	wasEmpty bool
+	// recordSelection, if not nil, edits the record once selected is set.
+	recordSelection func() error
 	// unlockExport, once it is set, ends the lock that shows this export as running.
 	unlockExport func()
 	// unwritableErr, once it is set, ends the recording.
@@ -73,6 +77,11 @@ func (x *exportRecorder) runRecording(record func() error) error {
 func (x *exportRecorder) recordStart(ctx context.Context, entries iter.Seq2[tree.Entry, error], isDeletable func(key string) bool) (err error) {
 	if x.selected, err = tree.Apply(ctx, x.worktree.Store, tree.EmptyRoot, entries); err != nil {
 		return err
+	}
+	if x.recordSelection != nil {
+		if err := x.recordSelection(); err != nil {
+			return explainCorruptBaseline(err)
+		}
 	}
 	if x.record.Exporting != tree.EmptyRoot {
 		if err := x.writeRecord(ctx, func(index *baseline.Index) error { return index.DropUnusedClaims(ctx, x.mapping) }); err != nil {
@@ -250,22 +259,41 @@ func (x *exportRecorder) getReplaceable(ctx context.Context, key string) (value.
 	return recorded, err
 }
 
-// isDropped reports whether the local history shows that no branch or tag contains commit, as after a reset. commit may be zero.
+// isDropped reports whether no branch or tag is known to contain commit, as after a reset. commit may be zero.
 func (x *exportRecorder) isDropped(ctx context.Context, commit Hash) bool {
 	if isDropped, found := x.isDroppedByCommit.Load(commit); found || commit.IsZero() {
 		return isDropped == true
 	}
+	isContained, err := x.isInAnyRef(ctx, commit)
+	x.isDroppedByCommit.Store(commit, err != nil || !isContained)
+	return err != nil || !isContained
+}
+
+// isInAnyRef downloads a deferred history only if no ref with a local one contains commit.
+func (x *exportRecorder) isInAnyRef(ctx context.Context, commit Hash) (bool, error) {
 	state, err := x.worktree.Store.GetState()
 	if err != nil {
-		return false // the export reports an error of the store when it records its files
+		return false, err
 	}
-	isContained := false
+	graph, localContext := x.worktree.Graph, lazy.WithoutDownloads(ctx)
+	var undecided []Hash
 	for _, namespace := range []string{repo.BranchNamespace, repo.TagNamespace, repo.RemoteNamespace} {
 		heads := sliceutil.Map(state.ListRefs(namespace), func(ref store.Ref) Hash { return ref.Hash })
-		if err == nil && !isContained && len(heads) > 0 {
-			isContained, err = x.worktree.Graph.IsAncestorOfAny(lazy.WithoutDownloads(ctx), commit, heads)
+		if len(heads) == 0 {
+			continue
+		} else if isContained, err := graph.IsAncestorOfAny(localContext, commit, heads); err == nil && isContained {
+			return true, nil
+		} else if err != nil {
+			undecided = append(undecided, heads...)
 		}
 	}
-	x.isDroppedByCommit.Store(commit, err == nil && !isContained)
-	return err == nil && !isContained
+	for _, head := range undecided {
+		if isContained, err := graph.IsAncestor(localContext, commit, head); err == nil && isContained {
+			return true, nil
+		}
+	}
+	if len(undecided) == 0 {
+		return false, nil
+	}
+	return graph.IsAncestorOfAny(ctx, commit, undecided)
 }

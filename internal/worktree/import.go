@@ -150,7 +150,9 @@ func (i *importer) readJSONLines(ctx context.Context, input io.Reader) error {
 		case err != nil:
 		case record.Key != nil:
 			i.result.KeyCount++
-			err = i.batch.AddEdit(record.Entry)
+			if err = segment.CheckUserKey(string(record.Key)); err == nil {
+				err = i.batch.AddEdit(record.Entry)
+			}
 		case i.options.DeleteMissing:
 			err = failure.Errorf(failure.ErrInvalid,
 				`missing keys cannot be deleted when the input has "commit" lines; use "delete" lines instead`)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	. "github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/worktree"
 )
 
 func BenchmarkIdleScan(b *testing.B) {
@@ -41,10 +41,10 @@ func BenchmarkAppendToManySegments(b *testing.B) {
 		content = append(content, line...)
 		return line
 	}
-	mustSucceed(repository.Update(b.Context(), func(batch *Batch) (err error) {
+	mustSucceed(getWorktree(repository).Update(b.Context(), func(batch *worktree.Batch) (err error) {
 		for index := 0; index < segmentCount && err == nil; index++ {
-			key := string(segment.GetKey("run.log", int64(len(content))))
-			err = batch.PutBytes(key, appendLine())
+			offset := int64(len(content))
+			err = stageSegment(repository, batch, offset, string(appendLine()))
 		}
 		return err
 	}))

@@ -45,6 +45,7 @@ func (b *Batch) commitChanges(ctx context.Context, message string) (commit Hash,
 	}
 	if commit, err = b.worktree.WriteCommit(ctx, root, b.after.Commit, message); err == nil {
 		b.after.Commit, b.after.Tree, b.isPartialCommit = commit, root, root != b.after.StagedTree
+		b.hasNewCommit = true
 	}
 	return commit, err
 }

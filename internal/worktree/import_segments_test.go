@@ -14,7 +14,9 @@ import (
 
 	. "github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
+	"github.com/cuvela/bkv/internal/worktree"
 )
 
 var appendOnlyLogs = ImportOptions{AppendOnly: []string{"*.log"}}
@@ -31,8 +33,10 @@ func newLogDirectory(t *testing.T) *workingDirectory {
 }
 
 func (w *workingDirectory) listStagedKeys() (keys []string) {
-	for _, change := range mustReturn(w.repository.GetStatus(w.t.Context(), "")).Staged {
-		keys = append(keys, change.Key)
+	core := getWorktree(w.repository)
+	head := mustReturn(core.ReadHead(w.t.Context()))
+	for _, change := range collectItems(tree.Diff(w.t.Context(), core.Objects, head.Tree, head.StagedTree, nil)) {
+		keys = append(keys, string(change.Key))
 	}
 	return keys
 }
@@ -161,22 +165,50 @@ func TestDeletionAndRestoreIncludeTheSegments(t *testing.T) {
 
 func TestWrongSegmentIsAnErrorUntilTheNextImport(t *testing.T) {
 	t.Parallel()
-	for _, damage := range []func(*workingDirectory, string){
-		(*workingDirectory).commitDeletion,
-		func(w *workingDirectory, key string) { w.commitValue(key, "9\n") },
-	} {
+	for _, content := range []string{"", "9\n"} {
 		w := newLogDirectory(t)
-		damage(w, string(segment.GetKey("run.log", 0)))
+		mustSucceed(getWorktree(w.repository).Update(t.Context(), func(batch *worktree.Batch) error {
+			return stageSegment(w.repository, batch, 0, content)
+		}))
+		w.commitValue("other", "1")
 		mirror := &workingDirectory{t, w.repository, t.TempDir()}
 		for _, err := range []error{getError(w.repository.Get(t.Context(), Staged, "run.log")), getError(mirror.exportFiles(ExportOptions{}))} {
 			if !errors.Is(err, ErrCorrupt) {
 				t.Errorf("the read returned %v, expected ErrCorrupt", err)
 			}
 		}
-		expectFiles(t, mirror.path, map[string]string{})
+		expectFiles(t, mirror.path, map[string]string{"other": "1"})
 		w.importFiles(appendOnlyLogs)
 		w.expectValue("run.log", "1\n2\n")
 	}
+}
+
+// stageSegment changes a segment of run.log, as release 0.5 let a user do. An empty content deletes it.
+func stageSegment(repository *Repository, batch *worktree.Batch, offset int64, content string) error {
+	edit := tree.Entry{Key: segment.GetKey("run.log", offset)}
+	if content != "" {
+		edit.Value = mustReturn(value.WriteBytes(getWorktree(repository).Objects, []byte(content)))
+	}
+	return batch.AddEdit(edit)
+}
+
+func TestNoCommandStagesASegmentByName(t *testing.T) {
+	t.Parallel()
+	w, ctx, key := newLogDirectory(t), t.Context(), string(segment.GetKey("run.log", 4))
+	w.writeFile("run.log", "1\n2\n3\n")
+	w.importFiles(appendOnlyLogs)
+	for _, err := range []error{
+		w.repository.PutBytes(ctx, key, nil), w.repository.Delete(ctx, key), getError(w.repository.Restore(ctx, "HEAD", []string{key}, nil)),
+		getError(w.repository.ImportJSONLines(ctx, strings.NewReader(`{"key":"`+key+`","delete":true}`), ImportOptions{})),
+	} {
+		if !errors.Is(err, ErrInvalid) {
+			t.Errorf("the command returned %v, expected ErrInvalid", err)
+		}
+	}
+	if status := mustReturn(w.repository.GetStatus(ctx, "")); status.StagedCount != 1 || status.Staged[0].Key != "run.log" {
+		t.Errorf("the status is %+v, expected only run.log", status)
+	}
+	w.expectValue("run.log", "1\n2\n3\n")
 }
 
 func TestValueThatResemblesAManifestStaysAsItIs(t *testing.T) {
