@@ -64,6 +64,7 @@ func (r *Repository) readGCRoots(ctx context.Context) (roots gc.Roots, err error
 	if _, roots.Commits, err = r.remotes.listOwnAndPublishedHeads(); cmp.Or(remotesErr, baselineErr, err) != nil {
 		return roots, cmp.Or(remotesErr, baselineErr, err)
 	}
+	roots.Dropped, _ = r.remotes.readDroppedCommits() // without them, more is kept
 	for _, target := range remotes {
 		config := r.remotes.getBackendConfig(target)
 		saved, savedErr := upgrade.ReadSavedState(ctx, config)

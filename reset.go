@@ -62,7 +62,7 @@ func (r *localRepository) resolveResetTarget(ctx context.Context, head Hash, rev
 	return target.Hash, err
 }
 
-// checkDroppedCommits returns the number of commits that head has and target lacks. Either may be zero.
+// checkDroppedCommits returns the number of commits that head has and target lacks. Either may be zero. It records them for a collection.
 func (r *remoteAccess) checkDroppedCommits(ctx context.Context, head, target Hash, options ResetOptions,
 	listOlderHeads func(commits []Hash) ([]Hash, error)) (droppedCount int, err error) {
 	var bases, dropped []Hash
@@ -90,5 +90,5 @@ func (r *remoteAccess) checkDroppedCommits(ctx context.Context, head, target Has
 				"such a commit stays in the history, and `bkv revert %.12[1]s` undoes its changes", commit)
 		}
 	}
-	return len(dropped), nil
+	return len(dropped), r.addDroppedCommits(dropped)
 }

@@ -10,9 +10,11 @@ import (
 	"syscall"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -49,6 +51,18 @@ func TestNameInAnotherCaseKeepsItsKeyOnlyIfCaseIsIgnored(t *testing.T) {
 		if names, err := chooseKeyNames(t.Context(), objects, roots, "", entries, ignoresCase, nil); err != nil || !slices.Equal(names, expected) {
 			t.Errorf("ignoresCase=%t: %q, %v; expected %q", ignoresCase, names, err, expected)
 		}
+	}
+}
+
+// On a file system that ignores case, Read yields the file of the key "Gains.csv" as "gains.csv".
+func TestKeyWhosePathLeadsToAFileIsNotMissing(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	mustSucceed(t, os.WriteFile(filepath.Join(directory, "Gains.csv"), nil, 0o666))
+	time.Sleep(2 * minStablePeriod) // a younger file also counts as created during the listing
+	source, err := NewSource(directory, staging.Target{}, ReadOptions{})
+	if mustSucceed(t, err); source.IsMissing("Gains.csv") || !source.IsMissing("other.csv") {
+		t.Error("expected only other.csv to be missing")
 	}
 }
 

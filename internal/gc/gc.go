@@ -36,6 +36,8 @@ const (
 type Roots struct {
 	// Commits have been seen on a remote, or sent to one. They may be absent.
 	Commits []object.Hash
+	// Dropped are commits that a reset has found to be on no server. Another root may lead to them again.
+	Dropped []object.Hash
 	// Baseline is the root of the baseline.Index.
 	Baseline object.Hash
 	// SavedHeads has, for each remote, the heads that are saved there. URLs are the servers of all remotes.

@@ -301,10 +301,11 @@ func (m *marking) markBaseline(ctx context.Context, isOverLimit bool) (commits [
 	return references.Commits, err
 }
 
-// markUnreferenced keeps what no root leads to, but of which the clone may have the last copy. A lazy clone keeps every commit, since
+// markUnreferenced keeps what no root leads to, but of which the clone may have the last copy. A lazy clone keeps every commit but the dropped ones, since
 // it may lack the history that leads to it. A full one keeps the closure of each merge, which it may have pushed as the leader of other
 // clones' syncs. After a loss, both keep every commit's closure and the lost objects.
 func (m *marking) markUnreferenced(ctx context.Context, isLazy, hasLosses, isEvicting bool) error {
+	dropped := slices.SortedFunc(slices.Values(m.roots.Dropped), object.Hash.Compare)
 	for index, entry := range m.inventory {
 		isLost := hasLosses && m.Graph.GetLosses().IsLost(entry.Hash)
 		if m.inventory[index].Flags != 0 && !isLost {
@@ -319,7 +320,7 @@ func (m *marking) markUnreferenced(ctx context.Context, isLazy, hasLosses, isEvi
 		switch kind := pack.GetRecordKind(record); {
 		case kind == object.KindCommit && (hasLosses || (!isLazy && m.isMerge(ctx, entry.Hash))):
 			err = m.markUnsaved(ctx, []object.Hash{entry.Hash}, isEvicting)
-		case kind == object.KindCommit && isLazy:
+		case kind == object.KindCommit && isLazy && !containsHash(dropped, entry.Hash):
 			m.inventory[index].Flags |= flagRetained
 		case isLost:
 			err = m.walkObjects(ctx, object.Reference{Hash: entry.Hash, Kind: kind}, -1, flagLost, nil)

@@ -152,6 +152,21 @@ func TestResetDropsANewCommitOfflineBesideADeferredHistory(t *testing.T) {
 	})
 }
 
+func TestLazyCollectionFreesADroppedCommitWithItsTree(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		lab, ctx := newTestLab(t, newTestRemote(t, 1), "").repository, t.Context()
+		SaveNewCommit(t, lab, "saved")
+		restored, dropped := CommitKey(t, lab, "restored", "1"), CommitKey(t, lab, "secret", "1")
+		MustReturn(lab.ResetTo(ctx, "HEAD~2", bkv.ResetOptions{}))
+		MustReturn(lab.CreateBranch(ctx, "restored", restored.String()))
+		MustReturn(lab.CollectGarbage(ctx, bkv.GCOptions{}))
+		ExpectValue(t, lab, "restored", "restored", "1")
+		if _, err := lab.CreateBranch(ctx, "other", dropped.String()); !errors.Is(err, bkv.ErrRevisionNotFound) {
+			t.Errorf("a branch at the freed commit returned %v, expected ErrRevisionNotFound", err)
+		}
+	})
+}
+
 func TestExportWritesTheKeysBesideALostValue(t *testing.T) {
 	runWithOldFiles(t, func(t *testing.T) {
 		l := newTestLab(t, newTestRemote(t, 1), "")
