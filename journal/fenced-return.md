@@ -45,4 +45,5 @@ If both servers have been replaced since the seed was taken, it counts as a rest
 ## Wrong guesses
 
 - A full repair first compared the listings too, to end the status `behind` of LG5. It then copied unreached slices after a salvage, so a second repair was no longer idle.
-- Each step of a return appended a barrier to both `state` files. By calculation that is 48 KB in a fill of 33 hours, which every push would read. A client now appends one for each snapshot.
+- Each step of a return appended a barrier to both `state` files. By calculation that is 48 KB in a fill of 33 hours, which every push would read. A client now appends one for each snapshot to the member in service.
+  My first change omitted those of the stale member too, so a rollback to an earlier step during the last one returned it without its data (`TestRollbackToAnEarlierStepDuringTheLastOneVoidsTheReturn`).

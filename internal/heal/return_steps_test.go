@@ -181,7 +181,7 @@ func TestStepsThatAllYieldReturnAServerToService(t *testing.T) {
 	})
 }
 
-func TestStepsOfAReturnAddNothingToTheStateRecord(t *testing.T) {
+func TestStepsOfAReturnAddNothingToTheStateOfTheIntactServer(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.adjustSizes(func(sizes *backend.Sizes) { sizes.FirstWindow = 1 })
 		f.saveBranches(70, valueSize) // A step copies up to 16 files at once.
@@ -331,5 +331,34 @@ func TestResumedRepairHashesOnlyWhatTheInterruptedOneHasLeft(t *testing.T) {
 		if hashed := f.repair(bkv.RepairOptions{Resume: true}, nil).Servers[0].CheckedBytes; hashed != size {
 			t.Errorf("a repair with nothing to resume has hashed %d of %d bytes", hashed, size)
 		}
+	})
+}
+
+// The last step appends no entry, so only its barrier in "state" can show the rollback.
+func TestRollbackToAnEarlierStepDuringTheLastOneVoidsTheReturn(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.adjustSizes(func(sizes *backend.Sizes) { sizes.FirstWindow, sizes.DirectoryBatchCount = 1, 1 })
+		f.saveBranches(4, valueSize)
+		f.ReplaceDisk(1, "")
+		f.repair(bkv.RepairOptions{Start: true}, nil)
+		var backup string
+		var hasListed atomic.Bool
+		var rollBack sync.Once
+		session := MustReturn(OpenBackend(newOperator(f.withRequestDelay(func(index int, request transport.Request) {
+			if strings.HasSuffix(request.Path, "/packs") {
+				hasListed.Store(true)
+			} else if index == 1 && backup != "" && hasListed.Load() && IsWrite(request) && strings.HasSuffix(request.Path, "/state") {
+				rollBack.Do(func() { f.ReplaceDisk(1, backup) })
+			}
+		})), bkv.DefaultRemote))
+		defer session.Close()
+		for !f.isInService(1) {
+			hasListed.Store(false)
+			if MustReturn(session.RunStep(t.Context(), backend.Step{Kind: backend.StepHealing, Duration: time.Nanosecond})); backup == "" {
+				backup = f.BackUp(1)
+			}
+		}
+		rollBack.Do(func() { t.Error("the server was not rolled back") })
+		f.expectAlone(1)
 	})
 }
