@@ -38,7 +38,10 @@ not one that is repeated after it has succeeded. So the operator states the rest
 Teaching `repair` to read a second remote needs a new argument, and a clone with both. The copy has both sessions already, so it runs the existing healing with one more source of slices
 (`rebuildSlice`) and of objects (`restoreObject`). Writing the replaced slices back was the first idea for an accepted loss. It misses values that the destination never had in any slice.
 
-The costs: a copy reads `absent` once more, and a replacement reads the scrub's file. Restoring an accepted loss runs a closure check of the whole destination, once.
+A copy back first rewrote only the slices that the scrub had reported. A seeded test with random kills failed in 15 of 80 seeds, apparently because a killed retry
+leaves that list empty, and damage that only `verify` has seen is never in it. A copy back now hashes the whole destination, and 150 seeds pass.
+
+The other costs: a copy reads `absent` once more, and a replacement reads the scrub's file. Restoring an accepted loss runs a closure check of the whole destination, once.
 
 ## The append-only job
 

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/loss"
@@ -27,6 +29,9 @@ func (c *remoteCopy) returnToService(ctx context.Context) error {
 	if isRelated, _ := snapshot.CompareLineage(c.source.GetSnapshot()); !isRelated || len(members) < len(snapshot.Members) ||
 		c.session.IsEveryServerUsable() || (hasUsable && unsyncedIndex >= 0) {
 		return nil
+	}
+	if hasUsable {
+		c.request.Mode = backend.RepairQuick
 	}
 	heal := func() error {
 		if c.problems = nil; unsyncedIndex >= 0 { // A problem keeps the members out of service.
@@ -71,24 +76,24 @@ func (c *remoteCopy) copyToStaleMember(ctx context.Context, m *replica.Member) e
 	return cmp.Or(sourceErr, err)
 }
 
-// restoreLostData follows the copy of the refs to a destination in service. Equal heads hide what that has lost behind them: the slices
-// that its scrub has reported, and the objects whose loss it has accepted.
+// restoreLostData follows the copy of the refs to a destination in service. Equal heads hide what that has lost behind them: corrupt or
+// missing slices, and the objects whose loss it has accepted.
 func (c *remoteCopy) restoreLostData(ctx context.Context) error {
 	members := c.session.ListUsable()
-	var hasLostSlices [2]bool
-	if c.mode.replaces() { // Any other run ends with a scrub.
+	// Only a loss makes the operator copy back, and only a hash finds all of it. A run that replaces nothing ends with a scrub instead.
+	var needsHash atomic.Bool
+	if c.mode.replaces() {
 		if err := c.runOn(ctx, members, func(ctx context.Context, m *replica.Member) error {
-			progress, err := readScrubProgress(ctx, m)
-			hasLostSlices[m.GetIndex()] = progress.LostCount > 0
+			progress, err := ReadProgress(ctx, m, false)
+			needsHash.CompareAndSwap(false, progress.MissingCommitCount > 0 || c.source.GetSnapshot().IsCopyOf(c.session.GetSnapshot().Repository))
 			return err
 		}); err != nil {
 			return err
 		}
 	}
-	if hasLostSlices[0] || hasLostSlices[1] {
-		c.duration = copyScrubDuration
-		err := c.scrubMembers(ctx, &scrubBudget{})
-		if c.duration = 0; err != nil {
+	if needsHash.Load() {
+		c.request.Mode = backend.RepairFull
+		if err := c.heal(ctx, members); err != nil || len(c.problems) > 0 {
 			return err
 		}
 	}

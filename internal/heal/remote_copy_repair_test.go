@@ -209,3 +209,23 @@ func TestCopyUnderAFastClockGivesNoOldHeadForALaterDate(t *testing.T) {
 		offsite.expectDates(main.saveHourly(2), true)
 	})
 }
+
+func TestRebuiltPairHasOnEachServerWhatOnlyTheCopyHasKept(t *testing.T) {
+	forEachRemoteSize(t, func(t *testing.T, f *fixture) {
+		main, offsite, successor := f.newLab("main"), f.newDestination(1), f.newDestination(2)
+		main.save(1)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		offsite.copyTo(successor, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		value := main.getValue(main.commit(1, valueSize))
+		main.save(1)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		f.corruptValue(0, value)
+		f.corruptValue(1, value)
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		MustReturn(bkv.CopyRemote(t.Context(), f.URLs, offsite.URLs, bkv.CopyOptions{}, getJointOptions(f.Remote, offsite.Remote)))
+		for _, destination := range []*fixture{f.newDestination(2), successor} {
+			offsite.copyTo(destination, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+			destination.expectHealed()
+		}
+	})
+}
