@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 )
 
@@ -72,4 +73,17 @@ func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result
 		result.RemainingSeconds = int64(progress.Time.Sub(progress.StartTime).Seconds() * float64(progress.MissedCount) / float64(copiedCount))
 	}
 	return result, err
+}
+
+// reportLostSlices adds a problem if the scrub of m has found data without an intact copy.
+func (t *task) reportLostSlices(ctx context.Context, m *replica.Member) error {
+	progress, err := readScrubProgress(ctx, m)
+	if err != nil || len(progress.Lost) == 0 {
+		return err
+	}
+	absent, err := catchup.ReadAbsent(ctx, m)
+	for _, address := range slices.DeleteFunc(progress.Lost, absent.HasSlice) {
+		t.addProblem(m, getDataPath(m, address), object.Hash{}, "%s has no intact copy; run `bkv repair` in a clone that has its commits", address)
+	}
+	return err
 }

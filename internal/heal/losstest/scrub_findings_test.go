@@ -1,6 +1,7 @@
 package losstest
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -24,7 +25,9 @@ func TestCloneReportsTheLossThatItsScrubHasFound(t *testing.T) {
 		}
 		corruptVersion(servers, "lost", []int{0, 1}[:len(servers.URLs)]...)
 
-		MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+		if _, err := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+			t.Errorf("the maintenance has returned %v, expected ErrCorrupt", err)
+		}
 		expectLostCount(len(servers.URLs))
 		expectRepair(t, writer, bkv.RepairOptions{}, nil)
 		expectLostCount(0)
