@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/transport/transporttest"
 )
 
@@ -318,11 +319,25 @@ func TestManualProtectsSavedDataFromALabsKey(t *testing.T) {
 	})
 }
 
-// startOldPair gives store1 and store2 the remote of format 2 in testdata, and the workstation an empty repository with it.
-func (s *sandbox) startOldPair() {
+func TestKnownIssueNewPackIsUnprotectedUntilTheNextRunOfTheJob(t *testing.T) {
+	s := newSandbox(t)
+	s.startServers("store1")
+	s.runOn("workstation", `bkv remote init "$STORE1"; bkv clone "$STORE1" lab`)
+	s.runOn("store1", s.readProcedure("backups.md", "Protect saved data from a stolen key", "store1")[0].script)
+	(&manualLab{sandbox: s}).saveKey()
+	s.runOn("workstation", "echo '-rm /results/store-*/packs/*/*.data' | sftp -b - bkv@store1")
+	var failure error
+	if s.runOn("store1", "find /srv/bkv/results -name '*.data'") == "" {
+		failure = errors.New("the key has deleted a saved pack")
+	}
+	knownissue.ExpectFailure(t, "N43", "has deleted", failure)
+}
+
+// startOldPair gives store1 and store2 the remote in the archive testdata/name, and the workstation an empty repository with it.
+func (s *sandbox) startOldPair(name string) {
 	s.Helper()
 	s.startServers("store1", "store2")
-	archive, err := zip.OpenReader("../../testdata/format-2.zip")
+	archive, err := zip.OpenReader("../../testdata/" + name)
 	transporttest.MustSucceed(s.T, err)
 	transporttest.MustSucceed(s.T, errors.Join(os.CopyFS(s.directory+"/fixture", archive), archive.Close()))
 	for index, host := range []string{"store1", "store2"} {
@@ -333,7 +348,7 @@ func (s *sandbox) startOldPair() {
 
 func TestManualUpgradesAPair(t *testing.T) {
 	runInEachMode(t, func(s *manualScenario) {
-		s.startOldPair()
+		s.startOldPair("format-2.zip")
 		s.runProcedure(slices.Concat(
 			s.readProcedure("upgrading.md", "2. Copy the data", "workstation"),
 			s.readProcedure("upgrading.md", "3. Switch", "workstation"),
@@ -343,9 +358,18 @@ func TestManualUpgradesAPair(t *testing.T) {
 	})
 }
 
+func TestManualUpgradesAPairOfRelease05(t *testing.T) {
+	runInEachMode(t, func(s *manualScenario) {
+		s.startOldPair("format-3.zip")
+		s.runOn("workstation", "bkv remote status 2>&1 | grep 'remote upgrade'")
+		s.runProcedure(s.readProcedure("upgrading.md", "From release 0.5", "workstation"), s.describeRemote(`"$STORE1" "$STORE2"`), nil)
+		s.runOn("workstation", "bkv verify origin; bkv remote status 2>&1 | { ! grep 'remote upgrade'; }")
+	})
+}
+
 func TestManualUpgradesOneServerOfAPair(t *testing.T) {
 	runInEachMode(t, func(s *manualScenario) {
-		s.startOldPair()
+		s.startOldPair("format-2.zip")
 		s.runOn("store2", `rm -r /srv/bkv/results/*`)
 		s.environment = append(s.environment, "SURVIVOR=sftp://bkv@store1/srv/bkv/results")
 		s.runProcedure(s.readProcedure("upgrading.md", "With one server of a pair", "workstation"), s.describeRemote(`"$STORE1" "$STORE2"`), nil)
