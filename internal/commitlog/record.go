@@ -130,6 +130,8 @@ type Entry struct {
 type Extent struct {
 	Offset int64
 	Data   []byte
+	// UnreadableEnd is the offset after the last byte that the server could not read, and for which Data has a zero, or 0.
+	UnreadableEnd int64
 }
 
 // GetEnd returns the offset that follows e.

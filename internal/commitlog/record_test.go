@@ -80,7 +80,7 @@ func TestEachAcceptedEntryHasSeenThePreviousOneAndCorruptionAcceptsNoOther(t *te
 			t.Fatalf("seed %d: an intact record has orphans %v", seed, contents.Orphans)
 		}
 		start := random.IntN(len(record))
-		suffix := Extent{int64(start), record[start:]}.Decode()
+		suffix := Extent{Offset: int64(start), Data: record[start:]}.Decode()
 		isEarly := func(entry Entry) bool { return entry.Start < int64(start+LookbehindSize) }
 		if len(suffix.Orphans) > 0 || slices.ContainsFunc(suffix.Accepted, func(entry Entry) bool { return !isAccepted[entry.Nonce] }) ||
 			!slices.EqualFunc(slices.DeleteFunc(suffix.Accepted, isEarly), slices.DeleteFunc(contents.Accepted, isEarly),

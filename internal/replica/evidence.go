@@ -24,6 +24,9 @@ type evidence struct {
 	From, To int64           `json:",omitzero"`
 	Nonce    codec.ID        `json:",omitzero"`
 
+	// IsUnreadable means instead that the server could not read all of [From, To) in Path.
+	IsUnreadable bool `json:",omitzero"`
+
 	Slice slice.Address `json:",omitzero"`
 }
 
@@ -33,7 +36,10 @@ func newEntryEvidence(ref commitlog.RefID, entry commitlog.Entry) evidence {
 
 // isRefuted reports whether m has what e names.
 func (e evidence) isRefuted(ctx context.Context, m *Member) (bool, error) {
-	if e.Path != "" {
+	if e.IsUnreadable {
+		extent, err := m.Files.ReadExtent(ctx, e.Path, e.From, e.To-e.From)
+		return err == nil && extent.UnreadableEnd == 0 && extent.GetEnd() == e.To, err
+	} else if e.Path != "" {
 		return m.Files.hasPosition(ctx, e.Path, e.Position)
 	} else if !e.Slice.IsZero() {
 		if found, err := m.Files.GetPacks().HasTrailer(ctx, e.Slice); found || err != nil {

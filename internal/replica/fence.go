@@ -45,6 +45,9 @@ func (r Record) IsFenced() bool { return r.view.extent.EndsWithFenceReceipt() }
 // IsFenced, since every reader of a quiet ref reads all that follows its last entry.
 func (m *Member) Fence(ctx context.Context, ref commitlog.RefID) error {
 	record, err := m.ReadRecord(ctx, ref)
+	if err == nil {
+		record, err = m.waiveUnreadable(ctx, record)
+	}
 	if err != nil || record.IsFenced() {
 		return err
 	}

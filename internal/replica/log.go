@@ -110,7 +110,7 @@ func (m *ServerFiles) ReadExtent(ctx context.Context, path string, offset, lengt
 	if err != nil {
 		return commitlog.Extent{}, err
 	}
-	return commitlog.Extent{Offset: offset, Data: replies[0].Data}, nil
+	return commitlog.Extent{Offset: offset, Data: replies[0].Data, UnreadableEnd: replies[0].UnreadableEnd}, nil
 }
 
 // readToEnd returns a file from offset to its end, which is about size, in one reply.
@@ -178,7 +178,7 @@ func (r logRead) newAppend(createsParent bool) transport.Request {
 func (m *ServerFiles) finishRead(ctx context.Context, r logRead, replies []transport.Reply) (view logView, err error) {
 	request, size := r.listRequests()[0], replies[1].Info.Size
 	view = logView{tail: r.known, modTime: replies[1].Info.ModTime, isAbsent: replies[0].IsAbsent}
-	view.extent = commitlog.Extent{Offset: request.Offset, Data: replies[0].Data}
+	view.extent = commitlog.Extent{Offset: request.Offset, Data: replies[0].Data, UnreadableEnd: replies[0].UnreadableEnd}
 	isAtEnd := int64(len(view.extent.Data)) < request.Length
 	if own := r.known.own; !own.IsZero() && !view.extent.HasPosition(own) && (own.Offset > request.Offset || len(view.extent.Data) == 0) {
 		// Another request tells a lost append from a corrupt reply.

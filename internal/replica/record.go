@@ -100,6 +100,9 @@ func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read
 	if err == nil {
 		err = m.checkRecord(ctx, ref, read.known, view)
 	}
+	if err == nil {
+		err = m.checkReadable(ref, view)
+	}
 	if err != nil {
 		return Record{}, err
 	}
@@ -112,7 +115,7 @@ func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read
 	cached, isCached := m.records[ref]
 	isLatest := (cached.entry.Nonce == read.known.entry.Nonce && cached.own == read.known.own) || view.entry.Start > cached.entry.Start ||
 		(view.entry.Start == cached.entry.Start && view.own.Offset >= cached.own.Offset)
-	if err == nil && isLatest && (isCached || !view.isAbsent) {
+	if err == nil && isLatest && (isCached || !view.isAbsent) && !view.mayHideEntry() {
 		cached.isOutdated = cached.isOutdated || cached.entry.Nonce != view.entry.Nonce
 		cached.name, cached.tail = cmp.Or(record.Name, cached.name), view.tail
 		m.records[ref] = cached

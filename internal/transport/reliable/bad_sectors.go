@@ -16,10 +16,10 @@ const SectorSize = 512
 const maxBadSectorCount = 64
 
 // ReadWithSubstitute is Read for a file that only grows. Each bad sector reads as substitute, which has SectorSize bytes,
-// and counts in badCount. The result is one reply unless attempts keep failing with transport.ErrUnreadable.
+// and unreadableEnd is the end of the last one, or 0. The result is one reply unless attempts keep failing with transport.ErrUnreadable.
 func (c *Client) ReadWithSubstitute(
 	ctx context.Context, path string, offset, length int64, substitute []byte,
-) (data []byte, badCount int, err error) {
+) (data []byte, unreadableEnd int64, err error) {
 	data, isUnreadable, err := c.readUnlessUnreadable(ctx, path, offset, length, maxUnreadableCount)
 	if !isUnreadable {
 		return data, 0, err
@@ -29,7 +29,7 @@ func (c *Client) ReadWithSubstitute(
 		return nil, 0, err
 	}
 	// The range of a read halves after a failure, down to the rest of one sector, and doubles after a success.
-	end, sectorCount := min(offset+length, info.Size), int64(1)
+	end, sectorCount, badCount := min(offset+length, info.Size), int64(1), 0
 	for start := offset; start < end; start = offset + int64(len(data)) {
 		size := min(end-start, sectorCount*SectorSize-start%SectorSize)
 		next, isUnreadable, err := c.readUnlessUnreadable(ctx, path, start, size, 2)
@@ -37,7 +37,7 @@ func (c *Client) ReadWithSubstitute(
 		case err != nil:
 			return nil, 0, err
 		case !isUnreadable && int64(len(next)) < size:
-			return append(data, next...), badCount, nil
+			return append(data, next...), unreadableEnd, nil
 		case !isUnreadable:
 			data, sectorCount = append(data, next...), 2*sectorCount
 		case sectorCount > 1:
@@ -46,10 +46,10 @@ func (c *Client) ReadWithSubstitute(
 			return nil, 0, failure.Errorf(failure.ErrUnreachable, "%w more than %d sectors of %q; replace its disk",
 				transport.ErrUnreadable, maxBadSectorCount, path)
 		default:
-			data, badCount = append(data, substitute[start%SectorSize:][:size]...), badCount+1
+			data, badCount, unreadableEnd = append(data, substitute[start%SectorSize:][:size]...), badCount+1, start+size
 		}
 	}
-	return data, badCount, nil
+	return data, unreadableEnd, nil
 }
 
 // readUnlessUnreadable is Read, but sets isUnreadable once attemptCount attempts have failed with transport.ErrUnreadable.

@@ -118,8 +118,8 @@ func (c *Client) runReads(ctx context.Context, requests []transport.Request) ([]
 	for index, request := range requests {
 		group.Go(func() (err error) {
 			if request.ZeroesBadSectors {
-				data, _, err := c.ReadWithSubstitute(ctx, request.Path, request.Offset, request.Length, zeroSector[:])
-				replies[index], err = request.AllowAbsence(transport.Reply{Data: data}, err)
+				data, unreadableEnd, err := c.ReadWithSubstitute(ctx, request.Path, request.Offset, request.Length, zeroSector[:])
+				replies[index], err = request.AllowAbsence(transport.Reply{Data: data, UnreadableEnd: unreadableEnd}, err)
 				return err
 			}
 			replies[index], err = transport.SendRequest(ctx, c, request)
