@@ -7,16 +7,24 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// recentSegmentCount segments are searched for a commit before its object is downloaded.
-const recentSegmentCount = 8
+const (
+	// recentSegmentCount segments are searched for a commit before its object is downloaded.
+	recentSegmentCount = 8
+	// Of a line of local commits, up to sampleCount are searched at once.
+	sampleCount = 32
+	// parentsPerCommit parents take about the memory of a commit.
+	parentsPerCommit = 16
+)
 
 var (
 	errTooStale        = errors.New("the ancestry index lacks too many commits")
 	errWrongGeneration = errors.New("the generation number of a commit does not match those of its parents")
+	errTooManyChains   = failure.Errorf(failure.ErrInvalid, "the ancestry index needs more than %d chains", maxChainCount)
 )
 
 // additions are the commits that follow those of the files.
@@ -47,48 +55,56 @@ func (x *Index) findNodes(ctx context.Context, hashes []object.Hash, limit int) 
 		return nil, err
 	}
 	defer x.addSlot.Release(1)
-	commits, err := x.readUnindexed(ctx, hashes, limit-len(x.added))
-	if err == nil {
-		err = x.addCommits(ctx, commits)
+	commits, rest, err := x.readUnindexed(ctx, hashes, limit-len(x.added))
+	if len(rest) > 0 {
+		err = errTooStale
+	} else if err == nil {
+		_, err = x.addCommits(ctx, commits, math.MaxInt)
 	}
 	return getNodes(), err
 }
 
+// unindexedCommit has the fields of a commit that the index needs. A message can have 1 MiB.
 type unindexedCommit struct {
-	hash object.Hash
-	*object.Commit
+	hash             object.Hash
+	Parents          []object.Hash
+	Generation, Time int64
 }
 
-// readUnindexed returns the ancestors of heads, inclusive, that the index lacks.
-func (x *Index) readUnindexed(ctx context.Context, heads []object.Hash, limit int) (commits []unindexedCommit, _ error) {
+func newUnindexedCommit(hash object.Hash, commit *object.Commit) unindexedCommit {
+	return unindexedCommit{hash, commit.Parents, commit.Generation, commit.Time}
+}
+
+// readUnindexed returns the ancestors of heads, inclusive, that the index lacks. It is breadth-first, and begins no further level once it has
+// limit commits. The others are then the unindexed commits in rest and their ancestors.
+func (x *Index) readUnindexed(ctx context.Context, heads []object.Hash, limit int) (commits []unindexedCommit, rest []object.Hash, _ error) {
 	isVisited := map[object.Hash]bool{}
 	isSettled := func(hash object.Hash) bool {
-		_, found := lookUp(x, x.nodesByHash, hash)
-		found, isVisited[hash] = found || isVisited[hash], true
+		found := isVisited[hash] || x.isKnown(hash)
+		isVisited[hash] = true
 		return found
 	}
 	for level, lookahead := slices.Clone(heads), 1; ; {
 		if level = slices.DeleteFunc(level, isSettled); len(level) == 0 {
-			return commits, nil
+			return commits, nil, nil
 		}
 		if unknown := slices.DeleteFunc(slices.Clone(level), func(hash object.Hash) bool { return x.isUnstored[hash] }); len(unknown) > 0 {
 			if err := x.searchFiles(ctx, unknown, lookahead/len(unknown)); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			lookahead = min(2*lookahead, 1024)
 		}
+		if level = slices.DeleteFunc(level, func(hash object.Hash) bool { return !x.isUnstored[hash] }); limit <= 0 {
+			return commits, level, nil
+		}
 		var next, aboveFiles []object.Hash
 		for _, hash := range level {
-			if !x.isUnstored[hash] {
-				continue
-			}
 			commit, err := object.ReadCommit(ctx, x.commits, hash)
 			if err != nil {
-				return nil, err
-			} else if len(commits) >= limit {
-				return nil, errTooStale
+				return nil, nil, err
 			}
-			commits, next = append(commits, unindexedCommit{hash, commit}), append(next, commit.Parents...)
+			commits, next = append(commits, newUnindexedCommit(hash, commit)), append(next, commit.Parents...)
+			limit -= 1 + len(commit.Parents)/parentsPerCommit
 			if len(commit.Parents) == 1 && commit.Generation-1 > x.maxGeneration && x.commits.NeedsDownload(commit.Parents[0]) {
 				aboveFiles = append(aboveFiles, commit.Parents[0])
 			}
@@ -99,7 +115,7 @@ func (x *Index) readUnindexed(ctx context.Context, heads []object.Hash, limit in
 	}
 }
 
-// searchFiles puts each of hashes into x.nodesByHash or x.isUnstored. It does the same for up to lookahead local ancestors of each, so
+// searchFiles puts each of hashes into x.nodesByHash or x.isUnstored. It does the same for most of up to lookahead local ancestors of each, so
 // that a long line of unpushed commits takes few round trips.
 func (x *Index) searchFiles(ctx context.Context, hashes []object.Hash, lookahead int) error {
 	// The bounds of the segments apply only to a commit whose object is local, so that comes second for the others.
@@ -108,39 +124,35 @@ func (x *Index) searchFiles(ctx context.Context, hashes []object.Hash, lookahead
 	for lookahead = max(lookahead, 1); ; lookahead = 1 {
 		var keys, absent []object.Hash
 		var candidates [][]*segment
+		var lines [][]unindexedCommit
 		for _, hash := range hashes {
 			if x.commits.NeedsDownload(hash) {
 				keys, absent, candidates = append(keys, hash), append(absent, hash), append(candidates, recent)
 				continue
 			}
-			for range lookahead {
-				commit, err := object.ReadCommit(ctx, x.commits, hash)
-				if err != nil {
-					return err
-				}
-				keys, candidates = append(keys, hash), append(candidates, slices.DeleteFunc(slices.Clone(x.segments), func(s *segment) bool {
-					return commit.Generation > s.maxGeneration || commit.Time > s.maxTime
+			line, err := x.readLine(ctx, hash, lookahead)
+			if err != nil {
+				return err
+			}
+			lines = append(lines, line)
+			for sample := range slices.Chunk(line, getSampleDistance(line)) {
+				keys, candidates = append(keys, sample[0].hash), append(candidates, slices.DeleteFunc(slices.Clone(x.segments), func(s *segment) bool {
+					return sample[0].Generation > s.maxGeneration || sample[0].Time > s.maxTime
 				}))
-				if len(commit.Parents) != 1 || x.commits.NeedsDownload(commit.Parents[0]) {
-					break
-				}
-				hash = commit.Parents[0]
 			}
 		}
 		if err := x.searchSegments(ctx, keys, candidates); err != nil {
 			return err
 		}
-		hashes = nil
-		for index, hash := range keys {
-			if _, found := lookUp(x, x.nodesByHash, hash); !found && len(absent) > 0 && hash == absent[0] {
-				hashes = append(hashes, hash)
-			} else if !found {
-				x.isUnstored[hash] = true
-			}
-			if len(absent) > 0 && keys[index] == absent[0] {
-				absent = absent[1:]
+		for _, line := range lines {
+			// The files have every ancestor of their commits, so they lack each descendant of a sample that they lack.
+			for index, end := 0, 0; index < len(line) && !x.isKnown(line[index].hash); index += getSampleDistance(line) {
+				for ; end <= index; end++ {
+					x.isUnstored[line[end].hash] = true
+				}
 			}
 		}
+		hashes = slices.DeleteFunc(absent, x.isKnown)
 		if err := x.commits.Prefetch(ctx, hashes); err != nil || len(hashes) == 0 {
 			return err
 		} else if index := slices.IndexFunc(hashes, x.commits.NeedsDownload); index >= 0 {
@@ -149,8 +161,33 @@ func (x *Index) searchFiles(ctx context.Context, hashes []object.Hash, lookahead
 	}
 }
 
+func (x *Index) isKnown(hash object.Hash) bool {
+	_, found := lookUp(x, x.nodesByHash, hash)
+	return found
+}
+
+func getSampleDistance(line []unindexedCommit) int {
+	return (len(line) + sampleCount - 1) / sampleCount
+}
+
+// readLine returns up to count local commits from hash on, of which each but the last has the next as its only parent.
+func (x *Index) readLine(ctx context.Context, hash object.Hash, count int) (line []unindexedCommit, _ error) {
+	for {
+		commit, err := object.ReadCommit(ctx, x.commits, hash)
+		if err != nil {
+			return nil, err
+		}
+		line = append(line, newUnindexedCommit(hash, commit))
+		if len(line) == count || len(commit.Parents) != 1 || x.isKnown(commit.Parents[0]) || x.commits.NeedsDownload(commit.Parents[0]) {
+			return line, nil
+		}
+		hash = commit.Parents[0]
+	}
+}
+
 // addCommits adds commits, whose other parents are in x.nodesByHash. Their positions follow their times, as far as the ancestry permits.
-func (x *Index) addCommits(ctx context.Context, commits []unindexedCommit) error {
+// It ends early once the added clocks exceed maxClockSize.
+func (x *Index) addCommits(ctx context.Context, commits []unindexedCommit, maxClockSize int) (isComplete bool, _ error) {
 	slices.SortFunc(commits, compareCommits)
 	times := make(map[object.Hash]int64, len(commits))
 	var joined []*node
@@ -166,12 +203,12 @@ func (x *Index) addCommits(ctx context.Context, commits []unindexedCommit) error
 	slices.SortStableFunc(commits, func(a, b unindexedCommit) int { return cmp.Compare(times[a.hash], times[b.hash]) })
 	err := x.readClocks(ctx, joined)
 	var invalid error // An invalid commit excludes only its descendants.
-	for index := 0; index < len(commits) && err == nil; index++ {
-		if err = x.addCommit(ctx, commits[index]); errors.Is(err, errWrongGeneration) {
+	for ; len(commits) > 0 && err == nil && len(x.addedClocks) <= maxClockSize; commits = commits[1:] {
+		if err = x.addCommit(ctx, commits[0]); errors.Is(err, errWrongGeneration) {
 			invalid, err = err, nil
 		}
 	}
-	return cmp.Or(err, invalid)
+	return len(commits) == 0 && err == nil, cmp.Or(err, invalid)
 }
 
 func (x *Index) isTip(n *node) bool { return x.tips[n.chain] == n.position }
@@ -222,6 +259,8 @@ func (x *Index) startRun(ctx context.Context, n *node, parents []*node) error {
 	}
 	if err != nil {
 		return err
+	} else if chain == maxChainCount { // A fork has 16 bits for a chain.
+		return errTooManyChains
 	} else if chain == len(x.tips) {
 		x.tips = append(x.tips, 0)
 	}

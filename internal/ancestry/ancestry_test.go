@@ -104,7 +104,7 @@ func (h *history) walkAnswers(lefts, rights []object.Hash) (expected answers) {
 	}
 	slices.SortFunc(expected.bases, object.Hash.Compare)
 	slices.SortFunc(expected.own, func(a, b object.Hash) int {
-		return compareCommits(unindexedCommit{a, h.commits[a]}, unindexedCommit{b, h.commits[b]})
+		return compareCommits(newUnindexedCommit(a, h.commits[a]), newUnindexedCommit(b, h.commits[b]))
 	})
 	isAncestor := h.listAncestors(rights[0])
 	expected.areAncestors = sliceutil.Map(lefts, func(left object.Hash) bool { return isAncestor[left] })

@@ -21,11 +21,21 @@ type Builder struct {
 	*Index
 	// Progress is stored with each segment. It tells the caller where to continue, also if later segments are lost.
 	Progress []byte
+	// Limits are unbounded unless the caller sets them.
+	Limits Limits
+}
+
+// Limits bound the memory of a Builder.
+type Limits struct {
+	// No further commit is added beyond about CommitCount, or beyond ClockSize bytes of new clocks.
+	CommitCount, ClockSize int
+	// MergedSize bounds the bytes of the earlier segments that the new one includes.
+	MergedSize int64
 }
 
 // NewBuilder reads the state of the last segment of x, which has not been used.
 func NewBuilder(ctx context.Context, x *Index) (*Builder, error) {
-	b := &Builder{Index: x}
+	b := &Builder{Index: x, Limits: Limits{math.MaxInt, math.MaxInt, math.MaxInt64}}
 	if len(x.segments) == 0 {
 		return b, nil
 	}
@@ -54,13 +64,25 @@ func (x *Index) readColumns(ctx context.Context, s *segment, offset, length int6
 	return payloads[offset%payloadSize:][:length], nil
 }
 
-// Add adds heads and their ancestors, except for those that descend from a commit with a wrong generation number.
+// Add adds heads and their ancestors, except for those that descend from a commit with a wrong generation number. If those may exceed
+// b.Limits, use AddNext.
 func (b *Builder) Add(ctx context.Context, heads []object.Hash) error {
-	if _, err := b.findNodes(ctx, heads, math.MaxInt); !errors.Is(err, errWrongGeneration) {
-		return err
+	commits, _, err := b.readUnindexed(ctx, heads, b.Limits.CommitCount)
+	if err == nil {
+		_, err = b.addValidCommits(ctx, commits)
 	}
-	return nil
+	return err
 }
+
+func (b *Builder) addValidCommits(ctx context.Context, commits []unindexedCommit) (isComplete bool, err error) {
+	if isComplete, err = b.addCommits(ctx, commits, b.Limits.ClockSize); errors.Is(err, errWrongGeneration) {
+		err = nil
+	}
+	return isComplete, err
+}
+
+// GetAddedCount returns the number of commits that the new segment adds to the index.
+func (b *Builder) GetAddedCount() int { return len(b.added) }
 
 // Finish returns the file of a new segment with its name, and the manifest that must be written after that. The segment includes each
 // earlier one that has at most twice the commits of what follows it.
@@ -81,9 +103,9 @@ func (b *Builder) Finish(ctx context.Context) (name string, file, manifest []byt
 		nodes, next.maxGeneration = appendNode(nodes, n), max(next.maxGeneration, int64(n.generation))
 	}
 	kept, clocks, forks, starts := b.segments, b.addedClocks, b.addedForks, b.addedStarts
-	for ; len(kept) > 0; kept = kept[:len(kept)-1] {
+	for mergedSize := int64(0); len(kept) > 0; kept = kept[:len(kept)-1] {
 		s, count := kept[len(kept)-1], int64(len(nodes)/nodeSize)
-		if s.commitCount > 2*count || s.commitCount+count > maxMergedCount {
+		if mergedSize += s.getStateOffset(); s.commitCount > 2*count || s.commitCount+count > maxMergedCount || mergedSize > b.Limits.MergedSize {
 			break
 		}
 		columns, err := b.readColumns(ctx, s, s.getNodeOffset(), s.getStateOffset()-s.getNodeOffset())
@@ -121,7 +143,8 @@ func (r hashingReader) Read(ctx context.Context, hash object.Hash) (object.Kind,
 func (b *Builder) Confirm(ctx context.Context, previous, next []byte, heads []object.Hash) error {
 	second, err := NewBuilder(ctx, Open(previous, b.readFile, hashingReader{b.commits}))
 	if err == nil {
-		second.Progress, err = b.Progress, second.Add(ctx, heads)
+		second.Progress, second.Limits = b.Progress, b.Limits
+		err = second.Add(ctx, heads)
 	}
 	var manifest []byte
 	if err == nil {

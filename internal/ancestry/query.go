@@ -154,7 +154,7 @@ func readRuns(ctx context.Context, reader CommitReader, runs []run) ([]unindexed
 				if err != nil {
 					return err
 				}
-				if lists[index] = append(lists[index], unindexedCommit{hash, commit}); len(commit.Parents) == 1 {
+				if lists[index] = append(lists[index], newUnindexedCommit(hash, commit)); len(commit.Parents) == 1 {
 					hash = commit.Parents[0]
 				} else if remaining > 1 {
 					return errCorrupt

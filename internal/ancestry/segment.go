@@ -117,8 +117,8 @@ func (s *segment) encodeFile(nodes, clocks, forks, starts, state []byte) ([]byte
 			break
 		}
 	}
-	columns := slices.Concat(buckets, nodes, clocks, forks, starts, state)
-	columns = append(columns, make([]byte, payloadSize-len(columns)%payloadSize)...)
+	padding := make([]byte, payloadSize-(s.getStateOffset()+s.stateSize)%payloadSize)
+	columns := slices.Concat(buckets, nodes, clocks, forks, starts, state, padding)
 	s.id = codec.ComputeDigest(columns)
 	file := make([]byte, 0, len(columns)/payloadSize*blockSize)
 	for payload := range slices.Chunk(columns, payloadSize) {
@@ -260,6 +260,7 @@ func (x *Index) readBlocks(ctx context.Context, first blockID, count int64) (pay
 	if err != nil {
 		return nil, err
 	}
+	payloads = make([]byte, 0, len(data)/blockSize*payloadSize)
 	for index := range count {
 		if len(data) < blockSize || first.computeChecksum(first.index+index, data[:payloadSize]) != binary.LittleEndian.Uint32(data[payloadSize:]) {
 			return nil, &segmentError{first.segment}

@@ -180,6 +180,8 @@ type Sizes struct {
 	AncestryObjectCount int64
 	// AncestryLagCount is the number of pushes after which those indexes are updated.
 	AncestryLagCount int64
+	// AncestryCommitCount is the number of commits that one segment adds to the ancestry index.
+	AncestryCommitCount int
 	// MarkBatchCount is the number of refs whose marks a bounded step updates between two checks of its limits.
 	MarkBatchCount int
 	// MaxStepDuration shortens the time limit of each part of a bounded step.

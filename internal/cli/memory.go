@@ -16,7 +16,7 @@ const (
 	memoryLimit = 400 << 20
 	// stepMemoryLimit keeps a push, a merge, and a command that runs repair steps, below 256 MiB.
 	stepMemoryLimit = 200 << 20
-	// serviceMemoryLimit keeps a watcher that imports or exports below 64 MiB.
+	// serviceMemoryLimit keeps a watcher below 64 MiB.
 	serviceMemoryLimit = 32 << 20
 	// bulkGCPercent trades memory, up to memoryLimit, for fewer collections.
 	bulkGCPercent = 400

@@ -115,12 +115,11 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	if w.options.Merge, err = mergeFlags.readOptions(); err != nil {
 		return err
 	}
-	w.service = labservice.Service{Repository: w.repository, Remote: remote, Interval: w.interval, Logger: w.logger, PrepareJobs: limitServiceMemory}
-	if config, err := labservice.ReadConfig(w.repository.Directory()); err != nil {
+	w.service = labservice.Service{Repository: w.repository, Remote: remote, Interval: w.interval, Logger: w.logger}
+	if _, err := labservice.ReadConfig(w.repository.Directory()); err != nil {
 		return err
-	} else if config.HasJobs() {
-		limitServiceMemory()
 	}
+	limitServiceMemory()
 	// A write to a log whose reader has ended then fails, instead of ending the process.
 	brokenPipes := make(chan os.Signal, 1)
 	signal.Notify(brokenPipes, syscall.SIGPIPE)

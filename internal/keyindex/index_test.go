@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv/internal/ancestry"
@@ -175,5 +176,59 @@ func TestCommitBeyondTheNodeLimitIsACandidateForEveryKey(t *testing.T) {
 		if actual, err := h.findCandidates(key); !slices.Equal(actual, expected) || err != nil {
 			t.Errorf("the candidates for key %s are %v, %v; expected %v", key, actual, err, expected)
 		}
+	}
+}
+
+// The commit has 100,000 terms in a few tree nodes.
+func TestTermsOfDeepKeysAreNotHeldInMemory(t *testing.T) {
+	t.Parallel()
+	keys := make([]string, 1000)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%04d/%s", index, strings.Repeat("d/", 98)) + "file"
+	}
+	h := createHistory(t, [][]string{keys})
+	var terms termList
+	defer terms.clear()
+	if isListed, err := terms.addCommit(t.Context(), h.source, h.heads[0], smallLimits); isListed || err != nil || terms.getCount() > 0 {
+		t.Errorf("with smallLimits, addCommit = %v, %v, and has left %d terms", isListed, err, terms.getCount())
+	}
+	if isListed, err := terms.addCommit(t.Context(), h.source, h.heads[0], largeLimits); !isListed || terms.getCount() != 100_001 || cap(terms.buffer) > 2*termBufferSize {
+		t.Errorf("with largeLimits, addCommit = %v, %v, and has %d terms and a buffer of %d bytes", isListed, err, terms.getCount(), cap(terms.buffer))
+	}
+	h.repairIndex(1)
+	for _, key := range []string{keys[0], keys[500], keys[999]} {
+		if positions, err := h.findCandidates(key); !slices.Equal(positions, []int{1}) {
+			t.Errorf("the candidates for key %.8s are %v, %v; expected the commit", key, positions, err)
+		}
+	}
+}
+
+// countingSource counts the commits whose nodes are requested.
+type countingSource struct {
+	*memorySource
+	commitCount int
+}
+
+func (s *countingSource) FetchNodes(_ context.Context, commits []object.Hash) (map[object.Hash]objectindex.Location, error) {
+	locations := map[object.Hash]objectindex.Location{}
+	for _, hash := range commits {
+		locations[hash], s.commitCount = objectindex.Location{Length: 100}, s.commitCount+1
+	}
+	return locations, nil
+}
+
+func TestUpdateDownloadsOnlyTheCommitsThatItIndexes(t *testing.T) {
+	t.Parallel()
+	keyLists := make([][]string, 400)
+	for commit := range keyLists {
+		for index := range 50 {
+			keyLists[commit] = append(keyLists[commit], fmt.Sprintf("%02d/%sfile", index, strings.Repeat("d/", 98)))
+		}
+	}
+	h := createHistory(t, keyLists)
+	x, source := h.openIndex(), &countingSource{memorySource: h.source}
+	_, err := x.Update(t.Context(), source, len(keyLists), func(context.Context) error { return nil })
+	if indexedCount := int(x.runs.GetCursor().Offset); err != nil || indexedCount == len(keyLists) || source.commitCount > indexedCount+2 {
+		t.Errorf("Update has downloaded %d commits, and indexed %d of %d; error %v", source.commitCount, indexedCount, len(keyLists), err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,16 +14,19 @@ import (
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/sliceutil"
-	"github.com/cuvela/bkv/internal/tree"
 )
 
 const (
-	// Up to maxTaskCount commits are compared at once, each with up to smallNodeLimit tree nodes. A larger one is compared alone,
-	// and is unlisted beyond largeNodeLimit.
-	maxTaskCount, smallNodeLimit, largeNodeLimit = 64, 256, 16 << 10
+	// maxTaskCount commits are compared at once.
+	maxTaskCount = 64
 	// maxEntryCount ends an update early.
-	maxEntryCount = 128 << 10
+	maxEntryCount = 512 << 10
 )
+
+// A commit beyond smallLimits is compared alone, and one beyond largeLimits is unlisted.
+var smallLimits, largeLimits = commitLimits{nodeCount: 256, termCount: 8 << 10}, commitLimits{nodeCount: largeNodeLimit, termCount: 8 << 20}
+
+const largeNodeLimit = 16 << 10
 
 // Source has the objects of the remote.
 type Source interface {
@@ -63,114 +67,128 @@ func (x *Index) Update(ctx context.Context, source Source, limit int, prepareWri
 		return false, err
 	}
 	if gap.EndOffset-gap.From.Offset > maxLag { // The failure may be permanent, so it must be cheap.
-		if _, err := listTerms(ctx, source, commits[0].Hash, smallNodeLimit); err != nil {
+		if _, err := new(termList).addCommit(ctx, source, commits[0].Hash, smallLimits); err != nil {
 			return false, err
 		}
 	}
-	entries, count, err := listEntries(ctx, source, commits)
-	if err != nil && (count == 0 || !failure.IsUnavailable(err)) {
+	var b batch
+	defer b.close()
+	if err = b.addCommits(ctx, source, commits); err != nil && (len(b.commits) == 0 || !failure.IsUnavailable(err)) {
 		return false, err
 	}
-	to, err := x.readCursor(ctx, gap.From.Offset+int64(count))
+	to, err := x.readCursor(ctx, gap.From.Offset+int64(len(b.commits)))
 	if err != nil {
 		return false, err
 	}
-	return true, x.runs.Add(ctx, gap.From, to, entries)
+	return true, x.runs.AddFrom(ctx, gap.From, to, b.entryCount, b.visitEntries)
 }
 
-// listEntries returns the entries of the first count of commits, also with the error of the next one.
-func listEntries(ctx context.Context, source Source, commits []ancestry.Commit) (entries []objectindex.Entry, count int, _ error) {
+// batch has the entries of consecutive commits.
+type batch struct {
+	commits    []listedCommit
+	entryCount int
+}
+
+type listedCommit struct {
+	// location has the position of the commit.
+	location objectindex.Location
+	terms    termList
+}
+
+func (b *batch) close() {
+	for index := range b.commits {
+		b.commits[index].terms.clear()
+	}
+}
+
+func (b *batch) visitEntries(visit func(*objectindex.Entry)) (err error) {
+	for index := 0; index < len(b.commits) && err == nil; index++ {
+		entry := objectindex.Entry{Location: b.commits[index].location}
+		err = b.commits[index].terms.visitTerms(func(hash []byte) {
+			copy(entry.Hash[:], hash)
+			visit(&entry)
+		})
+	}
+	return err
+}
+
+func getEntryLimit() int { return pipeline.SelectBufferSize(maxEntryCount, maxEntryCount/4) }
+
+func getTaskCount() int { return pipeline.SelectBufferSize(maxTaskCount, maxTaskCount/8) }
+
+func (b *batch) isFull() bool { return b.entryCount >= getEntryLimit() }
+
+// addCommits adds the first of commits, until b is full. An error is that of the next one. It downloads the nodes of no more commits
+// at a time than fit in b at their mean size so far.
+func (b *batch) addCommits(ctx context.Context, source Source, commits []ancestry.Commit) error {
+	for count := maxTaskCount; len(commits) > 0 && !b.isFull(); {
+		next := commits[:min(count, len(commits))]
+		locations, err := fetchNodes(ctx, source, next)
+		for chunk := range slices.Chunk(next, 8*getTaskCount()) {
+			if err == nil && !b.isFull() {
+				err = b.addChunk(ctx, source, chunk, locations)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		commits, count = commits[len(next):], min(8*count, 1+len(b.commits)*(getEntryLimit()-b.entryCount)/max(b.entryCount, 1))
+	}
+	return nil
+}
+
+// fetchNodes calls FetchNodes for commits and their parents, and returns the locations of commits.
+func fetchNodes(ctx context.Context, source Source, commits []ancestry.Commit) (map[object.Hash]objectindex.Location, error) {
 	hashes := sliceutil.Map(commits, func(commit ancestry.Commit) object.Hash { return commit.Hash })
 	locations, err := source.FetchNodes(ctx, hashes)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	var parents []object.Hash
 	for _, hash := range hashes {
 		if commit, err := object.ReadCommit(ctx, source, hash); err == nil {
 			parents = append(parents, slices.DeleteFunc(commit.Parents, func(parent object.Hash) bool { return locations[parent].Length > 0 })...)
 		} else if !failure.IsUnavailable(err) {
-			return nil, 0, err
-		}
-	}
-	if _, err := source.FetchNodes(ctx, sliceutil.RemoveDuplicates(parents)); err != nil {
-		return nil, 0, err
-	}
-	taskCount, entryLimit := pipeline.SelectBufferSize(maxTaskCount, maxTaskCount/8), pipeline.SelectBufferSize(maxEntryCount, maxEntryCount/8)
-	for chunk := range slices.Chunk(hashes, 8*taskCount) {
-		lists, errs := make([][]termHash, len(chunk)), make([]error, len(chunk))
-		group, groupCtx := errgroup.WithContext(ctx)
-		group.SetLimit(taskCount)
-		for index, hash := range chunk {
-			group.Go(func() error {
-				if lists[index], errs[index] = listTerms(groupCtx, source, hash, smallNodeLimit); failure.IsUnavailable(errs[index]) {
-					return nil
-				}
-				return errs[index]
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return nil, 0, err
-		}
-		for index, hash := range chunk {
-			if slices.Equal(lists[index], unlistedTerms) {
-				lists[index], errs[index] = listTerms(ctx, source, hash, largeNodeLimit)
-			}
-			if errs[index] != nil || count > 0 && len(entries)+len(lists[index]) > entryLimit {
-				return entries, count, errs[index]
-			}
-			entry := objectindex.Entry{Location: locations[hash]}
-			binary.BigEndian.PutUint32(entry.Slice[3:], commits[count].Position)
-			entries, count = slices.Grow(entries, len(lists[index])), count+1
-			for _, term := range lists[index] {
-				copy(entry.Hash[:], term[:])
-				entries = append(entries, entry)
-			}
-		}
-	}
-	return entries, count, nil
-}
-
-// termHash is as much of the hash of a term as an entry has.
-type termHash [8]byte
-
-var unlistedTerms = appendTerm(nil, unlisted)
-
-func appendTerm(terms []termHash, term Term) []termHash {
-	hash := term.computeHash()
-	return append(terms, termHash(hash[:]))
-}
-
-// listTerms returns unlistedTerms if the commit exceeds nodeLimit.
-func listTerms(ctx context.Context, source Source, hash object.Hash, nodeLimit int) (terms []termHash, _ error) {
-	commit, err := object.ReadCommit(ctx, source, hash)
-	if err != nil {
-		return nil, err
-	}
-	var roots []object.Hash
-	for _, parentHash := range commit.Parents {
-		parent, err := object.ReadCommit(ctx, source, parentHash)
-		if err != nil {
 			return nil, err
 		}
-		roots = append(roots, parent.Tree)
 	}
-	keys, isListed, err := tree.ListChangedKeys(ctx, source, commit.Tree, roots, nodeLimit)
-	if err != nil {
-		return nil, err
-	} else if !isListed {
-		return unlistedTerms, nil
-	} else if len(roots) < 2 {
-		terms = appendTerm(terms, Author+Term(commit.Author))
+	_, err = source.FetchNodes(ctx, sliceutil.RemoveDuplicates(parents))
+	return locations, err
+}
+
+// addChunk is addCommits after fetchNodes.
+func (b *batch) addChunk(ctx context.Context, source Source, commits []ancestry.Commit, locations map[object.Hash]objectindex.Location) error {
+	lists, isListed, errs := make([]termList, len(commits)), make([]bool, len(commits)), make([]error, len(commits))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(getTaskCount())
+	// A large commit costs its limit of nodes twice, so a chunk of those is not compared to its end.
+	var largeCount atomic.Int64
+	for index := 0; index < len(commits) && largeCount.Load() < int64(getTaskCount()); index++ {
+		group.Go(func() error {
+			isListed[index], errs[index] = lists[index].addCommit(groupCtx, source, commits[index].Hash, smallLimits)
+			if failure.IsUnavailable(errs[index]) {
+				return nil
+			} else if !isListed[index] {
+				largeCount.Add(1)
+			}
+			return errs[index]
+		})
 	}
-	previous := ""
-	for _, key := range keys {
-		for end := range len(key) {
-			if key[end] == '/' && (len(previous) <= end || previous[:end+1] != key[:end+1]) {
-				terms = appendTerm(terms, Prefix+Term(key[:end+1]))
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index := 0; index < len(commits) && !b.isFull(); index++ {
+		next, err := listedCommit{locations[commits[index].Hash], lists[index]}, errs[index]
+		if err == nil && !isListed[index] {
+			if isListed[index], err = next.terms.addCommit(ctx, source, commits[index].Hash, largeLimits); err == nil && !isListed[index] {
+				err = next.terms.addTerm(unlisted)
 			}
 		}
-		terms, previous = appendTerm(terms, Key+Term(key)), key
+		if err != nil {
+			return err
+		}
+		binary.BigEndian.PutUint32(next.location.Slice[3:], commits[index].Position)
+		b.commits, b.entryCount = append(b.commits, next), b.entryCount+next.terms.getCount()
 	}
-	return terms, nil
+	return nil
 }

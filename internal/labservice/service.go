@@ -21,8 +21,6 @@ type Service struct {
 	// Interval is the period of each export, and the shortest time between two imports of a file that keeps growing.
 	Interval time.Duration
 	Logger   *slog.Logger
-	// PrepareJobs, if not nil, is called before the jobs of each version of watch.toml start.
-	PrepareJobs func()
 
 	lastSync atomic.Pointer[syncOutcome]
 	// syncRequestTime is when a job last stored something that only a later sync sends.
@@ -114,9 +112,6 @@ func (s *Service) newGeneration() *generation {
 func (g *generation) runJobs(ctx context.Context) {
 	ctx, g.stop = context.WithCancel(ctx)
 	defer g.stop()
-	if g.config.HasJobs() && g.PrepareJobs != nil {
-		g.PrepareJobs()
-	}
 	var runs []func(context.Context) runResult
 	for _, config := range g.config.Imports {
 		runs = append(runs, (&importJob{generation: g, config: config}).importFiles)

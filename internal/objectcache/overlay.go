@@ -4,17 +4,19 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"os"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/staging"
 )
 
-// maxOverlaySize bounds the bytes that an overlay holds in memory.
-const maxOverlaySize = 192 << 20
+const (
+	// maxOverlaySize bounds the bytes that an overlay holds in memory.
+	maxOverlaySize = 192 << 20
+	// entryOverhead is the memory of an entry beside its data.
+	entryOverhead = 160
+)
 
 // Overlay is a backend.Store that adds objects to another, and never writes to that. In a session without a repository,
 // the other is nil. What exceeds maxOverlaySize is stored in a temporary file.
@@ -23,17 +25,15 @@ type Overlay struct {
 	objects sync.Map // object.Hash to overlayEntry
 	deltas  sync.Map // object.Hash to overlayEntry
 
-	mutex                sync.Mutex
-	memorySize, fileSize int64
-	file                 *staging.TemporaryFile
+	mutex      sync.Mutex
+	memorySize int64
+	spilled    spillFile
 }
 
-// overlayEntry is the body of an object or the record of a delta. It is in data, or else in file.
+// overlayEntry is the body of an object or the record of a delta.
 type overlayEntry struct {
-	kind           object.Kind
-	data           []byte
-	file           *staging.TemporaryFile
-	offset, length int64
+	kind object.Kind
+	data []byte
 }
 
 // NewOverlay returns an empty Overlay on base. The caller must close it.
@@ -43,35 +43,47 @@ func NewOverlay(base backend.Store) *Overlay { return &Overlay{base: base} }
 func NewBoundedOverlay(size int64) *Overlay { return &Overlay{memorySize: maxOverlaySize - size} }
 
 // Close deletes the temporary file.
-func (o *Overlay) Close() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.file != nil {
-		_ = o.file.Close() // its content is not needed
+func (o *Overlay) Close() { o.spilled.close() }
+
+// GetFileSize returns the length of the temporary file.
+func (o *Overlay) GetFileSize() int64 { return o.spilled.getSize() }
+
+func (o *Overlay) getEntries(isDelta bool) *sync.Map {
+	if isDelta {
+		return &o.deltas
 	}
+	return &o.objects
 }
 
-func (o *Overlay) storeEntry(entries *sync.Map, hash object.Hash, kind object.Kind, data []byte) (err error) {
-	entry := overlayEntry{kind: kind, length: int64(len(data))}
+func (o *Overlay) storeEntry(hash object.Hash, isDelta bool, kind object.Kind, data []byte) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.memorySize+entry.length <= maxOverlaySize {
-		o.memorySize, entry.data = o.memorySize+entry.length, bytes.Clone(data)
-		entries.Store(hash, entry)
+	if size := int64(len(data)) + entryOverhead; o.memorySize+size <= maxOverlaySize && o.spilled.getSize() == 0 {
+		o.memorySize += size
+		o.getEntries(isDelta).Store(hash, overlayEntry{kind, bytes.Clone(data)})
 		return nil
 	}
-	if o.file == nil {
-		o.file, err = staging.CreateTemporaryFile(os.TempDir())
+	err := o.spilled.addEntry(newSpillKey(hash, isDelta), kind, data)
+	if err == nil && isDelta { // It replaces an earlier record, which may have been wrong.
+		o.deltas.Delete(hash)
 	}
-	if err == nil {
-		_, err = o.file.WriteAt(data, o.fileSize)
+	return err
+}
+
+func (o *Overlay) readEntry(hash object.Hash, isDelta bool) (_ overlayEntry, found bool, _ error) {
+	if value, found := o.getEntries(isDelta).Load(hash); found {
+		return value.(overlayEntry), true, nil
 	}
-	if err != nil {
-		return newOverlayFileError(err)
+	return o.spilled.readEntry(newSpillKey(hash, isDelta))
+}
+
+// hasOwnObject ignores the base.
+func (o *Overlay) hasOwnObject(hash object.Hash) (bool, error) {
+	if _, found := o.objects.Load(hash); found {
+		return true, nil
 	}
-	entry.file, entry.offset, o.fileSize = o.file, o.fileSize, o.fileSize+entry.length
-	entries.Store(hash, entry)
-	return nil
+	_, found, err := o.spilled.findEntry(newSpillKey(hash, false))
+	return found, err
 }
 
 // newOverlayFileError wraps no cause, because callers would take a local fs.ErrNotExist or ENOSPC for a server's.
@@ -79,37 +91,24 @@ func newOverlayFileError(cause error) error {
 	return fmt.Errorf("cannot use a temporary file for downloaded objects; check TMPDIR: %s", cause.Error())
 }
 
-func (e overlayEntry) readData() ([]byte, error) {
-	if e.file == nil {
-		return e.data, nil
-	}
-	data := make([]byte, e.length)
-	if _, err := e.file.ReadAt(data, e.offset); err != nil {
-		return nil, newOverlayFileError(err)
-	}
-	return data, nil
-}
-
 func (o *Overlay) Write(kind object.Kind, body []byte) (object.Hash, error) {
 	hash := object.ComputeHash(kind, body)
-	if _, found := o.objects.Load(hash); found {
-		return hash, nil
+	if found, err := o.hasOwnObject(hash); found || err != nil {
+		return hash, err
 	}
-	return hash, o.storeEntry(&o.objects, hash, kind, body)
+	return hash, o.storeEntry(hash, false, kind, body)
 }
 
 func (o *Overlay) WriteRecord(hash object.Hash, record []byte) error {
 	if !pack.IsDelta(record) {
 		return pack.CopyRecord(o, record)
 	}
-	return o.storeEntry(&o.deltas, hash, object.KindBlob, record)
+	return o.storeEntry(hash, true, object.KindBlob, record)
 }
 
 func (o *Overlay) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
-	if value, found := o.objects.Load(hash); found {
-		entry := value.(overlayEntry)
-		body, err := entry.readData()
-		return entry.kind, body, err
+	if entry, found, err := o.readEntry(hash, false); found || err != nil {
+		return entry.kind, entry.data, err
 	}
 	if o.base == nil {
 		return 0, nil, object.NewMissingError(hash)
@@ -121,9 +120,8 @@ func (o *Overlay) Read(ctx context.Context, hash object.Hash) (object.Kind, []by
 func (o *Overlay) Prefetch(context.Context, []object.Hash) error { return nil }
 
 func (o *Overlay) ReadDelta(hash object.Hash) []byte {
-	if value, found := o.deltas.Load(hash); found {
-		record, _ := value.(overlayEntry).readData() // an unreadable delta is downloaded again
-		return record
+	if entry, found, _ := o.readEntry(hash, true); found { // an unreadable delta is downloaded again
+		return entry.data
 	}
 	if o.base == nil {
 		return nil
@@ -132,14 +130,14 @@ func (o *Overlay) ReadDelta(hash object.Hash) []byte {
 }
 
 func (o *Overlay) Has(hash object.Hash) (bool, error) {
-	if _, found := o.objects.Load(hash); found || o.base == nil {
-		return found, nil
+	if found, err := o.hasOwnObject(hash); found || err != nil || o.base == nil {
+		return found, err
 	}
 	return o.base.Has(hash)
 }
 
 func (o *Overlay) AppendRecord(buffer []byte, hash object.Hash) ([]byte, error) {
-	if _, found := o.objects.Load(hash); !found {
+	if found, err := o.hasOwnObject(hash); !found && err == nil {
 		return o.base.AppendRecord(buffer, hash)
 	}
 	kind, body, err := o.Read(context.Background(), hash)

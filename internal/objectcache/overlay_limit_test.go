@@ -2,6 +2,7 @@ package objectcache
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"testing"
@@ -53,5 +54,32 @@ func TestOverlayWithoutATemporaryFileRefusesAnObjectAndKeepsTheOthers(t *testing
 	}
 	if _, body, err := overlay.Read(t.Context(), hash); string(body) != "first" {
 		t.Errorf("Read returned %q and %v, expected \"first\"", body, err)
+	}
+}
+
+// The objects are many enough to share buckets of the file.
+func TestOverlayHoldsNoEntryInMemoryForAnObjectInItsFile(t *testing.T) {
+	const objectCount, memorySize = 20_000, 64 << 10
+	overlay := NewBoundedOverlay(memorySize)
+	defer overlay.Close()
+	getBody := func(index int) []byte { return fmt.Append(nil, index) }
+	for index := range objectCount {
+		if _, err := overlay.Write(object.KindBlob, getBody(index)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for index := range objectCount + 1000 {
+		hash := object.ComputeHash(object.KindBlob, getBody(index))
+		found, _ := overlay.Has(hash)
+		if _, body, err := overlay.Read(t.Context(), hash); found != (index < objectCount) || found != (string(body) == string(getBody(index))) || overlay.ReadDelta(hash) != nil {
+			t.Fatalf("for object %d, Has = %v, and Read = %q, %v", index, found, body, err)
+		}
+	}
+	entryCount := 0
+	for range overlay.objects.Range {
+		entryCount++
+	}
+	if entryCount > memorySize/entryOverhead {
+		t.Errorf("%d entries are in memory, expected at most %d", entryCount, memorySize/entryOverhead)
 	}
 }

@@ -2,6 +2,7 @@ package objectindex
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/bucket"
@@ -33,6 +34,10 @@ func (m mergePolicy) chooseDepth(density float64) (depth int) {
 	return depth
 }
 
+// isOversized reports whether r has far more entries than its depth was chosen for, as one hash is frequent. No split divides those, so r
+// is never merged again. That bounds every step, and costs the lookups in its region one more run.
+func (m mergePolicy) isOversized(r *run) bool { return r.entryCount > m.targetEntryCount*3/2 }
+
 // mergeStep writes one run: the union of inputs within region. The inputs are in record order and
 // leave no gap, and each covers all of region.
 type mergeStep struct {
@@ -42,10 +47,9 @@ type mergeStep struct {
 }
 
 // newStep returns the step that merges inputs at the start of p, at minDepth or deeper.
-func (m mergePolicy) newStep(p partition, inputs []*run, minDepth int) mergeStep {
-	step := mergeStep{inputs: inputs}
+func (m mergePolicy) newStep(v *view, p partition, inputs []*run, minDepth int) mergeStep {
+	step := mergeStep{inputs: inputs, density: v.getTotals().countEntries(inputs[0], inputs[len(inputs)-1])}
 	for _, r := range inputs {
-		step.density += r.getDensity()
 		minDepth = max(minDepth, r.region.Depth)
 	}
 	step.region = bucket.NewRegion(p.region.Start, max(minDepth, m.chooseDepth(step.density)))
@@ -74,23 +78,27 @@ func (m mergePolicy) listDueSteps(v *view, p partition) (steps []mergeStep) {
 		if superseder == nil {
 			continue
 		}
-		isOutside := func(r *run) bool { return r.fromOffset < superseder.fromOffset || r.to.Offset > superseder.to.Offset }
-		for _, inputs := range splitRuns(p.runs, isOutside) {
-			if slices.Contains(inputs, r) {
-				steps = append(steps, m.newStep(p, inputs, superseder.region.Depth))
+		inputs := []*run{r}
+		for _, sequence := range splitRuns(p.runs, func(r *run) bool {
+			return r.fromOffset < superseder.fromOffset || r.to.Offset > superseder.to.Offset || m.isOversized(r)
+		}) {
+			if slices.Contains(sequence, r) {
+				inputs = sequence
 			}
 		}
+		// The output need only be narrow enough to exclude the superseder, which release 0.5 may have made far narrower than its size needs.
+		steps = append(steps, m.newStep(v, p, inputs, bits.LeadingZeros64(p.region.Start^superseder.region.Start)+1))
 		break
 	}
-	for _, runs := range splitRuns(p.runs, func(r *run) bool { return v.superseders[r] != nil }) {
-		if inputs := m.selectInputs(runs); inputs != nil {
-			steps = append(steps, m.newStep(p, inputs, 0))
+	for _, runs := range splitRuns(p.runs, func(r *run) bool { return v.superseders[r] != nil || m.isOversized(r) }) {
+		if inputs := m.selectInputs(v.getTotals(), runs); inputs != nil {
+			steps = append(steps, m.newStep(v, p, inputs, 0))
 		}
 		// Concurrent upkeep leaves small runs that overlap. Their shared entries count twice in the
 		// digests, so a comparison of equal servers would descend for each.
 		for i := 1; i < len(runs); i++ {
 			if pair := runs[i-1 : i+1]; pair[1].fromOffset < pair[0].to.Offset && pair[0].region.Depth+pair[1].region.Depth == 0 {
-				steps = append(steps, m.newStep(p, pair, 0))
+				steps = append(steps, m.newStep(v, p, pair, 0))
 			}
 		}
 	}
@@ -99,12 +107,15 @@ func (m mergePolicy) listDueSteps(v *view, p partition) (steps []mergeStep) {
 
 // selectInputs returns the oldest and then shortest sequence that is due, or nil. Newer runs rarely
 // change that choice, so concurrent clients write the same file.
-func (m mergePolicy) selectInputs(runs []*run) []*run {
+//
+// All regions must follow a merge, at its depth. So a run that is narrower than the sequence needs waits for a longer one.
+func (m mergePolicy) selectInputs(totals entryTotals, runs []*run) []*run {
 	for first, oldest := range runs {
-		newerDensity := 0.0
+		depth := oldest.region.Depth
 		for last := first + 1; last < len(runs); last++ {
-			newerDensity += runs[last].getDensity()
-			if last-first+1 >= m.minInputCount && newerDensity*m.sizeRatio >= oldest.getDensity() {
+			depth = max(depth, runs[last].region.Depth)
+			if last-first+1 >= m.minInputCount && totals.countEntries(runs[first+1], runs[last])*m.sizeRatio >= totals.countEntries(oldest, oldest) &&
+				depth <= m.chooseDepth(totals.countEntries(oldest, runs[last])) {
 				return runs[first : last+1]
 			}
 		}
@@ -130,7 +141,7 @@ func (m mergePolicy) listFullMergeSteps(v *view) (steps []mergeStep) {
 		if len(steps) > 0 && steps[len(steps)-1].region.GetLast() >= p.region.Start {
 			continue
 		}
-		for _, inputs := range splitRuns(p.runs, func(*run) bool { return false }) {
+		for _, inputs := range splitRuns(p.runs, m.isOversized) {
 			minDepth := 0
 			for _, r := range inputs {
 				if v.superseders[r] != nil {
@@ -140,7 +151,7 @@ func (m mergePolicy) listFullMergeSteps(v *view) (steps []mergeStep) {
 			if len(inputs) == 1 && minDepth == 0 {
 				continue
 			}
-			step := m.newStep(p, inputs, minDepth)
+			step := m.newStep(v, p, inputs, minDepth)
 			outer := bucket.NewRegion(p.region.Start, min(p.region.Depth, step.region.Depth))
 			for _, step.region = range outer.Split(step.region.Depth) {
 				steps = append(steps, step)

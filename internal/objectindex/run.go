@@ -2,6 +2,7 @@ package objectindex
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,16 +35,23 @@ const (
 // entryLayout sorts by the whole entry, which makes the content of a run deterministic.
 var entryLayout = bucket.Layout{KeySize: entrySize, BucketSize: 12}
 
-// encodeEntries returns entries in sorted order, without repetitions.
-func encodeEntries(entries []Entry) ([]byte, error) {
-	encoded := make([]byte, 0, len(entries)*entrySize)
-	for _, entry := range entries {
-		if !pack.IsValidRange(entry.Offset, entry.Length) {
-			return nil, failure.Errorf(failure.ErrInvalid, "cannot index object %s: offset %d or length %d is out of range",
-				entry.Hash, entry.Offset, entry.Length)
+// EntrySource calls visit for each of some entries. It may be called repeatedly, and concurrently.
+type EntrySource func(visit func(*Entry)) error
+
+// encodeRegion returns the entries of source that lie in region, in sorted order and without repetitions. They are about expectedCount.
+func encodeRegion(source EntrySource, region bucket.Region, expectedCount int) ([]byte, error) {
+	encoded := make([]byte, 0, (expectedCount+expectedCount/32)*entrySize)
+	var invalid error
+	err := source(func(entry *Entry) {
+		if prefix := bucket.GetKeyPrefix(entry.Hash[:]); !pack.IsValidRange(entry.Offset, entry.Length) {
+			invalid = failure.Errorf(failure.ErrInvalid, "cannot index object %s: offset %d or length %d is out of range", entry.Hash, entry.Offset, entry.Length)
+		} else if region.Start <= prefix && prefix <= region.GetLast() {
+			encoded = append(append(encoded, entry.Hash[:keySize]...), entry.Pack[:]...)
+			encoded = append(pack.AppendRange(encoded, entry.Offset, entry.Length), entry.Slice[:]...)
 		}
-		encoded = append(append(encoded, entry.Hash[:keySize]...), entry.Pack[:]...)
-		encoded = append(pack.AppendRange(encoded, entry.Offset, entry.Length), entry.Slice[:]...)
+	})
+	if err = cmp.Or(err, invalid); err != nil {
+		return nil, err
 	}
 	return mergeEntries(bucket.Sort(entryLayout, encoded)), nil
 }

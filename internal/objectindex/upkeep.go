@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/bucket"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 const (
@@ -22,27 +23,38 @@ const (
 	fullMergeBatchSize = 32
 )
 
+func getRunConcurrency() int { return pipeline.SelectBufferSize(maxConcurrentRuns, 1) }
+
 // Add indexes entries, which must be all those committed between from and to, in any order. from
-// is usually GetCursor or the start of a gap; Add skips the regions that are already covered. It
-// needs 72 bytes of memory for each entry, so callers split a long interval.
+// is usually GetCursor or the start of a gap; Add skips the regions that are already covered.
 func (x *Index) Add(ctx context.Context, from, to Cursor, entries []Entry) error {
-	if from == to && len(entries) == 0 {
+	return x.AddFrom(ctx, from, to, len(entries), func(visit func(*Entry)) error {
+		for index := range entries {
+			visit(&entries[index])
+		}
+		return nil
+	})
+}
+
+// AddFrom is Add for the entryCount entries of source. It reads those once for each run, so its memory does not follow their number.
+func (x *Index) AddFrom(ctx context.Context, from, to Cursor, entryCount int, source EntrySource) error {
+	if from == to && entryCount == 0 {
 		return nil
 	}
 	if !isValidInterval(from.Offset, to.Offset) {
 		return failure.Errorf(failure.ErrInvalid, "cannot index from offset %d to offset %d", from.Offset, to.Offset)
 	}
-	encoded, err := encodeEntries(entries)
-	if err != nil {
-		return err
-	}
 	current := x.view.Load()
-	regions := bucket.Region{}.Split(x.policy.chooseDepth(float64(len(entries))))
+	regions := bucket.Region{}.Split(x.policy.chooseDepth(float64(entryCount)))
 	regions = slices.DeleteFunc(regions, func(region bucket.Region) bool {
 		return joinGaps(current.findGaps(region, to.Offset)).EndOffset <= from.Offset
 	})
-	written, err := mapConcurrently(ctx, maxConcurrentRuns, regions, func(ctx context.Context, region bucket.Region) (*run, error) {
-		return x.writeRun(ctx, from.Offset, to, region, entryLayout.SelectRegion(encoded, region))
+	written, err := mapConcurrently(ctx, getRunConcurrency(), regions, func(ctx context.Context, region bucket.Region) (*run, error) {
+		entries, err := encodeRegion(source, region, entryCount>>region.Depth)
+		if err != nil {
+			return nil, err
+		}
+		return x.writeRun(ctx, from.Offset, to, region, entries)
 	})
 	if err == nil {
 		err = x.publishRuns(ctx, current, written, to)
@@ -129,7 +141,7 @@ func (x *Index) IsMergeDue() bool {
 	return found || x.isManifestStale.Load()
 }
 
-// MergeStep writes at most one merged run of about 4 MB or less, and updates the manifest. It deletes
+// MergeStep writes at most one merged run, of about 4 MB or with a frequent hash up to 14, and updates the manifest. It deletes
 // only the files that were unused before it started, so that current readers keep their runs. One
 // step after each Add keeps up.
 func (x *Index) MergeStep(ctx context.Context) error {
@@ -152,7 +164,7 @@ func (x *Index) MergeStep(ctx context.Context) error {
 
 // executeSteps writes the outputs of steps, publishes them, and deletes garbage of scanned.
 func (x *Index) executeSteps(ctx context.Context, scanned *view, steps []mergeStep) error {
-	written, err := mapConcurrently(ctx, maxConcurrentRuns, steps, x.executeStep)
+	written, err := mapConcurrently(ctx, getRunConcurrency(), steps, x.executeStep)
 	if err != nil {
 		return err
 	}
@@ -248,7 +260,7 @@ func (x *Index) Verify(ctx context.Context) (damagedCount int, err error) {
 		unverified := subtractRuns(scanned.runs, verified)
 		verified = append(verified, unverified...)
 		var results []bool
-		results, err = mapConcurrently(ctx, maxConcurrentRuns, unverified, func(ctx context.Context, r *run) (bool, error) {
+		results, err = mapConcurrently(ctx, getRunConcurrency(), unverified, func(ctx context.Context, r *run) (bool, error) {
 			isIntact, err := x.isIntact(ctx, r)
 			if err == nil && !isIntact {
 				x.suspects.Store(r.getName(), nil)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/bucket"
 	"github.com/cuvela/bkv/internal/failure"
@@ -29,6 +30,8 @@ type view struct {
 	// superseders maps each run that is superseded in part of its region to the longest run that does so.
 	superseders map[*run]*run
 	cursor      Cursor
+	// getTotals is lazy, since only upkeep needs it.
+	getTotals func() entryTotals
 	// garbage holds the other files that a scan found: superseded, rejected or corrupt.
 	garbage []*run
 }
@@ -44,6 +47,7 @@ func newView(runs []*run) (*view, error) {
 	runs = slices.CompactFunc(runs, func(a, b *run) bool { return *a == *b })
 
 	v := &view{superseders: map[*run]*run{}}
+	v.getTotals = sync.OnceValue(func() entryTotals { return computeEntryTotals(v) })
 	if budget := maxViewSize; !v.addPartitions(bucket.Region{}, nil, runs, &budget) {
 		return nil, failure.Errorf(failure.ErrCorrupt, "the object index has too many runs (%d): delete %s and run bkv maintain",
 			len(runs), Directory)

@@ -30,6 +30,7 @@ var lowThresholds = map[string][]int64{
 	"CopyWithoutLease":    {1, 2 << 10},
 	"AncestryObjectCount": {1, 30},
 	"AncestryLagCount":    {1, 3},
+	"AncestryCommitCount": {1, 4},
 	"FirstWindow":         {1, 2 << 10},
 	"PreparedRefCount":    {1, 2},
 	"MarkBatchCount":      {1, 3},

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 const nodesPerComparisonStep = 256
@@ -16,16 +17,27 @@ type comparison [][]item
 
 // ListChangedKeys returns, in order, the keys whose value under root differs from that under each of parents. It reads no subtree that
 // root shares with a parent, and gives up if it needs more than nodeLimit nodes.
-func ListChangedKeys(ctx context.Context, reader object.Reader, root object.Hash, parents []object.Hash, nodeLimit int) (keys []string, isWithinLimit bool, _ error) {
+func ListChangedKeys(ctx context.Context, reader object.Reader, root object.Hash, parents []object.Hash, nodeLimit int) (keys []string, isWithinLimit bool, err error) {
+	if isWithinLimit, err = VisitChangedKeys(ctx, reader, root, parents, nodeLimit, func(key string) bool {
+		keys = append(keys, key)
+		return true
+	}); !isWithinLimit {
+		keys = nil
+	}
+	return keys, isWithinLimit, err
+}
+
+// VisitChangedKeys is ListChangedKeys, and also gives up once visit returns false.
+func VisitChangedKeys(ctx context.Context, reader object.Reader, root object.Hash, parents []object.Hash, nodeLimit int, visit func(key string) bool) (isComplete bool, _ error) {
 	if len(parents) == 0 {
 		parents = []object.Hash{EmptyRoot}
 	}
 	if slices.Contains(parents, root) {
-		return nil, true, nil
+		return true, nil
 	}
 	roots, err := readRoots(ctx, reader, append([]object.Hash{root}, parents...)...)
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
 	whole, level := make(comparison, len(roots)), entryLevel
 	for index, top := range roots {
@@ -33,30 +45,33 @@ func ListChangedKeys(ctx context.Context, reader object.Reader, root object.Hash
 			whole[index], level = []item{*top}, max(level, top.level)
 		}
 	}
-	search := keySearch{reader: reader, remainingNodeCount: nodeLimit}
+	search := keySearch{reader: reader, remainingNodeCount: nodeLimit, visit: visit}
 	if err := search.compareParts(ctx, whole.splitChanges(), level); err != nil || search.remainingNodeCount < 0 {
-		return nil, false, err
+		return false, err
 	}
-	return search.keys, true, nil
+	return true, nil
 }
 
-// keySearch is one call of ListChangedKeys.
+// keySearch is one call of VisitChangedKeys. It has given up once remainingNodeCount is negative.
 type keySearch struct {
 	reader             object.Reader
 	remainingNodeCount int
-	keys               []string
+	visit              func(key string) bool
 }
 
-// compareParts adds the changed keys of parts, whose items have at most level. It is depth-first, so that it holds the children of about
+// compareParts visits the changed keys of parts, whose items have at most level. It is depth-first, so that it holds the children of about
 // nodesPerComparisonStep nodes on each level.
 func (s *keySearch) compareParts(ctx context.Context, parts []comparison, level int) error {
-	for level == entryLevel && len(parts) > 0 {
-		s.keys, parts = append(s.keys, string(slices.Concat(parts[0]...)[0].last)), parts[1:]
+	for ; level == entryLevel && len(parts) > 0; parts = parts[1:] {
+		if !s.visit(string(slices.Concat(parts[0]...)[0].last)) {
+			s.remainingNodeCount = -1
+			return nil
+		}
 	}
 	for len(parts) > 0 {
 		var hashes []object.Hash
 		count := 0
-		for ; count < len(parts) && len(hashes) < nodesPerComparisonStep; count++ {
+		for ; count < len(parts) && len(hashes) < pipeline.SelectBufferSize(nodesPerComparisonStep, nodesPerComparisonStep/4); count++ {
 			for _, list := range parts[count] {
 				for index := 0; index < len(list) && list[index].level == level; index++ {
 					hashes = append(hashes, list[index].hash)

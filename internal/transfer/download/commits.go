@@ -18,7 +18,7 @@ import (
 type prefix struct {
 	*slice.Header
 	commits []slice.Record
-	// parents has the parents of the commits, by their abbreviations.
+	// parents has those parents of the commits that the links name, by their abbreviations.
 	parents map[codec.ID]parent
 }
 
@@ -38,11 +38,17 @@ func decodePrefix(address slice.Address, data []byte) (*prefix, error) {
 		p.commits = append(p.commits, slice.Record{Hash: entry.Hash, Data: record})
 		return nil
 	})
+	isLinked := map[codec.ID]bool{}
+	for _, link := range header.Links {
+		isLinked[link.Commit] = true
+	}
 	for _, record := range p.commits {
 		_, body, _ := pack.DecodeRecord(record.Data)
 		if commit, err := object.DecodeCommit(body); err == nil {
 			for _, hash := range commit.Parents {
-				p.parents[slice.Abbreviate(hash)] = parent{hash, commit.Generation - 1}
+				if isLinked[slice.Abbreviate(hash)] {
+					p.parents[slice.Abbreviate(hash)] = parent{hash, commit.Generation - 1}
+				}
 			}
 		}
 	}

@@ -47,7 +47,7 @@ type Options struct {
 	FindsOnlyCommits bool
 	// IsQuiet suppresses the warnings of corruption.
 	IsQuiet bool
-	// ReducesCache applies objectindex.Index.ReduceCache.
+	// ReducesCache applies objectindex.Index.ReduceCache, and keeps fewer tables.
 	ReducesCache bool
 }
 
@@ -63,6 +63,8 @@ type Downloader struct {
 	hasRefreshed atomic.Bool
 
 	ancestry ancestryCache
+	// largeReads has the storedRecords that readNodesAt does not read again.
+	largeReads sync.Map
 
 	mutex   sync.Mutex
 	servers []*server
@@ -95,6 +97,9 @@ func (d *Downloader) newFinder() *finder {
 	f := newFinder(listHeads, d.session.Config.Local.Store, d.options.IsStrict)
 	if f.skipsOtherRefs = d.options.SkipsOtherRefs; d.options.FindsOnlyCommits {
 		f.walk.IsNeeded = func(t Target) bool { return !t.IsPart() || t.Address.CommitLength > 0 }
+	}
+	if d.options.ReducesCache {
+		f.locationLimit /= 2
 	}
 	f.addCommitLinks(d.options.Heads)
 	return f

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/slice"
 )
 
@@ -35,6 +36,8 @@ type finder struct {
 	local object.Reader
 	// isStrict and skipsOtherRefs are those of Options.
 	isStrict, skipsOtherRefs bool
+	// locationLimit bounds the length of locations.
+	locationLimit int
 	// isFull is set once a table has not been kept.
 	isFull atomic.Bool
 	// isScattered is set if the last sample of the object index has led to many packs.
@@ -59,7 +62,7 @@ func newFinder(listHeads func() []Target, local object.Reader, isStrict bool) *f
 	return &finder{
 		listHeads: listHeads, local: local, isStrict: isStrict, searchSlot: semaphore.NewWeighted(1), search: search{isVisited: map[sliceID]bool{}, isExhausted: map[boundary]bool{}},
 		locations: map[codec.ID][]objectindex.Location{}, commitLinks: map[codec.ID]Target{}, packs: map[codec.ID]packUsage{},
-		childLocations: map[object.Hash]objectindex.Location{}, uploadsByPart: map[sliceID]slice.Address{},
+		locationLimit: pipeline.SelectBufferSize(maxLocationCount, maxLocationCount/8), childLocations: map[object.Hash]objectindex.Location{}, uploadsByPart: map[sliceID]slice.Address{},
 	}
 }
 
@@ -76,7 +79,7 @@ func (l *lookup) addTables(tables []*Table) {
 	defer l.mutex.Unlock()
 	var isMissing map[object.Hash]bool
 	for _, t := range tables {
-		if isMissing == nil && len(l.locations)+len(t.Entries) > maxLocationCount {
+		if isMissing == nil && len(l.locations)+len(t.Entries) > l.locationLimit {
 			l.isFull.Store(true)
 			isMissing = map[object.Hash]bool{}
 			for _, hash := range l.missing {
@@ -97,7 +100,7 @@ func (l *lookup) addTables(tables []*Table) {
 func (f *finder) addCommitLinks(targets []Target) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if len(f.commitLinks) > maxCommitLinkCount {
+	if len(f.commitLinks) > pipeline.SelectBufferSize(maxCommitLinkCount, maxCommitLinkCount/4) {
 		clear(f.commitLinks)
 		clear(f.uploadsByPart)
 	}

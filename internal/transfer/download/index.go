@@ -20,6 +20,7 @@ import (
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
@@ -215,13 +216,15 @@ func (l *lookup) readPackIndexes(ctx context.Context, s *server, index *objectin
 	// Among many packs, most requests only learn that a file is too large. So more run at once, and share the same memory.
 	count := min(max(len(packs)/4, maxPackIndexCount), maxRequestCount)
 	group.SetLimit(count)
+	// The entries of a larger file would not fit in the finder.
+	maxSize := min(int64(pipeline.SelectBufferSize(maxPackIndexSize, maxPackIndexSize/32)*maxPackIndexCount/count), pack.GetTableSize(l.locationLimit))
 	for _, packID := range packs {
 		usage := l.updateUsage(packID, func(usage *packUsage) { usage.hitCount += hitCounts[packID] })
 		// A single hit may be chance.
 		savedBytes := lookupCost * (usage.hitCount + (hitCounts[packID]-1)*int64(pendingCount)/int64(len(sample)))
 		if usage.loaded != nil || (usage.hitCount >= minHitCount && savedBytes > max(usage.indexSize, firstSampleCount*runSearchCost)) {
 			group.Go(func() error {
-				return l.readPackIndex(ctx, s, packID, min(savedBytes, int64(maxPackIndexSize*maxPackIndexCount/count)))
+				return l.readPackIndex(ctx, s, packID, min(savedBytes, maxSize))
 			})
 		}
 	}

@@ -87,6 +87,12 @@ func (d *Downloader) FetchNodes(ctx context.Context, commits []object.Hash) (map
 	return locations, d.readNodesAt(ctx, entries, maxIndexedNodeSize)
 }
 
+// storedRecords are the first length bytes of the records of a slice.
+type storedRecords struct {
+	address slice.Address
+	length  int64
+}
+
 // readNodesAt stores the commits of the slices that have entries, and their tree nodes if both have at most maxSize bytes. It keeps the links,
 // by which a lookup finds the parents.
 func (d *Downloader) readNodesAt(ctx context.Context, entries []objectindex.Entry, maxSize int64) error {
@@ -125,8 +131,15 @@ func (d *Downloader) readNodesAt(ctx context.Context, entries []objectindex.Entr
 		if length > maxSize {
 			length = t.Header.CommitLength
 		}
+		if _, isStored := d.largeReads.Load(storedRecords{t.Address, length}); isStored {
+			continue
+		}
 		extents = append(extents, &Extent{Address: t.Address, Offset: t.Address.GetRecordsOffset(), Length: length, Consume: func(data []byte) error {
-			return visitRecords(data, func(entry pack.Entry, record []byte) error { return d.Cache.WriteRecord(entry.Hash, record) })
+			err := visitRecords(data, func(entry pack.Entry, record []byte) error { return d.Cache.WriteRecord(entry.Hash, record) })
+			if err == nil && length > maxTracedNodeSize {
+				d.largeReads.Store(storedRecords{t.Address, length}, nil)
+			}
+			return err
 		}})
 	}
 	return r.Read(ctx, extents)

@@ -1,11 +1,11 @@
 package indexer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io/fs"
-	"math"
 	"slices"
 	"strings"
 
@@ -14,8 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/loss"
-	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/objectcache"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
@@ -27,12 +26,31 @@ const (
 	minAncestryEntryCount = 16 << 10
 	// minAncestryLag is the number of pushes that readers add in memory, before an update is worth its fixed cost.
 	minAncestryLag = 128
-	// recordBytesPerSlice, times the slice limit, is about what one segment reads of all records. minRecordBytes is that of one.
+	// An update without a time limit also indexes fewer pushes, if they have as many commits as minAncestryLag pushes of largePushCommitCount.
+	largePushCommitCount = 32
+	// recordBytesPerSlice, times the slice limit, is about what one segment reads of all records.
 	recordBytesPerSlice = 1 << 10
-	minRecordBytes      = 4 << 10
-	// maxEntrySize exceeds the append of any entry.
-	maxEntrySize = 32 << 10
 )
+
+// getAncestryLimits keeps the two builds of a segment within about 100 MiB, or in a watcher 15.
+func (u *update) getAncestryLimits() ancestry.Limits {
+	limits := pipeline.SelectBufferSize(ancestry.Limits{CommitCount: 32 << 10, ClockSize: 4 << 20, MergedSize: 16 << 20},
+		ancestry.Limits{CommitCount: 4 << 10, ClockSize: 512 << 10, MergedSize: 3 << 20})
+	limits.CommitCount = cmp.Or(u.session.GetSizes().AncestryCommitCount, limits.CommitCount)
+	return limits
+}
+
+// ancestryPlan is what the consecutive segments of an update share.
+type ancestryPlan struct {
+	// manifest is the one that the plan continues.
+	manifest []byte
+	// state precedes the moves of commits, so a segment that ends inside a push makes the next update take that push again.
+	state   catalog.Batch
+	moves   *moveQueue
+	commits *ancestry.Queue
+	// minCommitCount is the number of commits that make the first segment due.
+	minCommitCount int
+}
 
 func (u *update) readAncestryFile(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	return download.ReadAncestryFile(ctx, u.member, name, offset, length)
@@ -65,6 +83,9 @@ func (u *update) extendAncestry(ctx context.Context) (hasMore bool, _ error) {
 	next, hasMore := ancestry.TruncateManifest(manifest, nil, isPresent)
 	if !hasMore {
 		next, hasMore, err = u.writeSegment(ctx, manifest)
+	}
+	if err != nil || next == nil {
+		u.plan = nil
 	}
 	if truncated, isTruncated := ancestry.TruncateManifest(manifest, err, isPresent); isTruncated && !u.hasTruncated {
 		next, hasMore, u.hasTruncated = truncated, true, true
@@ -101,9 +122,7 @@ func (u *update) writeAncestryFile(ctx context.Context, name string, data []byte
 
 // writeSegment indexes the oldest pushes that manifest lacks, and returns its successor, or nil if too few are new.
 func (u *update) writeSegment(ctx context.Context, manifest []byte) (next []byte, hasMore bool, err error) {
-	overlay := objectcache.NewOverlay(nil)
-	defer overlay.Close()
-	d := download.NewDownloader(u.session, overlay, download.Options{Members: u.members, IsQuiet: true, ReducesCache: true})
+	d := u.getDownloader()
 	index := ancestry.Open(manifest, u.readAncestryFile, d)
 	if u.Verifies && !u.hasVerifiedAncestry {
 		if err := index.Verify(ctx); err != nil {
@@ -115,12 +134,61 @@ func (u *update) writeSegment(ctx context.Context, manifest []byte) (next []byte
 	if err != nil {
 		return nil, false, err
 	}
-	state, isContinued := catalog.DecodeBatch(builder.Progress, 0)
+	builder.Limits = u.getAncestryLimits()
+	if u.plan == nil || !bytes.Equal(u.plan.manifest, manifest) {
+		if u.plan, err = u.planAncestry(ctx, builder.Progress); u.plan == nil {
+			return nil, false, err
+		}
+	}
+	plan := u.plan
+	if plan.commits == nil {
+		targets, heads, err := plan.moves.takeOldest(ctx, (builder.Limits.CommitCount+1)/2, int64(u.sliceLimit*recordBytesPerSlice))
+		if err == nil {
+			err = d.FetchSliceCommits(ctx, targets)
+		}
+		if err != nil {
+			return nil, false, err
+		}
+		plan.commits = ancestry.NewQueue(heads)
+	}
+	heads, err := builder.AddNext(ctx, plan.commits)
+	if err != nil {
+		return nil, false, err
+	} else if plan.commits.IsEmpty() {
+		plan.commits, plan.state.Refs = nil, plan.moves.listRefs()
+	}
+	if hasMore = len(plan.state.Refs) > 0; !hasMore {
+		u.plan = nil
+		if builder.GetAddedCount() < plan.minCommitCount {
+			return nil, false, nil
+		}
+	}
+	builder.Progress = plan.state.Encode()
+	u.raiseSliceLimit()
+	name, file, next, err := builder.Finish(ctx)
+	if err == nil {
+		err = builder.Confirm(ctx, manifest, next, heads)
+	}
+	if err == nil {
+		err = u.writeAncestryFile(ctx, name, file)
+	}
+	plan.manifest, plan.minCommitCount = next, 0
+	return next, hasMore, err
+}
+
+// planAncestry continues from the progress of the last segment. It returns nil if too few pushes are new.
+func (u *update) planAncestry(ctx context.Context, progress []byte) (*ancestryPlan, error) {
+	state, isContinued := catalog.DecodeBatch(progress, 0)
+	plan := &ancestryPlan{}
 	if len(state.Refs) == 0 { // New notes wait for the end of a backlog.
-		if lag, err := state.MeasureLag(ctx, u.member); err != nil || isContinued && lag < cmp.Or(u.session.GetSizes().AncestryLagCount, minAncestryLag)*commitlog.NoteSize {
-			return nil, false, err
+		lag, err := state.MeasureLag(ctx, u.member)
+		if minCount := cmp.Or(u.session.GetSizes().AncestryLagCount, minAncestryLag); isContinued && lag < minCount*commitlog.NoteSize {
+			plan.minCommitCount = int(minCount) * largePushCommitCount
+		}
+		if err != nil || plan.minCommitCount > 0 && (lag == 0 || u.Duration > 0) {
+			return nil, err
 		} else if err := state.ReadFeeds(ctx, u.member, !isContinued); err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		// Nobody continues a tag, so readers add the few commits that only tags reach.
 		state.Refs = slices.DeleteFunc(state.Refs, func(ref catalog.ChangedRef) bool { return ref.IsTag })
@@ -128,88 +196,6 @@ func (u *update) writeSegment(ctx context.Context, manifest []byte) (next []byte
 			state.Refs[index].BaseOffset = 1
 		}
 	}
-	heads, err := u.takeOldestMoves(ctx, &state.Progress)
-	if err == nil {
-		err = d.FetchSliceCommits(ctx, heads)
-	}
-	commits := sliceutil.Map(heads, func(head download.Target) object.Hash { return head.Head })
-	if err == nil {
-		err = builder.Add(ctx, commits)
-	}
-	if err != nil {
-		return nil, false, err
-	}
-	builder.Progress = state.Encode()
-	u.raiseSliceLimit()
-	name, file, next, err := builder.Finish(ctx)
-	if err == nil {
-		err = builder.Confirm(ctx, manifest, next, commits)
-	}
-	if err == nil {
-		err = u.writeAncestryFile(ctx, name, file)
-	}
-	return next, len(state.Refs) > 0, err
-}
-
-// recordedMove is the last move of the entry that ends at end.
-type recordedMove struct {
-	commitlog.Move
-	end int64
-}
-
-// takeOldestMoves removes moves from progress.Refs, and returns them. They precede the remaining ones in the order of all refs, so the
-// parents of their commits are usually indexed already. Of a ref whose new entries are unknown, it takes only the last.
-func (u *update) takeOldestMoves(ctx context.Context, progress *catalog.Progress) (heads []download.Target, _ error) {
-	refs := progress.Refs
-	lists, isCut := make([][]recordedMove, len(refs)), make([]bool, len(refs))
-	size := int64(max(u.sliceLimit*recordBytesPerSlice/max(len(refs), 1), minRecordBytes))
-	err := replica.RunParallel(ctx, sliceutil.ListIndexes(refs), func(ctx context.Context, index int) (err error) {
-		if refs[index].BaseOffset == 0 {
-			moves, err := catalog.ReadMoves(ctx, u.member, refs[index:index+1])
-			lists[index] = sliceutil.Map(moves, func(move catalog.Move) recordedMove { return recordedMove{Move: move.Move} })
-			return err
-		}
-		if lists[index], isCut[index], err = u.readMovesFrom(ctx, refs[index], size); isCut[index] && len(lists[index]) == 0 {
-			lists[index], isCut[index], err = u.readMovesFrom(ctx, refs[index], 2*maxEntrySize)
-		}
-		return err
-	})
-	var maxOrder int64 = math.MaxInt64
-	getMaxOrder := func(moves []recordedMove) int64 {
-		return slices.Max(sliceutil.Map(moves, func(move recordedMove) int64 { return move.Order }))
-	}
-	for index, moves := range lists {
-		if isCut[index] && len(moves) > 0 {
-			maxOrder = min(maxOrder, getMaxOrder(moves))
-		}
-	}
-	progress.Refs = nil
-	for index, moves := range lists {
-		if len(moves) == 0 {
-			refs[index].BaseOffset += maxEntrySize
-		}
-		for ; len(moves) > 0 && moves[0].Order <= maxOrder; moves = moves[1:] {
-			if refs[index].BaseOffset = moves[0].end; moves[0].Kind != commitlog.MoveRemoval {
-				heads = append(heads, download.NewTarget(refs[index].RefID, moves[0].Move))
-			}
-		}
-		if isCut[index] || len(moves) > 0 {
-			progress.Refs = append(progress.Refs, refs[index])
-		}
-	}
-	return heads, err
-}
-
-// readMovesFrom returns the moves in about size bytes from ref.BaseOffset, and whether the record may be longer.
-func (u *update) readMovesFrom(ctx context.Context, ref catalog.ChangedRef, size int64) (moves []recordedMove, isCut bool, _ error) {
-	extent, err := u.member.Files.ReadExtent(ctx, u.member.Files.GetRecordPath(ref.RefID), max(ref.BaseOffset-commitlog.LookbehindSize, 0), size)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, false, nil
-	}
-	for _, entry := range extent.Decode().Accepted {
-		if update, err := commitlog.DecodeUpdate(entry.Payload); err == nil && entry.Start >= ref.BaseOffset {
-			moves = append(moves, recordedMove{update.GetLastMove(), entry.Start + 1})
-		}
-	}
-	return moves, int64(len(extent.Data)) == size, err
+	plan.state, plan.moves = state, newMoveQueue(u.member, state.Refs)
+	return plan, nil
 }

@@ -59,6 +59,9 @@ type update struct {
 	lastSliceCount int
 	// hasVerifiedAncestry and hasTruncated limit each of those steps on the ancestry index to one.
 	hasVerifiedAncestry, hasTruncated bool
+	// plan is nil unless the last segment of the ancestry index has left work.
+	plan      *ancestryPlan
+	downloads downloads
 }
 
 // Update adds the slices that the accepted moves of m reach to its object index, repairs the gaps of that, and does the merges that are
@@ -69,6 +72,7 @@ func Update(ctx context.Context, session *replica.Session, m *replica.Member, op
 		members = append(members, peer)
 	}
 	u := &update{Options: options, session: session, member: m, members: members, reader: download.NewReader(session, members...), sliceLimit: firstSliceLimit}
+	defer u.downloads.close()
 	if hasMore, err = u.run(ctx); errors.Is(err, catalog.ErrCorrupt) {
 		// No run has a cursor in the new catalog, so the merges delete them all.
 		if err = m.Client.Delete(ctx, m.Files.GetPath(catalog.Path)); err == nil {
@@ -110,6 +114,9 @@ func (u *update) run(ctx context.Context) (hasMore bool, err error) {
 		if hasMore, err = u.extendIndex(ctx); err == nil && u.index.IsMergeDue() {
 			err = u.runWrite(ctx, func() error { return u.index.MergeStep(ctx) })
 			hasMore = true
+		}
+		if hasMore { // The downloader has read the former object index.
+			u.downloads.close()
 		}
 		if err == nil && !hasMore {
 			hasMore, err = u.extendAncestry(ctx)

@@ -6,26 +6,18 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/keyindex"
-	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
-const (
-	// An update first adds firstCommitLimit commits to the key index, and then four times as many at once, up to maxCommitLimit.
-	firstCommitLimit, maxCommitLimit = 256, 4 << 10
-	// Downloaded tree nodes beyond maxNodeMemorySize are held in a temporary file.
-	maxNodeMemorySize = 8 << 20
-)
+// An update first adds firstCommitLimit commits to the key index, and then four times as many at once, up to maxCommitLimit.
+const firstCommitLimit, maxCommitLimit = 256, 4 << 10
 
 // extendKeys does one piece of work on the key index, and reports whether it has found any.
 func (u *update) extendKeys(ctx context.Context) (hasWorked bool, _ error) {
 	if !u.needsAncestry() {
 		return false, nil
 	}
-	overlay := objectcache.NewBoundedOverlay(pipeline.SelectBufferSize[int64](maxNodeMemorySize, maxNodeMemorySize/8))
-	defer overlay.Close()
-	d := download.NewDownloader(u.session, overlay, download.Options{Members: u.members, IsQuiet: true, ReducesCache: true})
+	d := u.getDownloader()
 	index, err := d.OpenKeyIndex(ctx, u.member)
 	if err == nil && u.Verifies && u.commitLimit == 0 {
 		err = index.Verify(ctx)
