@@ -123,7 +123,7 @@ func TestFindingStaysWhileAnyOfItsEvidenceIsMissing(t *testing.T) {
 	})
 }
 
-func TestReadErrorThatEndsBeforeTheFlagTakesNoServerOutOfService(t *testing.T) {
+func TestStoredFindingOfAPassingReadErrorIsNotFlagged(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.newLab("main").save(2)
 		lab := f.OpenClone(false)
@@ -257,5 +257,44 @@ func TestScrubCopiesAnUnsavedUploadIntoADirectoryThatTheServerLacks(t *testing.T
 		f.expectStatus(1, bkv.ServerBehind, false)
 		f.runSteps()
 		f.expectStatus(1, bkv.ServerHealthy, false)
+	})
+}
+
+func TestCollectionKeepsThePacksWhoseFileTimesFollowTheTimeOfALoss(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		backups := []string{f.BackUp(0), f.BackUp(1)}
+		author := f.newLab("main")
+		key := author.save(1)
+		analyst := f.OpenClone(true)
+		for index, backup := range backups { // The backups have newer packs than records, and the clocks of the admission are a day behind.
+			f.RestoreFiles(index, backup, "store-*/heads/*/*")
+			f.restore(index, f.BackUp(index))
+			for _, path := range f.listFiles(index, "/packs/") {
+				MustSucceed(os.Chtimes(path, time.Time{}, time.Now().Add(24*time.Hour)))
+			}
+		}
+		f.removeFiles("/feeds/")
+		f.repair(bkv.RepairOptions{Admit: true}, nil)
+		time.Sleep(48 * time.Hour)
+		MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{}))
+		expectRepair(t, analyst, bkv.RepairOptions{}, nil)
+		ExpectValue(t, f.OpenClone(false), "origin/main", key, string(author.getValue(key)))
+	})
+}
+
+func TestShortStateOfOneServerLeavesTheHealedOneInService(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		lab := f.newLab("main")
+		lab.save(1)
+		snapshot := f.BackUp(0)
+		lab.save(1)
+		f.RestoreFiles(0, snapshot, "store-*/heads/*/*")
+		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+		f.runSteps()
+		lab.save(1)
+		editFile(f.listFiles(1, "/state")[0], func(data []byte) []byte { return data[:len(data)-300] })
+		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+		expectHealth(t, lab.Repository, bkv.ServerHealthy, bkv.ServerLost)
 	})
 }

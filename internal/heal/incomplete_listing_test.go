@@ -2,15 +2,15 @@ package heal_test
 
 import (
 	"context"
-	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -49,50 +49,21 @@ func TestCloneHasARecordThatTheListingOmits(t *testing.T) {
 	})
 }
 
+func TestKnownIssueCloneLacksAnUnmarkedRecordThatTheListingOmits(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		f.removeMarkFeature()
+		f.pushTwoBranches()
+		f.removeFiles("/" + replica.MarkPath) // Release 0.5 writes none.
+		_, err := f.withUnlistedBranch("older").OpenClone(false).Resolve(t.Context(), "origin/older")
+		knownissue.ExpectFailure(t, "of an incomplete listing", "origin/older", err)
+	})
+}
+
 func TestAdmittedServerGetsARecordThatTheListingOmits(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.pushTwoBranches()
 		f.ReplaceDisk(1, "")
 		expectRepair(t, newOperator(f.withUnlistedBranch("older")), bkv.RepairOptions{Admit: true}, nil)
 		f.expectAlone(1)
-	})
-}
-
-func TestCollectionKeepsThePacksWhoseFileTimesFollowTheTimeOfALoss(t *testing.T) {
-	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		f.newLab("main").save(1)
-		backups := []string{f.BackUp(0), f.BackUp(1)}
-		author := f.newLab("main")
-		key := author.save(1)
-		analyst := f.OpenClone(true)
-		for index, backup := range backups { // The backups have newer packs than records, and the clocks of the admission are a day behind.
-			f.RestoreFiles(index, backup, "store-*/heads/*/*")
-			f.restore(index, f.BackUp(index))
-			for _, path := range f.listFiles(index, "/packs/") {
-				MustSucceed(os.Chtimes(path, time.Time{}, time.Now().Add(24*time.Hour)))
-			}
-		}
-		f.removeFiles("/feeds/")
-		f.repair(bkv.RepairOptions{Admit: true}, nil)
-		time.Sleep(48 * time.Hour)
-		MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{}))
-		expectRepair(t, analyst, bkv.RepairOptions{}, nil)
-		ExpectValue(t, f.OpenClone(false), "origin/main", key, string(author.getValue(key)))
-	})
-}
-
-func TestShortStateOfOneServerLeavesTheHealedOneInService(t *testing.T) {
-	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		lab := f.newLab("main")
-		lab.save(1)
-		snapshot := f.BackUp(0)
-		lab.save(1)
-		f.RestoreFiles(0, snapshot, "store-*/heads/*/*")
-		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
-		f.runSteps()
-		lab.save(1)
-		editFile(f.listFiles(1, "/state")[0], func(data []byte) []byte { return data[:len(data)-300] })
-		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
-		expectHealth(t, lab.Repository, bkv.ServerHealthy, bkv.ServerLost)
 	})
 }

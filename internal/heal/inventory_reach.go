@@ -2,6 +2,7 @@ package heal
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/catchup"
@@ -63,6 +64,29 @@ func (t *task) readUpdatedInventory(ctx context.Context, m *replica.Member, size
 	packs.isReadOnly = true
 	_, _, err = packs.update(ctx, t.session, m, absent, &commitlog.RefID{}, func(int64) (bool, error) { return true, nil })
 	return packs, err
+}
+
+// hasInventoryOnEither reports whether each slice of the inventory of m is on m or on the other member, and the scrub knows of no lost
+// one. The two then complete each other as if one were intact. sizes are those of the records on m.
+func (t *task) hasInventoryOnEither(ctx context.Context, m *replica.Member, sizes map[commitlog.RefID]int64) (bool, error) {
+	progress, err := readScrubProgress(ctx, m)
+	if err != nil || progress.LostCount+progress.LastLostCount > 0 {
+		return false, err
+	}
+	packs, err := t.readUpdatedInventory(ctx, m, maps.Clone(sizes), false)
+	if err != nil {
+		return false, err
+	}
+	addresses := packs.listSlices()
+	for _, holder := range []*replica.Member{m, m.GetPeer()} {
+		headers, err := catchup.FindWholeSlices(ctx, t.session, holder, addresses, func(slice.Address) bool { return true })
+		if addresses = selectUnreadable(addresses, headers); err != nil && holder != m {
+			return false, catchup.WrapSourceError(err)
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return len(addresses) == 0, nil
 }
 
 // markInventory updates the inventory of m, and returns marks that cover each pack up to its slice there. It returns nil if finishBatch

@@ -116,6 +116,10 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 	if err == nil && peer != nil && reasons&commitlog.StaleAdmission != 0 {
 		origin, err = m.ReadOrigin(ctx, peer)
 	}
+	isPeerTrusted := peer != nil && !isStale(peer)
+	if err == nil && peer != nil && !isPeerTrusted && progress.HashReason == "" && reasons|peer.GetMembership().StaleReasons == commitlog.StaleLoss {
+		isPeerTrusted, err = t.hasInventoryOnEither(ctx, m, sizes)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -123,7 +127,7 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 		progress.HashReason = reasonSeeded
 	case reasons&commitlog.StaleSyncFailure != 0:
 		progress.HashReason = reasonSyncFailure
-	case peer == nil || isStale(peer) || t.isRestoredInPlace:
+	case !isPeerTrusted || t.isRestoredInPlace:
 		progress.HashReason = reasonNoPeer
 	}
 	isExpired, batchSize := t.startTimer(), len(refs)

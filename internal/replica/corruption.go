@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/slice"
 )
 
@@ -113,11 +113,29 @@ func (m *Member) checkWitnessedTail(ctx context.Context, ref commitlog.RefID, vi
 		last := commitlog.Extent{Data: view.extent.Data[max(offset-commitlog.WindowSize-view.extent.Offset, 0):max(offset-view.extent.Offset, 0)]}
 		if _, hasReceipt := last.Decode().ArrivalTimes[view.entry.Nonce]; hasReceipt || positions[ref].Anchor == commitlog.GetAnchor(view.entry.Nonce) {
 			return nil
+		} else if isCovered, err := m.hasWitnessedHead(ctx, ref, positions[ref], view); isCovered || err != nil {
+			return err
 		}
 		return m.reportEvidence(fmt.Sprintf("%s has no intact entry before offset %d, where one was saved", m.describeRef(ref), offset),
 			evidence{Ref: ref, From: view.entry.End, To: offset})
 	}
 	return err
+}
+
+// hasWitnessedHead reports whether the mark that precedes the witness of position names the head of view, or one that a push there has
+// replaced. Other appends have then only split the witnessed one.
+func (m *Member) hasWitnessedHead(ctx context.Context, ref commitlog.RefID, position commitlog.Position, view logView) (bool, error) {
+	extent, err := m.Files.readRecentWitnesses(ctx)
+	entry, _ := decodeEntry(ref, view.entry, 0) // a malformed entry is none
+	move := entry.GetMove()
+	for start, witness := range commitlog.IterateWitnesses(extent.Data) {
+		if witness.Ref == ref && slices.Contains(witness.Positions[:], position) {
+			for _, mark := range commitlog.IterateMarks(extent.Data[max(start-commitlog.MarkSize, 0):start]) {
+				return mark.Ref == ref && (mark.Head == move.Head || (move.Kind == commitlog.MovePush && slice.Abbreviate(mark.Head) == move.Previous)), err
+			}
+		}
+	}
+	return false, err
 }
 
 // CheckCachedEntries reports a loss if a last entry that this clone has synced is unreadable. The clone's other reads begin behind it.
@@ -158,14 +176,7 @@ const maxWitnessReadCount = 1 << 14
 
 // ReadWitnessedPositions returns the position on subject, in its current epoch, of the newest recent witness of each ref on m.
 func (m *ServerFiles) ReadWitnessedPositions(ctx context.Context, subject *Member) (map[commitlog.RefID]commitlog.Position, error) {
-	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
-	var extent commitlog.Extent
-	if err == nil {
-		size := cmp.Or(m.GetSizes().StatusWitnesses, maxWitnessReadCount*m.GetWitnessStride())
-		extent, err = m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-size), size)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
+	extent, err := m.readRecentWitnesses(ctx)
 	positions := map[commitlog.RefID]commitlog.Position{}
 	for _, witness := range commitlog.IterateWitnesses(extent.Data) {
 		if index := subject.GetIndex(); index >= 0 && witness.Epochs[index] == subject.GetMembership().Epoch {
@@ -173,4 +184,13 @@ func (m *ServerFiles) ReadWitnessedPositions(ctx context.Context, subject *Membe
 		}
 	}
 	return positions, err
+}
+
+func (m *ServerFiles) readRecentWitnesses(ctx context.Context) (commitlog.Extent, error) {
+	info, err := m.Client.Stat(ctx, m.GetWitnessPath())
+	if err != nil {
+		return commitlog.Extent{}, failure.Ignore(err, fs.ErrNotExist)
+	}
+	size := cmp.Or(m.GetSizes().StatusWitnesses, maxWitnessReadCount*m.GetWitnessStride())
+	return m.ReadExtent(ctx, m.GetWitnessPath(), max(0, info.Size-size), size)
 }

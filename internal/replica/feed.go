@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,6 +71,24 @@ type feedChanges struct {
 	isComplete bool
 	// hasLostCursor is set if a feed lacks the note of its cursor.
 	hasLostCursor bool
+	// modTimes has the file time of each feed whose next cursor has been searched from its end, and is otherwise zero.
+	modTimes [commitlog.FeedCount]time.Time
+}
+
+// newCursorCheck returns a function that reports whether the note of a record's entry may follow the next cursors. A restore could then
+// remove the entry, and no cursor's note.
+func (c feedChanges) newCursorCheck() func(Record) bool {
+	notedOffsets := map[commitlog.RefID]int64{}
+	for _, note := range c.notes {
+		notedOffsets[note.Ref] = max(notedOffsets[note.Ref], note.BaseOffset)
+	}
+	return func(record Record) bool {
+		if modTime := c.modTimes[record.Ref.GetFeed()]; !modTime.IsZero() {
+			return record.GetMove().EarliestTime > modTime.Unix()
+		}
+		offset, isNoted := notedOffsets[record.Ref]
+		return isNoted && record.GetEntryBase() > offset
+	}
 }
 
 func (m *Member) readFeeds(ctx context.Context, cursors Cursors, maxNoteCount int) (feedChanges, error) {
@@ -95,7 +114,7 @@ func (m *Member) readFeeds(ctx context.Context, cursors Cursors, maxNoteCount in
 			}
 			next, isAtEnd := extent.FindCursor(), int64(len(extent.Data)) < maxLength
 			if err == nil && (!isAtEnd || next.End == 0) {
-				next, err = m.Files.findEndOfFeed(ctx, index)
+				next, changes.modTimes[index], err = m.Files.findEndOfFeed(ctx, index)
 			}
 			notes, isComplete := cursor.ReadNotes(extent.Data)
 			first := commitlog.Extent{Data: extent.Data[:min(len(extent.Data), commitlog.NoteSize)]}.FindCursor()
@@ -114,17 +133,17 @@ func (m *Member) readFeeds(ctx context.Context, cursors Cursors, maxNoteCount in
 	return changes, nil
 }
 
-func (m *ServerFiles) findEndOfFeed(ctx context.Context, index int) (cursor commitlog.Cursor, _ error) {
+func (m *ServerFiles) findEndOfFeed(ctx context.Context, index int) (cursor commitlog.Cursor, modTime time.Time, _ error) {
 	feedPath := m.GetFeedPath(index)
 	replies, err := m.RunBatch(ctx, 0, newOptionalStat(feedPath))
 	for span := int64(2 * commitlog.NoteSize); err == nil; span *= 16 {
 		var extent commitlog.Extent
 		extent, err = m.readToEnd(ctx, feedPath, max(0, replies[0].Info.Size-span), replies[0].Info.Size)
-		if cursor = extent.FindCursor(); cursor.End > 0 || extent.Offset == 0 {
+		if cursor, modTime = extent.FindCursor(), replies[0].Info.ModTime; cursor.End > 0 || extent.Offset == 0 {
 			break
 		}
 	}
-	return cursor, err
+	return cursor, modTime, err
 }
 
 // findLastNote searches a feed backwards for a note of ref whose entry was acknowledged. The result is zero if there is none.
