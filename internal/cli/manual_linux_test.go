@@ -67,7 +67,7 @@ func (l *manualLab) saveKey() {
 
 // tryToSaveKey is saveKey for a time at which the servers may be out of service.
 func (l *manualLab) tryToSaveKey() {
-	if _, _, err := l.pasteScript("workstation", l.getSyncScript(), "BKV_RETRY_TIMEOUT=200ms"); err == nil {
+	if _, _, err := l.pasteScript("workstation", l.getSyncScript()); err == nil {
 		l.savedCount = l.commitCount
 	}
 }
