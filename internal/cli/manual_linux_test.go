@@ -269,6 +269,26 @@ func TestManualRebuildsBothServersFromTheOffsiteCopy(t *testing.T) {
 	})
 }
 
+func TestManualReturnsLostDataFromTheOffsiteCopy(t *testing.T) {
+	runInEachMode(t, func(s *manualScenario) {
+		lab := s.startPairWithLab()
+		s.environment = append(s.environment, "OFFSITE=/srv/offsite")
+		for _, host := range []string{"store1", "store2"} {
+			s.runOn(host, s.readProcedure("backups.md", "Back up a server", host)[0].script)
+		}
+		lab.saveKey()
+		s.runOn("workstation", s.readProcedure("backups.md", "Keep an offsite copy", "workstation")[0].script+"bkv -C operator fetch")
+		for _, block := range s.readProcedure("backups.md", "Restore a backup", "", "", "")[:2] {
+			s.runOn("store1", block.script)
+			s.runOn("store2", block.script)
+		}
+		s.runOn("workstation", "bkv -C operator repair origin --admit || test $? = 8")
+		s.runProcedure(s.readProcedure("backups.md", "Return lost data from the copy", "workstation"), s.describeRemote(`"$STORE1" "$STORE2"`), nil)
+		lab.expectKeys(lab.savedCount, "STORE1", "STORE2")
+		lab.saveKey()
+	})
+}
+
 func TestManualMovesToNewServers(t *testing.T) {
 	runInEachMode(t, func(s *manualScenario) {
 		lab := s.startPairWithLab()

@@ -1,0 +1,135 @@
+package heal
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/sliceutil"
+)
+
+// This file has what a copy requires of the snapshots of both remotes, and what it records in that of the destination.
+
+// checkDirection refuses a source and a destination that c.mode cannot be meant for.
+func (c *remoteCopy) checkDirection() error {
+	source, destination := c.source.GetSnapshot(), c.session.GetSnapshot()
+	_, isSourceCopy := source.GetCopyTime()
+	_, isDestinationCopy := destination.GetCopyTime()
+	switch {
+	case source.Repository == destination.Repository:
+		return failure.Errorf(failure.ErrInvalid, "the source and the destination are the same remote; create the destination with `bkv remote init`")
+	case c.mode == modeBeforeMove && isSourceCopy:
+		return failure.Errorf(failure.ErrInvalid, "the source is a copy, and is never retired; check both arguments, and use --replace to rebuild from it")
+	case c.mode == modeBeforeMove && source.Replaces(destination.Repository):
+		return failure.Errorf(failure.ErrInvalid, "the source has replaced the destination; check both arguments, or create the destination with `bkv remote init`")
+	case c.mode == modeCopy && !isDestinationCopy && (source.IsCopyOf(destination.Repository) || destination.Replaces(source.Repository)):
+		return failure.Errorf(failure.ErrInvalid, "the destination is in use, and the source is its copy or its predecessor; swap the arguments, "+
+			"or add --replace to return what the destination has lost")
+	}
+	return nil
+}
+
+// checkLineage refuses a destination that is neither new nor related to the source. The mark of a copy is permanent, and a
+// replacement would make the clones of each marked repository accept the destination.
+func (c *remoteCopy) checkLineage(ctx context.Context) error {
+	isRelated, isUsed := c.session.GetSnapshot().CompareLineage(c.source.GetSnapshot())
+	if isRelated {
+		return nil
+	}
+	err := c.session.RunFirst(ctx, func(ctx context.Context, m *replica.Member) error {
+		sizes, err := listRecordSizes(ctx, m)
+		isUsed = isUsed || len(sizes) > 0
+		return cmp.Or(err, m.CheckSnapshot(ctx)) // A concurrent copy may have written both the mark and those records.
+	})
+	if err == nil && isUsed {
+		return failure.Errorf(failure.ErrInvalid, "the destination holds another repository than the source; check both, or create the destination with `bkv remote init`")
+	}
+	return err
+}
+
+// isRepeatedReplacement reports whether the destination has replaced the source, and has every head of c.refs. Labs may be using it,
+// so it then gets neither the mark of a copy nor another loss.
+func (c *remoteCopy) isRepeatedReplacement(ctx context.Context) (bool, error) {
+	destination := c.session.GetSnapshot()
+	if _, isCopy := destination.GetCopyTime(); isCopy || !destination.Replaces(c.source.GetSnapshot().Repository) {
+		return false, nil
+	}
+	var heads [2][]backend.Head
+	if err := c.runOnSource(ctx, c.source.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		records, err := readRecords(ctx, m, c.refs)
+		for _, record := range records {
+			if move := record.GetMove(); move.Kind != commitlog.MoveRemoval {
+				heads[m.GetIndex()] = append(heads[m.GetIndex()], backend.Head{Name: record.Name, Commit: move.Head})
+			}
+		}
+		return err
+	}); err != nil {
+		return false, err
+	}
+	lost, err := c.selectLost(ctx, c.session.ListUsable(), sliceutil.RemoveDuplicates(slices.Concat(heads[0], heads[1])))
+	return len(lost) == 0, err
+}
+
+// readStartTime returns a time that has passed. The destination may be a disk of this machine, and then has no clock of its own. The
+// source gets no write, so only the times of its files show its clock.
+func (c *remoteCopy) readStartTime(ctx context.Context) (int64, error) {
+	var fileTimes [2]int64
+	err := c.runOnSource(ctx, c.source.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		for _, directory := range []string{replica.FeedDirectory, replica.BucketDirectory} {
+			entries, err := m.Client.List(ctx, m.Files.GetPath(directory))
+			if failure.Ignore(err, fs.ErrNotExist) != nil {
+				return err
+			}
+			for _, entry := range entries {
+				fileTimes[m.GetIndex()] = max(fileTimes[m.GetIndex()], entry.ModTime.Unix())
+			}
+		}
+		return nil
+	})
+	earliest, _ := c.session.GetTimeBounds()
+	return min(earliest, max(fileTimes[0], fileTimes[1])), err
+}
+
+// isComplete reports whether the attempt has copied every move of the source to the ref that has it there.
+func (c *remoteCopy) isComplete() bool {
+	return c.source.IsEveryServerCompared() && len(c.failures)+len(c.sourceSplits) == 0
+}
+
+// updateLineage records on the destination that it has every push of the source up to unixTime, and what the source has lost.
+func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces bool) error {
+	current, source := c.session.GetSnapshot(), c.source.GetSnapshot()
+	next := current.NewVersion(c.session.GenerateID())
+	// A new destination requires exactly the features of its source, so that a rebuild locks no client out. A used one keeps its own too.
+	if isRelated, _ := current.CompareLineage(source); !isRelated {
+		next.RequiredFeatures = nil
+	}
+	next.RequiredFeatures = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.RequiredFeatures, source.RequiredFeatures))))
+	next.MarkAsCopy(source, unixTime)
+	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.
+	for _, loss := range source.Losses {
+		if !loss.HadIntactPeer && !slices.Contains(next.Losses, loss) {
+			next.Losses = append(next.Losses, loss)
+		}
+	}
+	if _, now := c.session.GetTimeBounds(); replaces {
+		var order int64
+		for _, ref := range c.refs {
+			order = max(order, c.session.GetPrimary().GetCachedRecord(ref).GetMove().Order)
+		}
+		next.MarkAsReplacement(now, order, c.mode == modeAfterMove && c.isComplete())
+	}
+	if maps.Equal(next.Settings, current.Settings) && slices.Equal(next.Losses, current.Losses) && next.CollectionCount == current.CollectionCount &&
+		slices.Equal(next.RequiredFeatures, current.RequiredFeatures) {
+		return nil
+	}
+	return c.session.UpdateSnapshot(ctx, func(snapshot *commitlog.Snapshot) error {
+		*snapshot = next
+		return nil
+	})
+}
