@@ -30,6 +30,21 @@ in a rotation, and the test lost every other version. It now compares with the l
 - The first batch is pushed before the second exists, so no push can add them up. Its message declares the stored size of the whole scan, extrapolated from its own compression. A `reset` of that commit makes the next batch declare the rest.
 - A deferred file leaves no entry in the listings, which would cost memory for each file in each batch. The last batch records the listing. An earlier one records only the foreign directories, whose markers it may replace.
 
+## Costs
+
+On 4 of 32 cores at a load of about 40, alternating with 9dcd9345. The directory has 100,000 small files in 400 subdirectories, and the remote is a local pair.
+
+| | 9dcd9345 | now |
+|---|---|---|
+| idle scan (`BenchmarkIdleScan`, three runs) | 0.21 to 0.22 s | 0.19 to 0.25 s |
+| first import and push with `max-size = "2G"` (three runs) | 2.5 to 4.9 s | 4.1 to 5.3 s, with the syncs of the files |
+| the watcher's peak resident memory then | 58 to 61 MiB | 56 to 61 MiB |
+| the same with `max-size = "32M"` (one run) | 2.9 s, 59 MiB, one commit | 19 s, 54 MiB, seven commits |
+| `bkv status` | 0.01 s | 0.26 to 0.35 s |
+| a lazy lab's first import of 200 files, after 635,014 pushes with a current key index (one run) | not run; it refuses above 10,000 commits | 0.13 s; at most 33 KB read |
+
+Each batch lists the directory again, and opens each remaining file.
+
 ## Offline
 
 A download during an outage waits for the retry timeout, some of it under the write lock. So a scan first runs without downloads. Checking the nodes of each file costs three paths of the tree, and is done only

@@ -85,8 +85,8 @@ func (r *fileReader) readSegments(ctx context.Context, info fs.FileInfo) (File, 
 		file.StatDigest = r.confirmStatDigest(statDigest)
 	}
 	file.IsGrowing = length < info.Size()
-	if len(obsolete) > 0 && r.source.options.FindsDroppedLines {
-		file.DropsLines, err = r.dropsStoredLines(ctx)
+	if len(obsolete) > 0 && r.source.options.FindsLineChanges {
+		file.LineChange, err = r.findLineChange(ctx, info.Size())
 	}
 	return file, err
 }

@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"io"
@@ -12,19 +13,31 @@ import (
 
 	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // maxRotationCandidateCount is the number of files, newest first, that are compared with the lines that a log has dropped.
 const maxRotationCandidateCount = 16
 
-// dropsStoredLines reports whether the segments of the file's key start neither that file, nor another one of its directory, as they
-// do after a rotation.
-func (r *fileReader) dropsStoredLines(ctx context.Context) (bool, error) {
+// LineChange says what an append-only file has done to the stored lines of its key.
+type LineChange int
+
+const (
+	// LinesKept means that they start the file, or another one of its directory, as after a rotation.
+	LinesKept LineChange = iota
+	// LinesEdited means that the file is no shorter, and has seven eighths of them in place, as one with a header or a footer can.
+	LinesEdited
+	// LinesDropped is any other case, as that of a log that was created again.
+	LinesDropped
+)
+
+// findLineChange compares the file, which has size bytes, with the segments of its key.
+func (r *fileReader) findLineChange(ctx context.Context, size int64) (LineChange, error) {
 	var segments []tree.Entry
 	var length int64
 	for entry, err := range tree.Scan(ctx, r.source.target.Objects, r.source.target.Root, []byte(segment.GetPrefix(r.key))) {
 		if err != nil {
-			return false, err
+			return LinesKept, err
 		} else if segment.IsKey(entry.Key) {
 			segments, length = append(segments, tree.Entry{Value: entry.Value}), length+entry.Value.Size
 		}
@@ -37,7 +50,7 @@ func (r *fileReader) dropsStoredLines(ctx context.Context) (bool, error) {
 		})
 	}
 	if startsWithSegments(r) {
-		return false, nil
+		return LinesKept, nil
 	}
 	directory := filepath.Dir(r.file.Name())
 	for range 2 { // a rotation may rename the files during the first search
@@ -45,12 +58,57 @@ func (r *fileReader) dropsStoredLines(ctx context.Context) (bool, error) {
 			if file, err := openForReading(ctx, os.OpenFile, filepath.Join(directory, candidate.Name())); err == nil {
 				isRotated := startsWithSegments(file)
 				if file.Close(); isRotated {
-					return false, nil
+					return LinesKept, nil
 				}
 			}
 		}
 	}
-	return true, ctx.Err()
+	if size < length {
+		return LinesDropped, ctx.Err()
+	}
+	comparer := &lineComparer{file: bufio.NewReader(io.NewSectionReader(r, 0, size))}
+	if slices.ContainsFunc(segments, func(entry tree.Entry) bool {
+		return value.Copy(ctx, comparer, r.source.target.Objects, entry.Value) != nil
+	}) {
+		return LinesDropped, ctx.Err() // a lazy clone may have freed them
+	}
+	if comparer.isChanged { // the last line has no ending
+		comparer.endLine()
+	}
+	switch {
+	case comparer.changedCount == 0:
+		return LinesKept, nil
+	case 8*comparer.changedCount <= comparer.lineCount:
+		return LinesEdited, nil
+	}
+	return LinesDropped, nil
+}
+
+// lineComparer counts the lines that are written to it, and those that file lacks at the same offset. It ignores NUL bytes, which
+// a preallocated log overwrites.
+type lineComparer struct {
+	file                    *bufio.Reader
+	lineCount, changedCount int64
+	isChanged               bool
+}
+
+func (c *lineComparer) Write(stored []byte) (int, error) {
+	for index, expected := range stored {
+		actual, err := c.file.ReadByte()
+		if err != nil {
+			return index, err
+		}
+		if c.isChanged = c.isChanged || (expected != 0 && actual != expected); expected == '\n' {
+			c.endLine()
+		}
+	}
+	return len(stored), nil
+}
+
+func (c *lineComparer) endLine() {
+	if c.lineCount++; c.isChanged {
+		c.changedCount, c.isChanged = c.changedCount+1, false
+	}
 }
 
 // listRotationCandidates returns the newest files beside that of r that are imported, and have at least minSize bytes.

@@ -3,6 +3,7 @@ package filetree
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -54,8 +55,9 @@ func syncPath(ctx context.Context, path string) error {
 		return nil //nolint:nilerr // See above.
 	}
 	defer file.Close()
-	if err := ignoreUnsupportedSync(SyncOpenFile(file)); !errors.Is(err, syscall.EROFS) {
-		return err
+	err = ignoreUnsupportedSync(SyncOpenFile(file))
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EBADF) || errors.Is(err, fs.ErrPermission) { // it syncs only for a writer
+		return nil
 	}
-	return nil
+	return err
 }

@@ -157,6 +157,21 @@ func TestRecreatedLogKeepsItsSavedLines(t *testing.T) {
 	})
 }
 
+func TestLogThatIsEditedInPlaceGetsNoCopy(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 1), "")
+		for count := 10; count < 13; count++ {
+			lines := strings.Repeat("sample\n", count)
+			l.writeFile("preallocated.log", lines+strings.Repeat("\x00", 1000+count-len(lines)))
+			l.writeFile("footer.log", lines+"end\n")
+			l.saveFiles()
+		}
+		if values := ReadAllValues(t, l.repository, "HEAD"); len(values) != 2 || strings.Count(l.log.String(), "level=WARN") != 2 {
+			t.Errorf("the commit has %.20q, expected no copy, and a warning for each changed footer:\n%s", values, &l.log)
+		}
+	})
+}
+
 func TestImportIsBoundToItsFirstBranch(t *testing.T) {
 	runWithOldFiles(t, func(t *testing.T) {
 		l := newTestLab(t, newTestRemote(t, 1), "")

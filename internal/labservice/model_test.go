@@ -24,7 +24,10 @@ type labModel struct {
 	*testLab
 	random   *rand.Rand
 	analyst  *bkv.Repository
-	capacity int64
+	approver *bkv.Repository
+	// calibration is the last approved content of the exported file.
+	calibration string
+	capacity    int64
 	// stepCount makes each name and each size unique, so that no two versions of a file have the same metadata.
 	stepCount int
 	// files is the expected content of the directory. A link has the content linkContent.
@@ -65,13 +68,19 @@ func runLabModel(t *testing.T, seed uint64) {
 	m.directory = MustReturn(filepath.EvalSymlinks(m.directory))
 	m.setFile("first", "1")
 	m.saveFiles()
-	m.analyst = m.remote.OpenClone(false, testBranch)
+	m.analyst, m.approver = m.remote.OpenClone(false, testBranch), m.remote.OpenClone(false, "main")
+	m.approveCalibration()
 	// A failure of a scan, a sync or a collection is expected during the faults, and must end with them.
 	scan, sync := func() { _ = m.scanFiles() }, func() { _ = m.syncBranch() }
 	collect := func() { m.job.disk.limitSize(t.Context()) }
+	// The export shares the directory and the prefix of the import.
+	export := func() {
+		config := ExportConfig{Directory: m.directory, Branch: "approved", Prefix: testPrefix}
+		(&exportJob{Service: m.job.Service, config: config, poller: Poller{Repository: m.repository}}).exportFiles(t.Context())
+	}
 	steps := []func(){
 		m.addResults, m.addResults, m.appendToLog, m.appendToLog, m.rewriteSummary, m.rotateLog, m.renameRun, m.recreateDirectory, m.toggleLink, m.deleteSavedFile,
-		m.correctKey, m.losePower, m.changeServers, m.changeDisk, m.reopenClone, scan, scan, scan, scan, sync, sync, sync, collect,
+		m.correctKey, m.approveCalibration, export, m.losePower, m.changeServers, m.changeDisk, m.reopenClone, scan, scan, scan, scan, sync, sync, sync, collect,
 	}
 	for m.stepCount = 1; m.stepCount <= 150; m.stepCount++ {
 		steps[m.random.IntN(len(steps))]()
@@ -81,6 +90,8 @@ func runLabModel(t *testing.T, seed uint64) {
 	if m.capacity = 1 << 30; m.files["link"] != "" {
 		m.toggleLink()
 	}
+	m.approveCalibration()
+	export()
 	for round := 0; round < 100 && (round < 2 || m.listUnsavedFiles().Count > 0); round++ {
 		time.Sleep(m.job.Interval)
 		scan()
@@ -193,6 +204,12 @@ func (m *labModel) correctKey() {
 	MustReturn(m.analyst.Sync(ctx, bkv.SyncOptions{}))
 }
 
+func (m *labModel) approveCalibration() {
+	m.calibration = strings.Repeat("1", 1+m.stepCount)
+	CommitKey(m.t, m.approver, testPrefix+"calibration", m.calibration)
+	_, _ = m.approver.Push(m.t.Context(), bkv.PushOptions{Branches: []string{"main:approved"}}) // the last one has no fault
+}
+
 func (m *labModel) losePower() {
 	permitted := m.listPermitted()
 	for filePath, content := range m.durable.Range {
@@ -252,7 +269,7 @@ func (m *labModel) checkDirectory() {
 		}
 		return err
 	}))
-	if !maps.Equal(actual, m.files) {
+	if m.files["calibration"] = m.calibration; !maps.Equal(actual, m.files) {
 		m.t.Errorf("the directory has %.20q, expected %.20q", actual, m.files)
 	}
 }

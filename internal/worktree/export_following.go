@@ -25,8 +25,10 @@ var (
 
 // getFollowedEntry returns the value of Record.Followed for version. The length of the exported subdirectory identifies the export.
 func (x *exportRecorder) getFollowedEntry(version value.Ref) value.Ref {
-	return value.Ref{Hash: sha256.Sum256(version.Hash[:]), Size: int64(len(x.mapping.GetSubdirectory()))}
+	return value.Ref{Hash: getFollowedDigest(version), Size: int64(len(x.mapping.GetSubdirectory()))}
 }
+
+func getFollowedDigest(version value.Ref) Hash { return sha256.Sum256(version.Hash[:]) }
 
 // recordFollowed adds the selected keys to Record.Followed, except those of an export into a subdirectory whose files exist. It removes
 // this export's keys whose files it has deleted.

@@ -2,8 +2,10 @@ package worktree
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -19,7 +21,9 @@ func (d *directoryImporter) stageSegments(ctx context.Context) error {
 		if current != file.Value {
 			continue
 		}
-		if file.DropsLines {
+		if file.LineChange == filetree.LinesEdited {
+			d.addWarning(fmt.Sprintf("the append-only file of key %q has changed some of its imported lines, which only the history now has", key))
+		} else if file.LineChange == filetree.LinesDropped {
 			if err := d.keepReplacedLines(ctx, key, edits.Add); err != nil {
 				return err
 			}

@@ -97,7 +97,7 @@ func (c *fileChecker) checkFiles(ctx context.Context, files []filetree.ListedFil
 		case err != nil:
 			state.Cause, state.Reason = filetree.SkipUnreadable, err.Error()
 		case matchesStatEntry(stats[file.Key], digest, version, c.lostCount):
-			if version == saved[file.Key] || c.isOriginSaved(ctx, file.Key) {
+			if version == saved[file.Key] || c.isOriginSaved(ctx, file.Key) || c.isFollowedVersion(ctx, file.Key, version) {
 				continue
 			}
 			state.Cause, state.Reason = SkipUnsaved, "it is imported, but not known to be on every server"
@@ -123,6 +123,13 @@ func (c *fileChecker) isOriginSaved(ctx context.Context, key string) bool {
 		c.savedOrigins.Store(origin.Commit, isSaved)
 	}
 	return isSaved.(bool)
+}
+
+// isFollowedVersion reports whether version is that of a remote branch which an export follows, and so not the work of this clone.
+func (c *fileChecker) isFollowedVersion(ctx context.Context, key string, version value.Ref) bool {
+	entry, _ := c.getRecorded(ctx, c.record.Followed, key) // after an error, the file is listed
+	origins, err := c.record.GetOrigins(ctx, c.Store, []string{key})
+	return entry.Hash == getFollowedDigest(version) && err == nil && origins[key].PreviousFiles.IsZero() && c.lostCount == 0
 }
 
 // hasContent compares a file that the stat cache lacks, as it does a young one, with saved. Only an import can rule out a lost object.
