@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
 )
 
@@ -162,7 +163,7 @@ func writeItems[T any](s *stdioServer, items iter.Seq2[T, error], limit int) err
 	return nil
 }
 
-func (s *stdioServer) answerRequest(ctx context.Context, request serveRequest, payload io.Reader) error {
+func (s *stdioServer) answerRequest(ctx context.Context, request serveRequest, payload *io.LimitedReader) error {
 	if err := s.openCurrentClone(); err != nil {
 		return err
 	}
@@ -196,6 +197,13 @@ func (s *stdioServer) answerRequest(ctx context.Context, request serveRequest, p
 		options.DryRun, options.Exclude = request.IsDryRun, request.Exclude
 		result, err := s.repository.Merge(ctx, request.Revisions, options)
 		return errors.Join(err, s.writeLine("item", result))
+	case "check_paths":
+		for _, path := range request.Keys {
+			if err := s.writeLine("item", filetree.CheckPath(path)); err != nil {
+				return err
+			}
+		}
+		return nil
 	case "update":
 		return s.applyEdits(ctx, request, payload)
 	}
@@ -241,7 +249,7 @@ func (s *stdioServer) writeVersions(ctx context.Context, request serveRequest) e
 }
 
 // applyEdits stages all edits or none, and commits if the request has a message.
-func (s *stdioServer) applyEdits(ctx context.Context, request serveRequest, payload io.Reader) error {
+func (s *stdioServer) applyEdits(ctx context.Context, request serveRequest, payload *io.LimitedReader) error {
 	if slices.ContainsFunc(request.Edits, func(edit serveEdit) bool { return edit.Size != nil && *edit.Size < 0 }) {
 		return newUsageError("an edit has a negative size")
 	}
@@ -259,6 +267,11 @@ func (s *stdioServer) applyEdits(ctx context.Context, request serveRequest, payl
 			if err != nil {
 				return err
 			}
+		}
+		if _, err := io.Copy(io.Discard, payload); err != nil {
+			return err
+		} else if payload.N > 0 {
+			return newUsageError("the payload ends %d bytes before its size", payload.N)
 		}
 		if request.Message != nil {
 			commit, err = batch.Commit(ctx, *request.Message)

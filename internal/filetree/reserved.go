@@ -40,3 +40,6 @@ func IsHidden(relativePath string) bool {
 	name := strings.ToLower(path.Base(relativePath))
 	return strings.Contains("/"+relativePath, "/.") || name == "thumbs.db" || name == "desktop.ini"
 }
+
+// CheckPath returns why an export refuses relativePath regardless of other paths, or "".
+func CheckPath(relativePath string) string { return checkNames(relativePath) }

@@ -59,6 +59,7 @@ class _Child:
             self.error_output.close()
             raise Error("the program bkv is not on the PATH") from error
         self.stop = weakref.finalize(self, _stop_process, self.process, self.error_output, self.owner_pid)
+        _children.add(self)
 
     def exchange_messages(self, request_line: bytes, payload: Iterable[bytes]) -> Reply:
         requests, replies = cast(IO[bytes], self.process.stdin), cast(IO[bytes], self.process.stdout)
@@ -82,6 +83,20 @@ class _Child:
         self.error_output.seek(0)
         text = self.error_output.read().decode(errors="replace").strip()
         raise create_error(exit_code, text or f"bkv serve has ended with exit code {exit_code}")
+
+
+_children: weakref.WeakSet[_Child] = weakref.WeakSet()
+
+
+def _close_inherited_pipes() -> None:
+    """A forked process must neither keep the input of its parent's program open, nor flush a part of a request to it."""
+    for child in list(_children):
+        for stream in (child.process.stdin, child.process.stdout):
+            cast(Any, stream).raw.close()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_inherited_pipes)
 
 
 class Connection:

@@ -1,23 +1,29 @@
 """The fsspec file system `bkv://REV:KEY`. As in git, `:KEY` is the staged state, and only that can be written."""
 
+import contextlib
 import errno
 import functools
 import io
 import os
 import re
-import tempfile
 import threading
+import warnings
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timezone
-from glob import has_magic
 from typing import IO, Any
 
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
+from fsspec.implementations.local import make_path_posix, trailing_sep
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
-from fsspec.utils import glob_translate
+from fsspec.utils import glob_translate, isfilelike, tokenize
 
+from . import copies
 from .errors import Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
+from .writer import ValueWriter, WriterTransaction
 
 Info = dict[str, Any]
 
@@ -44,14 +50,27 @@ def _split_path(path: str) -> tuple[str, str]:
     return parts[1], parts[2]
 
 
-def _join_path(revision: str, key: str) -> str:
-    return f"{revision}:/{key}" if key.startswith("/") else f"{revision}:{key}"
+def _join_path(revision: str, key: str, has_slash: bool = False) -> str:
+    return f"{revision}:/{key}" if key.startswith("/") or key and has_slash else f"{revision}:{key}"
 
 
-def _describe_entry(revision: str, entry: Entry) -> Info:
+def _describe_entry(argument: str, entry: Entry) -> Info:
+    """Spell the name as REV:KEY or REV:/KEY like `argument`, because fsspec and pyarrow expect a name to start with its directory."""
+    revision, _ = _split_path(argument := os.fspath(argument).removeprefix("bkv://"))
+    has_slash = argument.startswith(revision + ":/")
     if entry.hash:
-        return {"name": _join_path(revision, entry.key), "size": entry.size, "type": "file", "hash": entry.hash}
-    return {"name": _join_path(revision, entry.key.removesuffix("/")), "size": 0, "type": "directory"}
+        return {"name": _join_path(revision, entry.key, has_slash), "size": entry.size, "type": "file", "hash": entry.hash}
+    return {"name": _join_path(revision, entry.key.removesuffix("/"), has_slash), "size": 0, "type": "directory"}
+
+
+def _convert_local_paths(paths: Any) -> copies.Paths:
+    """Return the absolute form of a local path or of a list of them. A trailing separator stays."""
+
+    def convert_path(path: str) -> str:
+        return str(make_path_posix(path)).rstrip("/") + ("/" if trailing_sep(path) else "")
+
+    paths = copies.convert_paths(paths)
+    return convert_path(paths) if isinstance(paths, str) else list(map(convert_path, paths))
 
 
 def _create_absence_error(path: str) -> FileNotFoundError:
@@ -104,6 +123,8 @@ class _Prefetcher:
 
 # By the path of the repository, since pandas reads a listed file through another file system object.
 _prefetchers: dict[str, _Prefetcher] = {}
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_prefetchers.clear)  # A fork can copy a lock while another thread holds it.
 
 
 class _ValueReader(io.RawIOBase):
@@ -149,51 +170,60 @@ class _ValueReader(io.RawIOBase):
 
 
 class _ValueFile(io.BufferedReader):
-    """A buffered _ValueReader with the attribute `size`, which users of fsspec expect."""
+    """A buffered _ValueReader with the attribute `size`, which users of fsspec expect. A pickled file keeps its version."""
 
     def __init__(self, repository: Repository, entry: Entry, value: bytes | None) -> None:
         super().__init__(_ValueReader(repository, entry, value))
         self.size = entry.size
+        self._repository, self._entry = repository, entry
+
+    def __reduce_ex__(self, protocol: Any) -> tuple[Any, ...]:
+        return _reopen_value, (self._repository.path, self._entry, self.tell())
 
 
-class _ValueWriter(AbstractBufferedFile):
-    """Stages its value when it is closed, or when the fsspec transaction ends. An exception in a `with` block stages nothing."""
+class _UncachedValueFile(AbstractBufferedFile):
+    """Reads one value without a cache of its own, so that `blockcache::` can install one."""
 
-    def _initiate_upload(self) -> None:
-        self._content = tempfile.TemporaryFile()
+    def __init__(self, filesystem: "BkvFileSystem", path: str, entry: Entry, block_size: int | None) -> None:
+        self._entry = entry
+        super().__init__(filesystem, path, block_size=block_size, cache_type="none", size=entry.size)
 
-    def _upload_chunk(self, final: bool = False) -> bool:
-        self._content.write(self.buffer.getbuffer())
-        if final and self.autocommit:
-            self.commit()
-        return True
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return bytes(self.fs.repository.read_ranges([_get_range(self._entry, start, end)])[0])
 
-    def commit(self) -> None:
-        with self._content:
-            self._content.seek(0)
-            self.fs.stage_changes({self.path: self._content})
-
-    def discard(self) -> None:
-        self.closed = True
-
-    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        if exception_type:
-            self.discard()
-        self.close()
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _reopen_value, (self.fs.repository.path, self._entry, self.tell())
 
 
-class BkvFileSystem(AbstractFileSystem):
+def _reopen_value(repository_path: str, entry: Entry, position: int) -> _ValueFile:
+    file = _ValueFile(_open_shared_repository(repository_path), entry, None)
+    file.seek(position)
+    return file
+
+
+class _FileSystemType(type(AbstractFileSystem)):  # type: ignore[misc]
+    """fsspec pickles and compares a file system by its arguments, in which the repository must thus be an absolute path."""
+
+    def __call__(cls, *arguments: Any, **options: Any) -> Any:
+        filesystem = super().__call__(*arguments, **options)
+        filesystem.storage_args = ()
+        filesystem.storage_options = {**filesystem.storage_options, "repository": filesystem.repository.path}
+        filesystem._fs_token_ = tokenize(cls, filesystem.storage_options)
+        return filesystem
+
+
+class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     """The keys of the repository that contains the directory `repository`, with "/" separating directories."""
 
     protocol = "bkv"
     root_marker = ""
     # A cached instance would keep the working directory of its first use.
     cachable = False
+    transaction_type = WriterTransaction
 
     def __init__(self, repository: FilePath = ".", **options: Any) -> None:
         super().__init__(**options)
         self.repository = _open_shared_repository(os.path.abspath(repository))
-        self.storage_args, self.storage_options = (), {**options, "repository": self.repository.path}
 
     @classmethod
     def _parent(cls, path: str) -> str:
@@ -229,10 +259,10 @@ class BkvFileSystem(AbstractFileSystem):
     def info(self, path: str, **options: Any) -> Info:
         revision, key = self._parse_path(path)
         if entry := self._find_entries([path]).get(path):
-            return _describe_entry(revision, entry)
+            return _describe_entry(path, entry)
         if key and not self.repository.list_entries(key + "/", at=revision, limit=1):
             raise _create_absence_error(path)
-        return _describe_entry(revision, Entry(key, 0, ""))
+        return _describe_entry(path, Entry(key, 0, ""))
 
     def exists(self, path: str, **options: Any) -> bool:
         # The inherited method would also take an unreachable server for an absent key.
@@ -254,7 +284,7 @@ class BkvFileSystem(AbstractFileSystem):
         revision, key = self._parse_path(path)
         entries = self.repository.list_level(key + "/" if key else "", at=revision)
         self._announce_entries(entries)
-        infos = [_describe_entry(revision, entry) for entry in entries] if entries or not key else [self.info(path)]
+        infos = [_describe_entry(path, entry) for entry in entries] if entries or not key else [self.info(path)]
         return infos if detail else [info["name"] for info in infos]
 
     def _list_tree(self, revision: str, prefix: str, patterns: list[str]) -> tuple[list[Entry], list[Entry]]:
@@ -268,10 +298,10 @@ class BkvFileSystem(AbstractFileSystem):
                 directory = directory.rpartition("/")[0]
         return entries, [Entry(directory, 0, "") for directory in directories]
 
-    def _format_listing(self, revision: str, entries: list[Entry], detail: bool) -> dict[str, Info] | list[str]:
+    def _format_listing(self, path: str, entries: list[Entry], detail: bool) -> dict[str, Info] | list[str]:
         entries.sort(key=lambda entry: (entry.key, entry.hash))  # A key replaces the directory of the same name.
         self._announce_entries(entries)
-        infos = {info["name"]: info for info in (_describe_entry(revision, entry) for entry in entries)}
+        infos = {info["name"]: info for info in (_describe_entry(path, entry) for entry in entries)}
         return infos if detail else list(infos)
 
     def find(
@@ -287,31 +317,56 @@ class BkvFileSystem(AbstractFileSystem):
             for entry in files + (directories if withdirs else [])
             if entry.key == key or entry.key.startswith(prefix) and (maxdepth is None or entry.key.count("/", len(prefix)) < maxdepth)
         ]
-        return self._format_listing(revision, entries + list(self._find_entries([path]).values()), detail)
+        return self._format_listing(path, entries + list(self._find_entries([path]).values()), detail)
 
-    def _is_name_with_brackets(self, path: str) -> bool:
-        """Return whether `path` exists, and would otherwise be a glob only by its brackets, like "run[1].csv"."""
-        key = self._parse_path(path)[1]
-        return "[" in key and "*" not in key and "?" not in key and self.exists(path)
+    def walk(
+        self, path: str, maxdepth: int | None = None, topdown: bool = True, on_error: Any = "omit", detail: bool = False, **options: Any
+    ) -> Iterator[tuple[str, Any, Any]]:
+        """The inherited method takes REV for a part of a name, and an unreachable server for an empty directory."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
+        revision, key = self._parse_path(path)
 
-    def expand_path(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
-        """Return paths of the form REV:/KEY. fsspec names a copy by the last components of its source, which must not include REV."""
-        paths: list[str] = []
-        other_paths = []
-        for name in path if isinstance(path, list | tuple | set) else [path]:
-            if self._is_name_with_brackets(name):
-                paths += self.find(name, maxdepth, withdirs=True) if recursive else [name]
-            else:
-                other_paths.append(name)
-        if other_paths or not paths:
-            paths += super().expand_path(other_paths, recursive, maxdepth, **options)
-        return sorted({f"{revision}:/{key}" if key else f"{revision}:" for revision, key in map(self._parse_path, paths)})
+        def walk_level(prefix: str, depth: int) -> Iterator[tuple[str, Any, Any]]:
+            entries = self.repository.list_level(prefix, at=revision)
+            self._announce_entries(entries)
+            files = {entry.key[len(prefix) :]: _describe_entry(path, entry) for entry in entries if entry.hash}
+            directories = {entry.key[len(prefix) : -1]: _describe_entry(path, entry) for entry in entries if not entry.hash}
+            if key and not entries and depth == 1:
+                files[""] = self.info(path)
+            level = (
+                _describe_entry(path, Entry(prefix, 0, ""))["name"],
+                *(infos if detail else list(infos) for infos in (directories, files)),
+            )
+            if topdown:
+                yield level
+            for name in level[1] if depth != maxdepth else []:  # The caller may have removed some.
+                yield from walk_level(f"{prefix}{name}/", depth + 1)
+            if not topdown:
+                yield level
+
+        try:
+            yield from walk_level(key + "/" if key else "", 1)
+        except FileNotFoundError as error:
+            if on_error == "raise":
+                raise
+            if callable(on_error):
+                on_error(error)
+
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
+        arguments = copies.convert_paths(path)
+        paths: set[str] = set()
+        for argument in [arguments] if isinstance(arguments, str) else arguments:
+            paths |= copies.expand_argument(self, argument, recursive, maxdepth)
+        if not paths:
+            raise FileNotFoundError(path)
+        return sorted(paths)
 
     def glob(self, path: str, maxdepth: int | None = None, detail: bool = False, **options: Any) -> dict[str, Info] | list[str]:
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         revision, pattern = self._parse_path(path)
-        if not has_magic(pattern) or self._is_name_with_brackets(path):
+        if not copies.is_pattern(self, os.fspath(path)):
             infos = [self.info(path)] if self.exists(path) else []
             return {info["name"]: info for info in infos} if detail else [info["name"] for info in infos]
         # The program's globs differ from those of fsspec, so it gets one that selects a superset.
@@ -326,7 +381,7 @@ class BkvFileSystem(AbstractFileSystem):
             for entry in files + directories
             if is_match(entry.key + ("" if entry.hash else directory_suffix)) and entry.key.count("/") <= max_slash_count
         ]
-        return self._format_listing(revision, entries, detail)
+        return self._format_listing(path, entries, detail)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
         entry, value = self._get_entry(path)
@@ -345,8 +400,8 @@ class BkvFileSystem(AbstractFileSystem):
         return [next(values) if path in entries else _create_absence_error(path) for path in paths]
 
     def cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
-        paths = [_join_path(*_split_path(name)) for name in self.expand_path(path, recursive=recursive)]
-        if not isinstance(path, list) and paths == [_join_path(*self._parse_path(path))]:
+        paths = self.expand_path(path, recursive=recursive)
+        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
             return self.cat_file(paths[0], **options)
         results = dict(zip(paths, self.cat_ranges(paths, options.get("start"), options.get("end")), strict=True))
         for name, result in list(results.items()):
@@ -361,15 +416,27 @@ class BkvFileSystem(AbstractFileSystem):
         """Return the current time. A key has no time, and a constant one would let DuckDB serve an old value from its cache."""
         return datetime.now(timezone.utc)
 
+    def open(
+        self, path: str, mode: str = "rb", block_size: int | None = None, cache_options: Any = None, compression: Any = None, **options: Any
+    ) -> Any:
+        if compression is not None and "b" in mode and "r" not in mode:
+            # The inherited method returns a compressor whose `close` leaves the file to the garbage collector.
+            name = get_compression(os.fspath(path), compression)
+            compression, options["compressor"] = None, compr[name] if name else None
+        return super().open(path, mode, block_size=block_size, cache_options=cache_options, compression=compression, **options)
+
     def _open(self, path: str, mode: str = "rb", block_size: int | None = None, autocommit: bool = True, **options: Any) -> Any:
         if mode == "rb":
-            return _ValueFile(self.repository, *self._get_entry(path))
+            entry, value = self._get_entry(path)
+            if options.get("cache_type") == "none":
+                return _UncachedValueFile(self, path, entry, block_size)
+            return _ValueFile(self.repository, entry, value)
         self._get_staged_key(path)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"mode {mode!r} is not supported")
         if mode == "xb" and self.exists(path):
             raise FileExistsError(errno.EEXIST, "Key exists", path)
-        return _ValueWriter(self, path, "wb", autocommit=autocommit)
+        return ValueWriter(self, path, autocommit, options.get("compressor"))
 
     def _get_staged_key(self, path: str) -> str:
         revision, key = self._parse_path(path)
@@ -386,32 +453,114 @@ class BkvFileSystem(AbstractFileSystem):
                 else:
                     transaction.put(self._get_staged_key(path), value)
 
-    def cp_file(self, source: str, destination: str, planned_copies: list[tuple[str, str]] | None = None, **options: Any) -> None:
-        if self.isdir(source):
-            return
-        if planned_copies is not None:
-            planned_copies.append((source, destination))
-            return
-        with self.open(source) as content:
-            self.stage_changes({destination: content})
+    def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
+        if isinstance(path, dict) and not options and not self._intrans:
+            self.stage_changes({name: memoryview(content).tobytes() for name, content in path.items()})
+        else:
+            super().pipe(path, value, **options)
 
-    def mv(
-        self, path1: str | list[str], path2: str | list[str], recursive: bool = False, maxdepth: int | None = None, **options: Any
+    def _plan_copies(
+        self, source: Any, destination: copies.Paths, recursive: bool, maxdepth: int | None, is_directory: Callable[[str], bool]
+    ) -> list[tuple[str, str]]:
+        def get_name(path: str) -> str:
+            key = self._parse_path(path)[1]
+            return "/" + key if key else ""
+
+        plan = copies.plan_copies(self, copies.convert_paths(source), destination, recursive, maxdepth, is_directory, get_name)
+        return [(path, target) for _, path, target in plan]
+
+    def get(
+        self, rpath: Any, lpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, maxdepth: int | None = None, **options: Any
     ) -> None:
-        """Move all of the keys or none. The inherited method expands `path1` again after the copy, and so can delete the copies."""
-        planned_copies: list[tuple[str, str]] = []
-        self.copy(path1, path2, recursive=recursive, maxdepth=maxdepth, on_error="raise", planned_copies=planned_copies)
-        if not planned_copies:
-            raise IsADirectoryError(errno.EISDIR, "Only directories are selected; pass recursive=True", path1)
+        """Like `bkv export`, write the keys whose paths are safe, and then fail if there are others."""
+        destination = _convert_local_paths(lpath)
+        copies.check_destinations(self.repository, [destination] if isinstance(destination, str) else destination)
+        plan = self._plan_copies(rpath, destination, recursive, maxdepth, os.path.isdir)
+        refusals = {}
+        if isinstance(destination, str):
+            refusals = copies.find_refusals(self.repository, {target: destination.rstrip("/") for _, target in plan})
+        plan = [(source, target) for source, target in plan if target not in refusals]
+        self._announce_entries(list(self._find_entries(source for source, _ in plan).values()))
+        callback.set_size(len(plan))
+        for source, target in callback.wrap(plan):
+            with callback.branched(source, target) as file_callback:
+                super().get_file(source, target, callback=file_callback, **options)
+        if refusals:
+            raise Error(copies.describe_refusals(refusals))
+
+    def get_file(self, rpath: str, lpath: Any = None, *arguments: Any, **options: Any) -> None:
+        if lpath is not None and not isfilelike(lpath):
+            copies.check_destinations(self.repository, [os.fspath(lpath)])
+        super().get_file(rpath, lpath, *arguments, **options)
+
+    def put(
+        self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, maxdepth: int | None = None, **options: Any
+    ) -> None:
+        """Like `bkv import`, skip metadata, symbolic links and special files below `lpath`, and stage all other files or none."""
+        local = copies.SourceFileSystem()
+        plan = copies.plan_copies(local, _convert_local_paths(lpath), copies.convert_paths(rpath), recursive, maxdepth, self.isdir)
+        roots_by_argument = {
+            argument: argument.rstrip("/") if os.path.lexists(argument) else copies.get_literal_directory(argument)
+            for argument in {argument for argument, _, _ in plan}
+        }
+        refusals = copies.find_refusals(self.repository, {source: roots_by_argument[argument] for argument, source, _ in plan})
+        sources_by_target = {target: source for _, source, target in plan if source not in refusals and not os.path.isdir(source)}
+        callback.set_size(len(sources_by_target))
+        if refusals:
+            warnings.warn(f"bkv: {copies.describe_refusals(refusals)}", stacklevel=2)
+        if options or self._intrans:
+            with contextlib.nullcontext() if self._intrans else self.transaction:
+                for target, source in callback.wrap(sources_by_target.items()):
+                    self.put_file(source, target, **options)
+        else:
+            paths_by_key = {self._get_staged_key(target): source for target, source in sources_by_target.items()}
+            self.repository._stage_files(paths_by_key, callback.relative_update)
+
+    def put_file(self, lpath: Any, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
+        """The inherited method never returns if the file shrinks."""
+        if not os.path.isdir(lpath):
+            with open(lpath, "rb") as source, self.open(rpath, "xb" if mode == "create" else "wb", **options) as target:
+                callback.set_size(os.path.getsize(lpath))
+                while data := source.read(self.blocksize):
+                    callback.relative_update(target.write(data))
+
+    def _stage_copies(self, plan: list[tuple[str, str]], deletes_sources: bool, ignores_missing: bool = False) -> int:
+        """Stage all of the copies or none, and return their number."""
+        entries = self._find_entries(source for source, _ in plan)
+        for source, _ in plan:
+            if source not in entries and not ignores_missing and not self.isdir(source):
+                raise _create_absence_error(source)
         sources_by_key: dict[str, str] = {}
         with self.repository.transaction(None) as transaction:
-            for source, destination in planned_copies:
-                if sources_by_key.setdefault(self._get_staged_key(destination), source) != source:
-                    raise FileExistsError(errno.EEXIST, "Two keys have the same destination", destination)
-                transaction.delete(self._get_staged_key(source))
+            for source, destination in plan:
+                if source not in entries:
+                    continue
+                key = self._get_staged_key(destination)
+                if deletes_sources:
+                    if sources_by_key.get(key, source) != source:
+                        raise FileExistsError(errno.EEXIST, "Two keys have the same destination", destination)
+                    transaction.delete(self._get_staged_key(source))
+                sources_by_key[key] = source
+            prefetcher = _Prefetcher(self.repository, (entries[source] for source in sources_by_key.values()))
             for key, source in sources_by_key.items():
-                with self.open(source) as content:
+                with _ValueFile(self.repository, entries[source], prefetcher.prefetch_from(entries[source])) as content:
                     transaction.put(key, content)
+        return len(sources_by_key)
+
+    def cp_file(self, source: str, destination: str, **options: Any) -> None:
+        self._stage_copies([(source, destination)], deletes_sources=False)
+
+    def copy(
+        self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, on_error: str | None = None, **options: Any
+    ) -> None:
+        plan = self._plan_copies(path1, copies.convert_paths(path2), recursive, maxdepth, self.isdir)
+        self._stage_copies(plan, deletes_sources=False, ignores_missing=on_error != "raise" if on_error else recursive)
+
+    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
+        """Move all of the keys or none. The inherited method expands `path1` again after the copy, and so can delete the copies."""
+        plan = self._plan_copies(path1, copies.convert_paths(path2), recursive, maxdepth, self.isdir)
+        if not self._stage_copies(plan, deletes_sources=True):
+            raise IsADirectoryError(errno.EISDIR, "Only directories are selected; pass recursive=True", path1)
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
         paths = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)

@@ -3,20 +3,22 @@
 import os
 import shutil
 import tempfile
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import IO, Any
 
 from .connection import Connection
-from .errors import ConflictError, InvalidError, NotFoundError
+from .errors import ConflictError, Error, InvalidError, NotFoundError
 
 STAGED = ""
 """The revision that selects the current branch with its staged changes."""
 
 _COPY_SIZE = 1 << 20
 _MAX_TRANSACTION_MEMORY = 64 << 20
+# Keeps a request below the program's size limit.
+_MAX_RANGES_PER_REQUEST = 100_000
 
 FilePath = str | os.PathLike[str]
 
@@ -160,8 +162,33 @@ class Repository:
             | ({"segment_tree": entry.segment_tree} if entry.segment_tree else {})
             for entry, offset, length in ranges
         ]
-        pieces = self._connection.send_request(operation, ranges=encoded).pieces
-        return [b"".join(pieces.pop(index, ())) for index in range(len(encoded))]
+        values: list[bytes] = []
+        for start in range(0, len(encoded), _MAX_RANGES_PER_REQUEST):
+            batch = encoded[start : start + _MAX_RANGES_PER_REQUEST]
+            pieces = self._connection.send_request(operation, ranges=batch).pieces
+            values += (b"".join(pieces.pop(index, ())) for index in range(len(batch)))
+        return values
+
+    def _check_paths(self, relative_paths: list[str]) -> list[str]:
+        """Return for each path why `export` would not write it, or an empty string."""
+        return self._connection.send_request("check_paths", keys=relative_paths).items if relative_paths else []
+
+    def _stage_files(self, paths_by_key: dict[str, str], report_file: Callable[[], object]) -> None:
+        """Stage all of the files or none, without a temporary copy. `report_file` is called after each one."""
+        sizes = {key: os.path.getsize(path) for key, path in paths_by_key.items()}
+
+        def read_files() -> Iterator[bytes]:
+            for key, path in paths_by_key.items():
+                with open(path, "rb") as file:
+                    while (remaining_size := sizes[key] - file.tell()) > 0:
+                        if not (data := file.read(min(remaining_size, _COPY_SIZE))):
+                            raise Error(f"the file {path} was truncated while it was read")
+                        yield data
+                report_file()
+            yield b"\0"  # The program stages nothing before this last byte, which belongs to no value.
+
+        edits = [{"key": key, "size": size} for key, size in sizes.items()]
+        self._connection.send_request("update", read_files(), payload_size=sum(sizes.values()) + 1, edits=edits)
 
     def read_ranges(self, ranges: Iterable[tuple[Entry, int, int]]) -> list[bytes]:
         """Return the bytes of each (entry, offset, length). A lazy clone downloads only the chunks that they overlap."""

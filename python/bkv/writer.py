@@ -1,0 +1,143 @@
+"""Files that are open for writing. A write that fails stages nothing, however its file comes to be closed."""
+
+import io
+import os
+import shutil
+import sys
+import tempfile
+import traceback
+import warnings
+from collections.abc import Callable
+from typing import IO, Any
+
+from fsspec.spec import AbstractBufferedFile
+from fsspec.transaction import Transaction
+
+from .errors import InvalidError
+
+Compressor = Callable[..., IO[bytes]]
+
+_UNCLOSED_REASON = "its file was garbage-collected without a call of close()"
+
+
+def _list_active_exceptions() -> list[BaseException]:
+    """Return the exception that this thread is handling, followed by those during whose handling it was raised."""
+    exceptions: list[BaseException] = []
+    exception = sys.exc_info()[1]
+    while exception is not None and not any(exception is other for other in exceptions):
+        exceptions.append(exception)
+        exception = exception.__context__
+    return exceptions
+
+
+def _is_in_finalizer() -> bool:
+    return any(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _compress_file(content: IO[bytes], compressor: Compressor) -> IO[bytes]:
+    compressed = tempfile.TemporaryFile()
+    # Some compressors close their output, so they get a descriptor of their own.
+    with content, open(os.dup(compressed.fileno()), "wb") as output, compressor(output, mode="w") as stream:
+        content.seek(0)
+        shutil.copyfileobj(content, stream)
+    return compressed
+
+
+class ValueWriter(AbstractBufferedFile):
+    """Stages its value when it is closed, or when the fsspec transaction ends.
+
+    Text wrappers, `fsspec.open`, pandas and pyarrow call `close` after a failure too, without passing the exception.
+    So `close` discards the value if it runs during an exception that is newer than the file, or from a finalizer.
+    """
+
+    def __init__(self, filesystem: Any, path: str, autocommit: bool, compressor: Compressor | None) -> None:
+        self.content: IO[bytes] = io.BytesIO()
+        self.is_discarded = False
+        self._compressor = compressor
+        self._earlier_exceptions = _list_active_exceptions()
+        self._write_error: BaseException | None = None
+        super().__init__(filesystem, path, "wb", autocommit=autocommit)
+
+    def _initiate_upload(self) -> None:
+        self.content = tempfile.TemporaryFile()
+
+    def _upload_chunk(self, final: bool = False) -> bool:
+        try:
+            self.content.write(self.buffer.getbuffer())
+            self.content.flush()  # A forked process would write the buffered bytes again.
+            if final and self._compressor:
+                self.content = _compress_file(self.content, self._compressor)
+        except BaseException as error:
+            self._write_error = error
+            raise
+        return True
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        exception = sys.exc_info()[1]
+        if exception is not None and not any(exception is other for other in self._earlier_exceptions):
+            self._discard_with_warning(f"its file was closed during the exception {type(exception).__name__}")
+        elif _is_in_finalizer():
+            self._discard_with_warning(_UNCLOSED_REASON)
+        else:
+            try:
+                if self._write_error:
+                    raise OSError(f"{self.path} is not staged, because a write to its temporary file has failed") from self._write_error
+                super().close()
+                if self.autocommit:
+                    self.commit()
+            except BaseException:
+                self.discard()
+                raise
+
+    def commit(self) -> None:
+        if not self.is_discarded:
+            _stage_writers(self.fs, [self])
+
+    def discard(self) -> None:
+        self.closed = self.is_discarded = True
+        self.content.close()
+
+    def _discard_with_warning(self, reason: str) -> None:
+        self.discard()
+        warnings.warn(f"bkv: {self.path} is not staged, because {reason}", RuntimeWarning, stacklevel=3)
+
+    def flush(self, force: bool = False) -> None:
+        if not self.is_discarded:  # A wrapper still flushes after a discard.
+            super().flush(force)
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """The finalizers of io.TextIOWrapper and io.BufferedWriter, which have no Python frame, call this before `close`."""
+        if not self.closed:
+            self._discard_with_warning(_UNCLOSED_REASON)
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if exception_type:
+            self.discard()
+        self.close()
+
+
+def _stage_writers(filesystem: Any, writers: list[ValueWriter]) -> None:
+    try:
+        for writer in writers:
+            if not writer.closed:
+                raise InvalidError(f"nothing is staged, because the file {writer.path} is still open")
+            writer.content.seek(0)
+        filesystem.stage_changes({writer.path: writer.content for writer in writers})
+    finally:
+        for writer in writers:
+            writer.discard()
+
+
+class WriterTransaction(Transaction):
+    """Stages the files of an fsspec transaction together. The inherited class can fail between two of them."""
+
+    def complete(self, commit: bool = True) -> None:
+        writers = [writer for writer in self.files if not writer.is_discarded]
+        self.files.clear()
+        self.fs._intrans = False
+        if commit and writers:
+            _stage_writers(self.fs, writers)
+        for writer in writers:
+            writer.discard()

@@ -1,0 +1,163 @@
+import contextlib
+import gc
+import gzip
+import os
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import bkv
+import duckdb
+import fsspec
+import pandas
+import pyarrow.parquet
+import pytest
+from bkv.filesystem import BkvFileSystem
+from conftest import commit_values
+
+pytestmark = pytest.mark.filterwarnings("ignore:bkv. .* is not staged")
+
+Opener = Callable[[BkvFileSystem, str, str | None], Any]
+
+OPENERS: dict[str, Opener] = {
+    "method": lambda files, mode, compression: files.open(":a", mode, compression=compression),
+    "function": lambda files, mode, compression: fsspec.open("bkv://:a", mode, compression=compression, **files.storage_options),
+}
+each_opener = pytest.mark.parametrize("opener", OPENERS.values(), ids=OPENERS.keys())
+each_mode = pytest.mark.parametrize("mode", ["wb", "w"])
+each_compression = pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
+
+
+class Unprintable:
+    def __str__(self) -> str:
+        raise ZeroDivisionError
+
+    def __reduce__(self) -> str:
+        raise ZeroDivisionError
+
+
+@pytest.fixture
+def files(repository: bkv.Repository) -> BkvFileSystem:
+    commit_values(repository, {"a": b"complete", "d/a": b"complete"})
+    return BkvFileSystem(repository.path)
+
+
+def expect_nothing_staged(files: BkvFileSystem) -> None:
+    gc.collect()
+    assert files.repository.diff("HEAD", bkv.STAGED) == []
+
+
+@each_opener
+@each_mode
+@each_compression
+def test_only_a_block_without_an_exception_is_staged(files: BkvFileSystem, opener: Opener, mode: str, compression: str | None) -> None:
+    content = b"new" if mode == "wb" else "new"
+    with pytest.raises(KeyboardInterrupt), opener(files, mode, compression) as file:
+        file.write(content)
+        raise KeyboardInterrupt
+    del file
+    expect_nothing_staged(files)
+    with opener(files, mode, compression) as file:
+        file.write(content)
+    assert files.open(":a", compression=compression).read() == b"new"
+
+
+@each_opener
+@each_mode
+@each_compression
+def test_unclosed_file_is_not_staged(files: BkvFileSystem, opener: Opener, mode: str, compression: str | None) -> None:
+    with pytest.warns(RuntimeWarning, match="not staged"):
+        opener(files, mode, compression).__enter__().write(b"part" if mode == "wb" else "part")
+        gc.collect()
+    expect_nothing_staged(files)
+
+
+@each_opener
+def test_file_of_an_exception_handler_is_staged(files: BkvFileSystem, opener: Opener) -> None:
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        with opener(files, "w", None) as file:
+            with contextlib.suppress(KeyError):
+                raise KeyError from None
+            file.write("report")
+    assert files.cat(":a") == b"report"
+
+
+@pytest.mark.parametrize(
+    ("method", "options"),
+    [("to_csv", {}), ("to_csv", {"compression": "gzip"}), ("to_csv", {"compression": "zip"}), ("to_pickle", {})],
+)
+def test_failed_pandas_write_is_not_staged(files: BkvFileSystem, method: str, options: dict[str, str]) -> None:
+    with pytest.raises(ZeroDivisionError):
+        getattr(pandas.DataFrame({"gain": [1, Unprintable()]}), method)("bkv://:a", storage_options=files.storage_options, **options)
+    expect_nothing_staged(files)
+
+
+def test_failed_parquet_write_is_not_staged(files: BkvFileSystem) -> None:
+    with pytest.raises(pyarrow.ArrowException):
+        pandas.DataFrame({"gain": [{}]}).to_parquet("bkv://:a", storage_options=files.storage_options)
+    table = pyarrow.table({"gain": [1]})
+    pyarrow.parquet.ParquetWriter(":a", table.schema, filesystem=files).write_table(table)
+    expect_nothing_staged(files)
+    table.to_pandas().to_parquet("bkv://:a", storage_options=files.storage_options)
+    assert pyarrow.parquet.read_table(":a", filesystem=files)["gain"].to_pylist() == [1]
+
+
+@pytest.mark.parametrize("key", ["d/a", "d/new", "/a"])
+@pytest.mark.parametrize("file_format", ["csv", "parquet"])
+def test_failed_duckdb_copy_is_not_staged(files: BkvFileSystem, key: str, file_format: str) -> None:
+    database = duckdb.connect()
+    database.register_filesystem(files)
+    statement = "copy (select if(range < {}, range, error('failed')) from range(300000)) to 'bkv://:{}' (format {})"
+    with pytest.raises(duckdb.Error, match="failed"):
+        database.execute(statement.format(290_000, key, file_format))
+    database.execute("select 1")
+    expect_nothing_staged(files)
+    database.execute(statement.format(300_000, key, file_format))
+    assert database.sql(f"select count(*) from read_{file_format}('bkv://:{key}')").fetchone() == (300_000,)
+
+
+def test_file_whose_temporary_copy_is_incomplete_is_not_staged(files: BkvFileSystem, monkeypatch: pytest.MonkeyPatch) -> None:
+    file = files.open(":a", "wb")
+    with monkeypatch.context() as patch, pytest.raises(OSError):
+        patch.setattr(tempfile, "TemporaryFile", lambda: open(os.devnull, "rb"))
+        file.write(bytes(file.blocksize))
+    with pytest.raises(OSError, match="not staged"):
+        file.close()
+    expect_nothing_staged(files)
+
+
+def test_transaction_stages_its_complete_files_together(files: BkvFileSystem) -> None:
+    with pytest.raises(bkv.InvalidError), files.transaction:
+        files.pipe(":a", b"new")
+        files.pipe(":" + "k" * 100_000, b"key is too long")
+    with pytest.raises(bkv.InvalidError, match="still open"), files.transaction:
+        files.pipe(":a", b"new")
+        files.open(":b", "wb").write(b"part")
+    expect_nothing_staged(files)
+    with files.transaction:
+        with contextlib.suppress(ZeroDivisionError), files.open(":a", "w") as file:
+            file.write("part")
+            raise ZeroDivisionError
+        with files.open(":b.gz", "wb", compression="infer") as file:
+            file.write(b"new")
+        expect_nothing_staged(files)
+    assert (files.cat(":a"), gzip.decompress(files.cat(":b.gz"))) == (b"complete", b"new")
+
+
+def test_failed_write_of_several_keys_stages_none(files: BkvFileSystem, tmp_path: Path) -> None:
+    with pytest.raises(PermissionError):
+        files.pipe({":a": b"new", "main:b": b"new"})
+    with pytest.raises(FileNotFoundError):
+        files.copy([":a", ":missing"], [":b", ":c"])
+    paths = [tmp_path / "1", tmp_path / "2"]
+    for second_content, change_file, error in [(b"2", lambda: paths[1].write_bytes(b""), bkv.Error), (b"", paths[1].unlink, OSError)]:
+        paths[0].write_bytes(bytes(1 << 20))
+        paths[1].write_bytes(second_content)
+        callback = fsspec.Callback()
+        callback.relative_update = change_file
+        with pytest.raises(error):
+            files.put(paths, [":b", ":c"], callback=callback)
+    expect_nothing_staged(files)
