@@ -216,15 +216,26 @@ func (m *merger) visitOtherSides(ctx context.Context, folded *fold, entries []*c
 			if err != nil {
 				return err
 			}
-			if index := findKey(entries, string(change.Key)); index >= 0 && slices.Contains(entries[index].listValues(), change.New) {
+			if index := findKey(entries, string(change.Key)); index >= 0 {
 				changes[headIndex][index] = change.New
 			}
 		}
 		return nil
 	})
+	changedValues := make([][]value.Ref, len(entries))
+	for _, ofHead := range changes {
+		for index, ref := range ofHead {
+			changedValues[index] = append(changedValues[index], ref)
+		}
+	}
+	for index := 0; index < len(entries) && err == nil; index++ {
+		entries[index].restoredValues, err = m.findRestoredValues(ctx, folded, entries[index], changedValues[index])
+	}
 	for headIndex, head := range heads {
 		for index, ref := range changes[headIndex] {
-			visit(index, head, ref)
+			if slices.Contains(entries[index].listValues(), ref) || slices.Contains(entries[index].restoredValues, ref) {
+				visit(index, head, ref)
+			}
 		}
 	}
 	return err

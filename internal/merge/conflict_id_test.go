@@ -119,3 +119,41 @@ func TestConflictIDChangesOnlyWithTheKey(t *testing.T) {
 		t.Errorf("%d of %d resolutions were outdated by commits to other keys", outdatedCount, conflictCount)
 	}
 }
+
+// One head restores an earlier value, at which another head may have forked. The restored value must be reported, in any order of the steps.
+func TestRestoredValueOutdatesResolution(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		commits := []object.Hash{f.addCommit(contents{"k": "0", "seed": fmt.Sprint(seed)})}
+		for index := 1; index < 5; index++ {
+			commits = append(commits, f.addCommit(contents{"k": fmt.Sprint(index)}, commits[index-1]))
+		}
+		staleIndex := random.IntN(3)
+		heads := []object.Hash{commits[4], f.addCommit(contents{"k": "stale"}, commits[staleIndex]), f.addCommit(contents{"run": "1"}, commits[3])}
+		for index := range random.IntN(3) {
+			heads = append(heads, f.addCommit(contents{fmt.Sprint("own", index): "1"}, commits[random.IntN(4)]))
+		}
+		takeOurs := func(heads []object.Hash) (Options, Conflict) {
+			conflict := f.expectConflict(Options{}, "k", "", heads[0], heads[1:]...).Conflicts[0]
+			return Options{Resolutions: map[string]Resolution{"k": {Take: TakeOurs, ConflictID: conflict.ID}}}, conflict
+		}
+		options, _ := takeOurs(heads)
+		heads[2] = f.addCommit(contents{"k": fmt.Sprint(staleIndex)}, heads[2])
+		if random.IntN(2) == 0 { // another head has pulled the write
+			heads = append(heads, f.addCommit(contents{"pulled": "1"}, heads[2]))
+			heads[2] = f.addCommit(contents{"run": "2"}, heads[2])
+		}
+		f.expectConflict(options, "k", "changed the key since", heads[0], heads[1:]...)
+		options, conflict := takeOurs(heads)
+		if !slices.ContainsFunc(conflict.Theirs, func(side Side) bool { return side.Commit == heads[2] }) {
+			t.Fatalf("seed %d: the sides %v lack the head that has restored a value", seed, conflict.Theirs)
+		}
+		for index := range heads {
+			heads[index] = f.addCommit(contents{fmt.Sprint("later", index): "1"}, heads[index])
+		}
+		if result, err := f.runMerge(options, heads[0], heads[1:]...); err != nil || result.Status == StatusConflict {
+			t.Fatalf("seed %d: commits to other keys have outdated the resolution: %v", seed, err)
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rev"
 	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -131,45 +132,36 @@ func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, pref
 	return changes, changing, nil
 }
 
-// undoChanges merges the inverse of changes into head, in rounds that each take the newest remaining change of every key. Each
-// value that it takes is in the history of the current branch, so a lazy clone has it, or the remote has saved it.
-func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[string][]valueChange, options merge.Options) (result merge.Result, _ error) {
-	options.DryRun = false // a round reads the tree of the previous one
-	ours, unusedKeys := head.Commit, slices.Sorted(maps.Keys(options.Resolutions))
-	for keys, round := slices.Sorted(maps.Keys(changes)), 0; len(keys) > 0; round++ {
-		base, baseErr := m.writeScratchCommit(ctx, keys, func(key string) storedValue { return changes[key][round].new })
-		target, targetErr := m.writeScratchCommit(ctx, keys, func(key string) storedValue { return changes[key][round].old })
-		err := cmp.Or(baseErr, targetErr)
-		if err == nil {
-			result, err = merge.ApplyChange(ctx, m.Objects, ours, base, merge.Head{Name: "before the commits", Commit: target}, options)
-		}
-		if err != nil || result.Status == merge.StatusConflict {
-			return result, err
-		}
-		isUnused := func(key string) bool { _, found := slices.BinarySearch(result.UnusedResolutions, key); return found }
-		unusedKeys = slices.DeleteFunc(unusedKeys, func(key string) bool { return !isUnused(key) })
-		keys = slices.DeleteFunc(keys, func(key string) bool {
-			resolution, isResolved := options.Resolutions[key]
-			return len(changes[key]) == round+1 || isResolved && resolution.Partial == nil && !isUnused(key) // a whole value is final
-		})
-		if len(keys) > 0 {
-			if ours, err = m.WriteCommit(ctx, result.Tree, Hash{}, ""); err != nil {
-				return result, err
-			}
-		}
+// undoChanges merges the inverse of changes into head. Each value that it takes is computed, or is in the history of the current
+// branch, so a lazy clone has it, or the remote has saved it.
+func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[string][]valueChange, options merge.Options) (merge.Result, error) {
+	inverter, err := merge.NewInverter(ctx, m.Objects, head.Commit, options)
+	if err != nil {
+		return merge.Result{}, err
 	}
-	if result.Status, result.UnusedResolutions = merge.StatusMerged, unusedKeys; result.Tree == head.Tree {
-		result.Status = merge.StatusUpToDate
+	bases, targets := map[string]storedValue{}, map[string]storedValue{}
+	for key, ofKey := range changes {
+		inverse, err := inverter.InvertChanges(ctx, key, sliceutil.Map(ofKey, func(change valueChange) tree.Change {
+			return tree.Change{Old: change.old.Ref, New: change.new.Ref}
+		}))
+		if err != nil {
+			return merge.Result{}, err
+		}
+		bases[key], targets[key] = storedValue{inverse.Old, ofKey[0].new.root}, storedValue{inverse.New, ofKey[len(ofKey)-1].old.root}
 	}
-	return result, nil
+	base, baseErr := m.writeScratchCommit(ctx, bases)
+	target, targetErr := m.writeScratchCommit(ctx, targets)
+	if err := cmp.Or(baseErr, targetErr); err != nil {
+		return merge.Result{}, err
+	}
+	return inverter.ApplyInverses(ctx, base, merge.Head{Name: "before the commits", Commit: target})
 }
 
-// writeScratchCommit stores a commit without parents that has only keys and their segments, as an input of merge.ApplyChange. No ref reaches it.
-func (m *Merger) writeScratchCommit(ctx context.Context, keys []string, getValue func(key string) storedValue) (Hash, error) {
+// writeScratchCommit stores a commit without parents that has only values and their segments, as an input of merge.ApplyChange. No ref reaches it.
+func (m *Merger) writeScratchCommit(ctx context.Context, values map[string]storedValue) (Hash, error) {
 	var edits []tree.Entry
 	addEdit := func(edit tree.Entry) error { edits = append(edits, edit); return nil }
-	for _, key := range keys {
-		stored := getValue(key)
+	for key, stored := range values {
 		if edits = append(edits, tree.Entry{Key: []byte(key), Value: stored.Ref}); stored.Size == segment.ManifestSize {
 			if err := segment.Replace(ctx, m.Objects, tree.EmptyRoot, stored.root, key, addEdit); err != nil {
 				return Hash{}, err
