@@ -24,7 +24,7 @@ func (m mergeRemotes) ListNames() (names []string, defaultName string, err error
 
 var errNotContacted = errors.New("it was not contacted")
 
-func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOldest mergecommand.IsOldestFunc) ([]mergecommand.ServerRecord, error) {
+func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, branches []string, isOldest mergecommand.IsOldestFunc) ([]mergecommand.ServerRecord, error) {
 	r := m.repository
 	target, err := r.GetRemote(remoteName)
 	if errors.Is(err, ErrInvalid) || remoteName == "" {
@@ -53,8 +53,9 @@ func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOlde
 	}
 	var reflogs []backend.ServerMoves
 	var partialErr error
+	names := sliceutil.Map(branches, func(branch string) string { return branchNamespace + branch })
 	err = r.remotes.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
-		if reflogs, err = session.ListServerMoves(ctx, func(head backend.Head, generation int64, hasLoss bool) bool {
+		if reflogs, err = session.ListServerMoves(ctx, names, func(head backend.Head, generation int64, hasLoss bool) bool {
 			return isOldest(convertMove(backend.OrderedMove{Head: head}), generation, hasLoss)
 		}); err == nil {
 			partialErr = session.CheckReadComplete()
@@ -84,4 +85,10 @@ func convertMove(move backend.OrderedMove) mergecommand.Move {
 		branch = ""
 	}
 	return mergecommand.Move{Branch: branch, Commit: move.Commit, Order: move.Order, LossCount: move.LossCount}
+}
+
+// isRemote implements rev.Resolver.IsRemote.
+func (r *Repository) isRemote(name string) bool {
+	_, err := r.GetRemote(name)
+	return name != "" && !errors.Is(err, ErrInvalid)
 }

@@ -181,7 +181,7 @@ func (t *transfer) getPatterns(branches []string) (patterns backend.Patterns) {
 		}
 	}
 	for _, branch := range branches {
-		if patterns = append(patterns, branchNamespace+branch); !refname.IsPattern(branch) {
+		if patterns = append(patterns, backend.NewPattern(branchNamespace, branch)); !refname.IsPattern(branch) {
 			patterns = append(patterns, tagNamespace+branch)
 		}
 	}

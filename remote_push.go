@@ -142,15 +142,15 @@ func (r *Repository) selectPushedHeads(options PushOptions, refs []store.Ref) (h
 			return nil, err
 		}
 		if !current.Commit.IsZero() {
-			patterns = append(patterns, current.Name)
+			patterns = append(patterns, refname.Escape(current.Name))
 		} else if !options.Tags {
 			return nil, failure.Errorf(ErrRevisionNotFound, "branch %s has no commits to push; run `bkv commit` first", current.Name)
 		}
 	}
 	for _, pattern := range patterns {
-		countBefore := len(refs)
+		countBefore, matches := len(refs), refname.Compile(pattern)
 		for _, ref := range state.ListRefs(branchNamespace) {
-			if refname.Match(pattern, strings.TrimPrefix(ref.Name, branchNamespace)) {
+			if matches(strings.TrimPrefix(ref.Name, branchNamespace)) {
 				refs = append(refs, ref)
 			}
 		}

@@ -61,7 +61,7 @@ func (s *syncMerger) mergeOrRestore(ctx context.Context, listing RemoteListing) 
 }
 
 func (s *syncMerger) mergeListing(ctx context.Context, listing RemoteListing) error {
-	heads, options, err := s.selectHeads(ctx, listing, s.branch, s.options)
+	heads, options, err := s.selectHeads(ctx, listing, backend.Patterns{branchNamespace + s.branch}, s.options)
 	if err != nil {
 		return err
 	}

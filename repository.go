@@ -133,7 +133,7 @@ func Open(directory string, options Options) (*Repository, error) {
 		Directory: directory, Store: localStore, Graph: r.graph, Objects: r.objects, Lock: lock,
 		GetAuthor: r.local.getAuthor, GetTime: options.GetTime, Warn: options.Remote.warn,
 	}
-	r.revisions = &rev.Resolver{Repository: r.core, ResolveDate: r.resolveDate, CheckComplete: r.checkComplete}
+	r.revisions = &rev.Resolver{Repository: r.core, ResolveDate: r.resolveDate, CheckComplete: r.checkComplete, IsRemote: r.isRemote}
 	r.worktree = &worktree.Worktree{Resolver: r.revisions}
 	r.merger = &mergecommand.Merger{Resolver: r.revisions, Remotes: mergeRemotes{r}}
 	return r, nil

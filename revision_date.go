@@ -114,7 +114,7 @@ func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Ha
 	commit, err := r.revisions.ResolveHashPrefix(ctx, head.String())
 	if errors.Is(err, ErrRevisionNotFound) {
 		err = failure.Errorf(ErrRevisionNotFound, "branch %s was at commit %.12s then, which is not here; "+
-			"run `bkv fetch %s %[1]s`", branch, head, source.Name)
+			"run `bkv fetch %s %s`", branch, head, refname.QuoteForShell(source.Name), refname.QuotePattern(branch))
 	}
 	return commit, err
 }

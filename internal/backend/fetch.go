@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-
-	"github.com/cuvela/bkv/internal/refname"
 )
 
 // Fetcher reads the heads of a remote. A read shows every push that was saved before it began. It succeeds if one server is
@@ -95,7 +93,7 @@ type CorruptRefsError struct {
 // SelectIntact returns the patterns of the failed fetch as names, without those of the corrupt refs.
 func (e *CorruptRefsError) SelectIntact(patterns Patterns) Patterns {
 	names := slices.DeleteFunc(slices.Concat(patterns, e.Intact), func(name string) bool {
-		return refname.IsPattern(name) || slices.Contains(e.Corrupt, name)
+		return IsGlob(name) || slices.Contains(e.Corrupt, name)
 	})
 	slices.Sort(names)
 	return slices.Compact(names)

@@ -33,7 +33,7 @@ func TestMovesAndDatesFollowThePushes(t *testing.T) {
 				t.Errorf("move %d is %+v, expected the push of %v", number, move, heads[number])
 			}
 		}
-		for _, server := range MustReturn(session.ListServerMoves(t.Context(), nil)) {
+		for _, server := range MustReturn(session.ListServerMoves(t.Context(), nil, nil)) {
 			isOrdered := slices.IsSortedFunc(server.Moves, func(a, b backend.OrderedMove) int { return a.Order - b.Order })
 			if !server.IsUsable || len(server.Moves) != 4 || server.Moves[0].Head != heads[1] || !isOrdered || server.LossCount != 0 {
 				t.Errorf("the moves of a server are %+v, expected 4 in order", server)

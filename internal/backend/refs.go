@@ -41,23 +41,37 @@ type Ref struct {
 	IsSavedTag bool
 }
 
-// Patterns select refs by full name, or by glob as refname.Match defines it. "*" selects every ref.
+// Patterns select refs by full name, or by a glob from NewPattern. "*" selects every ref. A valid name is always literal here, also with braces.
 type Patterns []string
+
+// globMarker ends a glob whose only syntax is braces. No name contains it.
+const globMarker = "\x00"
+
+// NewPattern returns the element of Patterns for pattern, a name or glob that a user has given, within the namespace prefix.
+func NewPattern(prefix, pattern string) string {
+	if refname.IsPattern(pattern) && !IsGlob(pattern) {
+		return prefix + pattern + globMarker
+	}
+	return prefix + pattern
+}
+
+// IsGlob reports whether an element of Patterns is no name.
+func IsGlob(pattern string) bool { return strings.ContainsAny(pattern, "*?["+globMarker) }
 
 // NewMatcher returns a function that reports whether p selects the ref name. Its cost grows only with the number
 // of globs, since p may name each ref of a remote.
 func (p Patterns) NewMatcher() func(name string) bool {
 	isNamed := map[string]bool{}
-	var globs []string
+	var globs []func(name string) bool
 	for _, pattern := range p {
-		if refname.IsPattern(pattern) {
-			globs = append(globs, pattern)
+		if IsGlob(pattern) {
+			globs = append(globs, refname.Compile(strings.TrimSuffix(pattern, globMarker)))
 		} else {
 			isNamed[pattern] = true
 		}
 	}
 	return func(name string) bool {
-		return isNamed[name] || slices.ContainsFunc(globs, func(glob string) bool { return refname.Match(glob, name) })
+		return isNamed[name] || slices.ContainsFunc(globs, func(matches func(string) bool) bool { return matches(name) })
 	}
 }
 

@@ -2,9 +2,9 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/rules"
 )
 
@@ -35,7 +35,7 @@ func (a *app) reportMerge(repository *bkv.Repository, flags *mergeFlags, result 
 		if err := writeResolveFile(repository, flags.templatePath, result.Conflicts); err != nil {
 			a.printWarning(fmt.Sprintf("--write-resolve: %v", err))
 		} else {
-			advice = fmt.Sprintf("Fill in %s, and run again with --resolve %[1]s.", flags.templatePath)
+			advice = fmt.Sprintf("Fill in %s, and run again with --resolve %s.", flags.templatePath, refname.QuoteForShell(flags.templatePath))
 		}
 	}
 	if a.json {
@@ -55,19 +55,11 @@ func (a *app) reportMerge(repository *bkv.Repository, flags *mergeFlags, result 
 	if result.MergeableBranchCount > 0 {
 		var arguments string
 		for _, name := range result.ConflictingBranches {
-			arguments += " --exclude " + quoteForShell(name)
+			arguments += " --exclude " + refname.QuotePattern(name)
 		}
 		a.printSummary("To merge the other branches, add%s", arguments)
 	}
 	a.printSummary("%s", advice)
-}
-
-// quoteForShell keeps a name one literal word when the advice is pasted into a POSIX shell.
-func quoteForShell(name string) string {
-	if !strings.ContainsAny(name, "!\"#$&'();<>`{|}~^") {
-		return name
-	}
-	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }
 
 // namedText is a side's name and a description of its value.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/labservice"
+	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
 )
@@ -192,7 +193,7 @@ func (w *watcher) pushEarlierBranches(ctx context.Context, currentName string) {
 		}
 		if branch.Commit != saved {
 			_, _ = w.getCurrentBranch() // each push of an outage takes the retry timeout, and a switch may have occurred
-			if _, err := w.repository.Push(ctx, bkv.PushOptions{Remote: w.options.Remote, Branches: []string{branch.Name}}); err != nil {
+			if _, err := w.repository.Push(ctx, bkv.PushOptions{Remote: w.options.Remote, Branches: []string{refname.Escape(branch.Name)}}); err != nil {
 				level := slog.LevelError
 				if errors.Is(err, bkv.ErrPartial) {
 					level, w.partialHeads = slog.LevelWarn, append(w.partialHeads, branch)

@@ -11,6 +11,8 @@
 package glob
 
 import (
+	"cmp"
+	"fmt"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -37,18 +39,61 @@ func GetLiteralPrefix(pattern string) string {
 	return pattern
 }
 
-// separatorReplacer hides "/" from package doublestar, whose wildcards would stop there. No key, path or name contains NUL.
-var separatorReplacer = strings.NewReplacer("/**/", "\x00{,*\x00}", "/", "\x00")
-
-// Compile returns a function that reports whether its argument matches pattern.
+// Compile returns a function that reports whether its argument matches pattern, in time linear in each of the two.
 func Compile(pattern string) func(text string) bool {
-	if !strings.ContainsAny(pattern, `[{\`) && !strings.Contains(pattern, "**/") || !IsBalanced(pattern) {
-		return func(text string) bool { return MatchWildcards(pattern, text) }
+	if strings.ContainsAny(pattern, `[{\`) || strings.Contains(pattern, "**/") {
+		// Package doublestar would try each combination of alternatives.
+		if expression, err := regexp.Compile(convertToExpression(pattern)); err == nil && IsBalanced(pattern) {
+			return func(text string) bool { return MatchWildcards(pattern, text) || expression.MatchString(text) }
+		}
 	}
-	expression := separatorReplacer.Replace("/" + pattern)[1:]
-	return func(text string) bool {
-		return MatchWildcards(pattern, text) || doublestar.MatchUnvalidated(expression, strings.ReplaceAll(text, "/", "\x00"))
+	return func(text string) bool { return MatchWildcards(pattern, text) }
+}
+
+// tokenPattern finds the next part of a glob. memberPattern finds the next character or range of a set.
+var (
+	tokenPattern  = regexp.MustCompile(`(?s)\*\*/|\[(?:\\.|[^\]])*\]|\\?.`)
+	memberPattern = regexp.MustCompile(`(?s)\\?(.)(?:-\\?(.))?`)
+)
+
+// convertToExpression returns the regular expression of pattern, which is balanced.
+func convertToExpression(pattern string) string {
+	expression, depth, previous := []string{"(?s)^"}, 0, "/"
+	for _, token := range tokenPattern.FindAllString(pattern, -1) {
+		var converted string
+		switch {
+		case token == "**/" && strings.HasSuffix(previous, "/"):
+			converted = "(?:.*/)?"
+		case token == "**/" || token == "*" || token == "?":
+			converted = map[string]string{"**/": ".*/", "*": ".*", "?": "."}[token]
+		case token == "{":
+			converted, depth = "(?:", depth+1
+		case token == "}":
+			converted, depth = ")", depth-1
+		case token == "," && depth > 0:
+			converted = "|"
+		case token[0] == '[' && len(token) > 2:
+			converted = convertSet(token[1 : len(token)-1])
+		default:
+			converted = regexp.QuoteMeta(strings.ToValidUTF8(strings.TrimPrefix(token, `\`), "\uFFFD"))
+		}
+		expression, previous = append(expression, converted), token
 	}
+	return strings.Join(expression, "") + "$"
+}
+
+// convertSet returns the character class of members, the text between the brackets of a set.
+func convertSet(members string) string {
+	class := "["
+	if members[0] == '!' || members[0] == '^' {
+		class, members = "[^", members[1:]
+	}
+	for _, match := range memberPattern.FindAllStringSubmatch(members, -1) {
+		first, _ := utf8.DecodeRuneInString(match[1])
+		last, _ := utf8.DecodeRuneInString(cmp.Or(match[2], match[1]))
+		class += fmt.Sprintf(`\x{%x}-\x{%x}`, first, max(first, last))
+	}
+	return class + "]"
 }
 
 // Match reports whether text matches pattern.

@@ -69,3 +69,30 @@ func TestMatchWildcardsAgreesWithRegularExpressions(t *testing.T) {
 		}
 	}
 }
+
+// A search through the combinations of the alternatives would not end.
+func TestManyAlternativesAreNotExponential(t *testing.T) {
+	t.Parallel()
+	pattern := strings.Repeat("{,a}", 200) + "b"
+	if text := strings.Repeat("a", 100); Match(pattern, text) || !Match(pattern, text+"b") {
+		t.Errorf("%q must match only with a final b", text)
+	}
+}
+
+func TestSetsEscapesAndBracesAgreeWithDoublestar(t *testing.T) {
+	t.Parallel()
+	parts, random := []string{"a", "é", ".", "-", ",", "?", `\{`, `\\`, `\a`, "[a-c]", "[^é]", `[\]a]`, "[a-]", "[-a]", "[.,]", "{a,}", "{a,{é,.}-}", "{[a-c],?.}"}, rand.New(rand.NewPCG(1, 2))
+	for range 3000 {
+		pattern := parts[random.IntN(len(parts))] + parts[random.IntN(len(parts))]
+		matches := Compile(pattern)
+		for range 40 {
+			var text string
+			for range random.IntN(4) {
+				text += string([]rune(`abé.-,{\]`)[random.IntN(9)])
+			}
+			if expected := doublestar.MatchUnvalidated(pattern, text) || MatchWildcards(pattern, text); matches(text) != expected {
+				t.Fatalf("Match(%q, %q) = %t", pattern, text, !expected)
+			}
+		}
+	}
+}

@@ -36,10 +36,10 @@ func (j *exportJob) exportFiles(ctx context.Context) runResult {
 	includesBranch := func(pattern string) bool { return refname.Match(pattern, j.config.Branch) }
 	isLazy := len(j.Remote.Branches) > 0 && !slices.ContainsFunc(j.Remote.Branches, includesBranch)
 	j.poller.RunIfChanged(ctx, j.config.Branch, j.fetchErr == nil, func() bool {
-		_, j.fetchErr = j.Repository.Fetch(ctx, bkv.FetchOptions{Remote: j.Remote.Name, Branches: []string{j.config.Branch}, Lazy: isLazy, DeferHistory: true})
+		_, j.fetchErr = j.Repository.Fetch(ctx, bkv.FetchOptions{Remote: j.Remote.Name, Branches: []string{refname.Escape(j.config.Branch)}, Lazy: isLazy, DeferHistory: true})
 		return j.fetchErr == nil
 	})
-	commit, err := j.Repository.Resolve(ctx, j.Remote.Name+"/"+j.config.Branch)
+	commit, err := j.Repository.Resolve(ctx, "refs/remotes/"+j.Remote.Name+"/"+j.config.Branch)
 	if err != nil {
 		err = cmp.Or(j.fetchErr, err)
 	} else if commit != j.exported || time.Now().After(j.recheckTime) {

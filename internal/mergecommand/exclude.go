@@ -19,8 +19,6 @@ type Exclusion struct {
 	// Patterns are names or globs, which may omit OptionalPrefix.
 	Patterns       []string
 	OptionalPrefix string
-	// AreHeadsCurrent is set if the heads were just fetched from every server.
-	AreHeadsCurrent bool
 	// IsFetchedOnly skips the check for the pushes that the fetched heads lack.
 	IsFetchedOnly bool
 }
@@ -179,7 +177,7 @@ func (c *exclusionChecker) readRecords(ctx context.Context, remote string, exclu
 	}
 	var omitsAccepted atomic.Bool
 	lacksCommits := c.newOwnerFilter(ctx, commits)
-	servers, err := c.Remotes.ReadRecords(ctx, remote, func(move Move, generation int64, hasLoss bool) bool {
+	servers, err := c.Remotes.ReadRecords(ctx, remote, listBranches(remote, excluded), func(move Move, generation int64, hasLoss bool) bool {
 		if hasLoss {
 			isAccepted := mayOmitAccepted && c.Graph.Contains(move.Commit)
 			if isAccepted {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rev"
 	"github.com/cuvela/bkv/internal/tree"
@@ -96,7 +97,7 @@ func (m *Merger) readPickedRange(ctx context.Context, revisionRange string) (pic
 		return pickedChange{}, err
 	case len(bases) != 1:
 		return pickedChange{}, failure.Errorf(failure.ErrInvalid, "the ends of %s have %d merge bases, so the range is ambiguous; "+
-			"name single commits, which `bkv log %[1]s` lists", revisionRange, len(bases))
+			"name single commits, which `bkv log %s` lists", revisionRange, len(bases), refname.QuoteForShell(revisionRange))
 	case bases[0] == commit.Hash:
 		return pickedChange{}, failure.Errorf(failure.ErrInvalid,
 			"the range %s is empty, because %s contains %s", revisionRange, excluded[0], included[0])

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/tracking"
 )
@@ -19,8 +20,8 @@ type Remotes interface {
 	// ListNames returns the names of the remotes, and that of the default one, which may be empty.
 	ListNames() (names []string, defaultName string, err error)
 	// ReadRecords describes each server of remote, and returns nil if there is no remote of that name. If isOldest is nil, it
-	// contacts no server, and each ReadErr is set.
-	ReadRecords(ctx context.Context, remote string, isOldest IsOldestFunc) ([]ServerRecord, error)
+	// contacts no server, and each ReadErr is set. Only the moves of branches are certain to include a push that was killed.
+	ReadRecords(ctx context.Context, remote string, branches []string, isOldest IsOldestFunc) ([]ServerRecord, error)
 }
 
 // IsOldestFunc reports whether no earlier move of a ref is needed. generation is that of move.Commit, and hasLoss is set if a
@@ -66,6 +67,10 @@ type Move struct {
 	LossCount int
 }
 
+func (m Move) hasSameHead(other Move) bool {
+	return m.Branch == other.Branch && m.Commit == other.Commit
+}
+
 // remoteBranch is a branch of a remote. remote may also be the first component of a local branch's name.
 type remoteBranch struct{ remote, name string }
 
@@ -73,6 +78,16 @@ func parseBranch(revision string) remoteBranch {
 	revision = strings.TrimPrefix(strings.TrimPrefix(revision, "refs/"), repo.RemoteNamespace)
 	remote, name, _ := strings.Cut(strings.TrimSuffix(revision, tracking.SplitSuffix), "/")
 	return remoteBranch{remote, name}
+}
+
+// listBranches returns the names of the branches of remote among heads.
+func listBranches(remote string, heads []repo.Ref) (names []string) {
+	for _, head := range heads {
+		if branch := parseBranch(head.Name); branch.remote == remote && refname.Validate(branch.name) == nil {
+			names = append(names, branch.name)
+		}
+	}
+	return names
 }
 
 // describeUnreadServer returns "" if every server of records was read.
@@ -136,7 +151,7 @@ const unknownBranch = "an unknown branch"
 // findOwners returns, for each of commits that a fetched head in records contains, the branches that may have been the first to contain
 // it. commits lists parents first. Every server of records was read.
 func (m *Merger) findOwners(ctx context.Context, records []ServerRecord, commits []Hash) (map[Hash][]string, error) {
-	firstMoves := map[Hash][]Move{}
+	firstMoves := map[Hash][][]Move{}
 	for _, record := range records {
 		if err := m.addFirstMoves(ctx, firstMoves, record, commits); err != nil {
 			return nil, err
@@ -144,12 +159,17 @@ func (m *Merger) findOwners(ctx context.Context, records []ServerRecord, commits
 	}
 	lossRecord, hasLoss := findRecordOfLosses(records)
 	headsAfterLosses, owners := lossRecord.findHeadsAfterLosses(), map[Hash][]string{}
-	for commit, moves := range firstMoves {
+	for commit, movesByServer := range firstMoves {
+		moves := slices.Concat(movesByServer...)
 		for _, move := range moves {
-			// A pull takes a whole head. So of two first moves, the one whose head descends from the other's has pulled the commit.
+			// A pull takes a whole head. So of two servers' first moves, the one whose head descends from the other's has pulled the commit.
+			// Two first moves of one server may be one push, of branches that have merged each other locally.
 			var otherHeads []Hash
 			for _, other := range moves {
-				if other.Branch != "" && other.Commit != move.Commit {
+				isTied := slices.ContainsFunc(movesByServer, func(tied []Move) bool {
+					return slices.ContainsFunc(tied, move.hasSameHead) && slices.ContainsFunc(tied, other.hasSameHead)
+				})
+				if other.Branch != "" && other.Commit != move.Commit && !isTied {
 					otherHeads = append(otherHeads, other.Commit)
 				}
 			}
@@ -205,7 +225,7 @@ func (m *Merger) newOwnerFilter(ctx context.Context, commits []Hash) func(move M
 }
 
 // addFirstMoves adds to firstMoves the earliest moves of record whose heads contain each of commits. A tag counts only without a branch.
-func (m *Merger) addFirstMoves(ctx context.Context, firstMoves map[Hash][]Move, record ServerRecord, commits []Hash) error {
+func (m *Merger) addFirstMoves(ctx context.Context, firstMoves map[Hash][][]Move, record ServerRecord, commits []Hash) error {
 	roots, err := m.listRoots(ctx, commits)
 	if err != nil {
 		return err
@@ -232,7 +252,7 @@ func (m *Merger) addFirstMoves(ctx context.Context, firstMoves map[Hash][]Move, 
 		if slices.ContainsFunc(moves, func(move Move) bool { return move.Branch != "" }) {
 			moves = slices.DeleteFunc(moves, func(move Move) bool { return move.Branch == "" })
 		}
-		firstMoves[commit] = append(firstMoves[commit], moves...)
+		firstMoves[commit] = append(firstMoves[commit], moves)
 	}
 	return nil
 }

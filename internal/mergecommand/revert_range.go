@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rev"
 )
@@ -23,6 +25,8 @@ type rangeChecker struct {
 	commits []Hash
 	// currentBranch is the current branch. endBranch is the branch that the end of the range names, or empty.
 	currentBranch, endBranch string
+	// local and fetched are the local and the remote branches.
+	local, fetched []repo.Ref
 }
 
 // checkRevertedRange returns ErrInvalid if picked, a range that ends at the revision end, may have commits of another
@@ -37,7 +41,7 @@ func (m *Merger) checkRevertedRange(ctx context.Context, picked pickedChange, en
 	}
 	name, _ := rev.SplitAtOperator(end)
 	name, _, _ = strings.Cut(name, "@{")
-	c, named := &rangeChecker{Merger: m, picked: picked, currentBranch: current.Branch}, parseBranch(name)
+	c, named := &rangeChecker{Merger: m, picked: picked, currentBranch: current.Branch, local: local, fetched: fetched}, parseBranch(name)
 	if slices.ContainsFunc(local, func(ref repo.Ref) bool { return ref.Name == name }) {
 		c.endBranch = name
 	} else if slices.Contains(remotes, named.remote) && hasBranch(fetched, name) {
@@ -75,14 +79,14 @@ func (m *Merger) checkRevertedRange(ctx context.Context, picked pickedChange, en
 			break
 		}
 	}
-	return c.checkLocalBranches(ctx, local, isPushed)
+	return c.checkLocalBranches(ctx, isPushed)
 }
 
 // checkRemote checks the range against the records of remote, and adds the commits that those have to isPushed. isDecided is set if
 // one branch other than the current one has pushed them.
 func (c *rangeChecker) checkRemote(ctx context.Context, remote string, isPushed map[Hash]bool) (isDecided bool, _ error) {
 	lacksCommits := c.newOwnerFilter(ctx, c.commits)
-	records, err := c.Remotes.ReadRecords(ctx, remote, func(move Move, generation int64, hasLoss bool) bool {
+	records, err := c.Remotes.ReadRecords(ctx, remote, listBranches(remote, c.fetched), func(move Move, generation int64, hasLoss bool) bool {
 		return !hasLoss && lacksCommits(move, generation)
 	})
 	for _, record := range records {
@@ -98,10 +102,26 @@ func (c *rangeChecker) checkRemote(ctx context.Context, remote string, isPushed 
 	for commit := range owners {
 		isPushed[commit] = true
 	}
-	expected := []string{c.endBranch}
+	expected, hasOwner := []string{c.endBranch}, true
 	if c.endBranch == "" {
-		if expected = owners[c.picked.commit.Hash]; len(expected) == 0 || slices.Contains(expected, c.currentBranch) {
+		expected = owners[c.picked.commit.Hash]
+		hasOwner = len(expected) > 0 && !slices.Contains(expected, c.currentBranch)
+	}
+	if !hasOwner {
+		if c.wasHeadOfCurrentBranch(records) {
 			return false, nil
+		}
+		// The end may be the head of any branch that the current one has merged, so no other branch's commit is expected.
+		expected = []string{c.currentBranch}
+		for _, ref := range c.local {
+			if ref.Commit == c.picked.commit.Hash {
+				expected = append(expected, ref.Name)
+			}
+		}
+		for _, ref := range c.fetched {
+			if ref.Commit == c.picked.commit.Hash {
+				expected = append(expected, parseBranch(ref.Name).name)
+			}
 		}
 	}
 	for _, commit := range c.commits {
@@ -114,10 +134,19 @@ func (c *rangeChecker) checkRemote(ctx context.Context, remote string, isPushed 
 	for _, record := range records {
 		if branch, found := c.findUnfetchedEarlierBranch(record, expected); found && len(owners) > 0 {
 			return false, failure.Errorf(failure.ErrInvalid, "nothing was reverted, because the range may have commits of %s/%s, which is not fetched; "+
-				"run `bkv fetch %[1]s '*'`, or %[3]s", remote, branch, revertAdvice)
+				"run `bkv fetch %[3]s '*' %[4]s`, or %[5]s", remote, branch, refname.QuoteForShell(remote), refname.QuotePattern(branch), revertAdvice)
 		}
 	}
-	return len(owners) > 0, nil
+	return hasOwner && len(owners) > 0, nil
+}
+
+// wasHeadOfCurrentBranch reports whether the range ends at the head of the current branch, or at one that records have for it.
+func (c *rangeChecker) wasHeadOfCurrentBranch(records []ServerRecord) bool {
+	end := c.picked.commit.Hash
+	return slices.Contains(c.local, repo.Ref{Name: c.currentBranch, Commit: end}) ||
+		slices.ContainsFunc(records, func(record ServerRecord) bool {
+			return slices.Contains(record.listHeads(c.currentBranch, math.MaxInt), end)
+		})
 }
 
 // findUnfetchedEarlierBranch returns a branch that has moved, before the last fetched move of one of owners, beyond its fetched head.
@@ -136,8 +165,10 @@ func (c *rangeChecker) findUnfetchedEarlierBranch(record ServerRecord, owners []
 }
 
 // checkLocalBranches refuses a range of which another local branch has only a part, unless isPushed has that part.
-func (c *rangeChecker) checkLocalBranches(ctx context.Context, local []repo.Ref, isPushed map[Hash]bool) error {
-	shared, err := c.findSharedCommits(ctx, slices.DeleteFunc(local, func(ref repo.Ref) bool { return ref.Name == c.endBranch || ref.Name == c.currentBranch }))
+func (c *rangeChecker) checkLocalBranches(ctx context.Context, isPushed map[Hash]bool) error {
+	shared, err := c.findSharedCommits(ctx, slices.DeleteFunc(slices.Clone(c.local), func(ref repo.Ref) bool {
+		return ref.Name == c.endBranch || ref.Name == c.currentBranch
+	}))
 	if err != nil || c.endBranch == "" && shared[c.picked.commit.Hash] == "" { // no other branch contains the end
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 // An excluded branch can have pushes that its fetched head lacks, and that a kept branch has pulled: unfetched ones, those on an
 // unreadable server, and those that were lost with a server's data. A push only fast-forwards, so each of them descends
 // from an earlier head of the branch. A kept head that does not descend from that head contains none of them. For any other
-// kept head nothing stored can tell, and the merge is refused.
+// kept head nothing stored can tell, and the merge is refused. A fetch is no snapshot, so this holds for the heads of a pull too.
 
 // unseenPushes describes the pushes that a branch may have had after base, which is zero if the branch did not exist.
 type unseenPushes struct {
@@ -40,12 +40,9 @@ func (c *exclusionChecker) findUnseenPushes(ctx context.Context, kept, excluded 
 			continue
 		}
 		// What the clone has stored gives an upper bound, which is usually empty.
-		records, err := c.Remotes.ReadRecords(ctx, remote, nil)
+		records, err := c.Remotes.ReadRecords(ctx, remote, nil, nil)
 		if err != nil {
 			return nil, err
-		}
-		if c.AreHeadsCurrent && !slices.ContainsFunc(records, func(record ServerRecord) bool { return record.HasSeenLoss }) {
-			continue
 		}
 		indirectMerges, err := c.checkRemote(ctx, remote, records, kept, excluded, isAdded)
 		// So do the records without the accepted heads.
@@ -100,7 +97,7 @@ func (c *exclusionChecker) addUnfetchedBranches(remote string, records []ServerR
 	heads, isChecked := slices.Clone(excluded), map[string]bool{}
 	for _, record := range records {
 		for _, move := range record.Moves {
-			if name := remote + "/" + move.Branch; !isChecked[name] && !c.AreHeadsCurrent {
+			if name := remote + "/" + move.Branch; !isChecked[name] {
 				if isChecked[name] = true; move.Branch != "" && c.matchesName(name) && !hasBranch(heads, name) && !hasBranch(kept, name) {
 					heads = append(heads, repo.Ref{Name: name})
 				}
@@ -128,7 +125,7 @@ func (c *exclusionChecker) listUnseenPushes(ctx context.Context, records []Serve
 	for _, record := range records {
 		heads, cause := []Hash{record.LastSeenHeads[branch.name]}, describeUnreadServer([]ServerRecord{record})
 		if cause == "" {
-			heads, cause = record.listHeads(branch.name, math.MaxInt), fmt.Sprintf("`bkv fetch %s %s` has not fetched the last push", branch.remote, branch.name)
+			heads, cause = record.listHeads(branch.name, math.MaxInt), fmt.Sprintf("`bkv fetch %s %s` has not fetched the last push", refname.QuoteForShell(branch.remote), refname.QuotePattern(branch.name))
 		}
 		base, skippedCount, err := c.findLastFetched(ctx, heads, fetched)
 		if err != nil {

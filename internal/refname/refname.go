@@ -14,7 +14,7 @@ import (
 const MaxLength = 255
 
 // Validate returns failure.ErrInvalid unless name is a valid branch or tag name. name does not
-// include a namespace such as "heads/". The rules are git's, so no name contains revision or glob syntax.
+// include a namespace such as "heads/". The rules are git's, so no name contains revision syntax, or other glob syntax than braces.
 func Validate(name string) error {
 	if reason := findViolation(name); reason != "" {
 		return failure.Errorf(failure.ErrInvalid, "invalid name %.80q: %s", name, reason)
@@ -59,6 +59,31 @@ func isBlankOrControl(character rune) bool {
 func IsPattern(text string) bool { return glob.IsPattern(text) }
 
 // Match reports whether name matches pattern, which is a name or a glob.
-func Match(pattern, name string) bool {
-	return pattern == name || IsPattern(pattern) && glob.Match(pattern, name)
+func Match(pattern, name string) bool { return Compile(pattern)(name) }
+
+// Compile is Match for many names.
+func Compile(pattern string) func(name string) bool {
+	if IsPattern(pattern) {
+		return glob.Compile(pattern)
+	}
+	return func(name string) bool { return name == pattern }
 }
+
+// Escape returns the pattern that matches only name. A stored name needs it wherever a user's pattern is expected.
+func Escape(name string) string {
+	if !IsPattern(name) {
+		return name
+	}
+	return strings.NewReplacer("{", `\{`, "}", `\}`).Replace(name)
+}
+
+// QuoteForShell keeps text one literal word when advice is pasted into a POSIX shell.
+func QuoteForShell(text string) string {
+	if !strings.ContainsAny(text, " !\"#$&'()*;<>?[\\`{|}~^") {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+// QuotePattern returns the word with which advice selects only name, in a command that takes patterns.
+func QuotePattern(name string) string { return QuoteForShell(Escape(name)) }

@@ -27,6 +27,8 @@ type Resolver struct {
 	ResolveDate func(ctx context.Context, name, dateText string) (Hash, error)
 	// CheckComplete returns ErrRevisionNotFound for a commit that an interrupted fetch left without some of its objects.
 	CheckComplete func(ctx context.Context, commit Hash) error
+	// IsRemote reports whether a remote has the name.
+	IsRemote func(name string) bool
 }
 
 // maxSingleCommitCount is the number of commits that are quicker to download one by one than in bulk.
@@ -129,10 +131,49 @@ func (r *Resolver) resolveName(ctx context.Context, name string) (Hash, error) {
 			return commit, err
 		}
 	}
-	if commit, err := r.findRef(name); err != nil || !commit.IsZero() {
-		return commit, err
+	commit, err := r.findRef(name)
+	if err != nil {
+		return Hash{}, err
+	} else if commit.IsZero() {
+		return r.ResolveHashPrefix(ctx, name)
 	}
-	return r.ResolveHashPrefix(ctx, name)
+	return commit, r.checkHiddenCommit(ctx, name, commit)
+}
+
+// checkHiddenCommit returns ErrInvalid if name, the name of a ref at commit, is also the hash prefix of one other commit. A lazy clone
+// downloads the history only for a prefix that is as long as those which commands print.
+func (r *Resolver) checkHiddenCommit(ctx context.Context, name string, commit Hash) error {
+	prefix := strings.ToLower(name)
+	if !isHashPrefix(prefix) || strings.HasPrefix(commit.String(), prefix) {
+		return nil
+	}
+	commits, err := r.findCommitsByPrefix(prefix)
+	if err == nil && len(commits) == 0 && len(prefix) >= printedHashLength && r.Objects.IsLazy() {
+		commits, err = r.findCommitsInHistory(ctx, prefix)
+	}
+	const advice = "select the ref with refs/heads/NAME or refs/tags/NAME"
+	if err != nil {
+		return fmt.Errorf("cannot tell whether the ref %q is also a hash prefix; %s: %w", name, advice, err)
+	} else if len(commits) != 1 {
+		return nil
+	}
+	return failure.Errorf(failure.ErrInvalid, "revision %q is ambiguous; %s, or the commit with %s", name, advice, commits[0])
+}
+
+func isHashPrefix(text string) bool {
+	return len(text) >= MinHashPrefixLength && len(text) <= 2*object.HashSize && strings.Trim(text, "0123456789abcdef") == ""
+}
+
+// findCommitsInHistory is findCommitsByPrefix after a download of the history of every ref.
+func (r *Resolver) findCommitsInHistory(ctx context.Context, prefix string) ([]Hash, error) {
+	refs, err := r.ListRefs("")
+	if err == nil {
+		err = r.Objects.EnsureHistory(ctx, repo.CollectCommits(refs)...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.findCommitsByPrefix(prefix)
 }
 
 // findRef returns the commit of the ref that name selects, or zero. A tag comes last, because any lab can create one,
@@ -159,7 +200,7 @@ func (r *Resolver) findRef(name string) (Hash, error) {
 // ResolveHashPrefix returns the only commit whose hash starts with name.
 func (r *Resolver) ResolveHashPrefix(ctx context.Context, name string) (Hash, error) {
 	prefix := strings.ToLower(name)
-	if len(prefix) < MinHashPrefixLength || len(prefix) > 2*object.HashSize || strings.Trim(prefix, "0123456789abcdef") != "" {
+	if !isHashPrefix(prefix) {
 		return Hash{}, newUnknownRevisionError(name)
 	}
 	commits, err := r.findCommitsByPrefix(prefix)
@@ -169,14 +210,9 @@ func (r *Resolver) ResolveHashPrefix(ctx context.Context, name string) (Hash, er
 	}
 	// Only the whole history of a lazy clone shows that a commit is absent, or that a short prefix is unique.
 	if err == nil && (len(commits) == 0 || len(prefix) < printedHashLength) && r.Objects.IsLazy() {
-		var refs []repo.Ref
-		if refs, err = r.ListRefs(""); err == nil {
-			err = r.Objects.EnsureHistory(ctx, repo.CollectCommits(refs)...)
-		}
-		if err != nil && len(commits) == 1 {
-			return Hash{}, fmt.Errorf("cannot tell whether hash prefix %q is unique, so give more digits, such as %.12s: %w", name, commits[0], err)
-		} else if err == nil {
-			commits, err = r.findCommitsByPrefix(prefix)
+		localCommits := commits
+		if commits, err = r.findCommitsInHistory(ctx, prefix); err != nil && len(localCommits) == 1 {
+			return Hash{}, fmt.Errorf("cannot tell whether hash prefix %q is unique, so give more digits, such as %.12s: %w", name, localCommits[0], err)
 		}
 	}
 	switch {
@@ -235,7 +271,7 @@ func (r *Resolver) deleteHiddenTags(tags []repo.Ref) ([]repo.Ref, error) {
 }
 
 // ExpandRevisions resolves revisions. A pattern such as "origin/lab/*" stands for every branch,
-// tag and remote branch that it matches, and is ErrRevisionNotFound if there is none.
+// tag and remote branch that it matches, and is ErrRevisionNotFound if there is none. One that starts with a remote's name matches no tag.
 func (r *Resolver) ExpandRevisions(ctx context.Context, revisions []string) ([]repo.Ref, error) {
 	var expanded []repo.Ref
 	for _, revision := range revisions {
@@ -247,16 +283,19 @@ func (r *Resolver) ExpandRevisions(ctx context.Context, revisions []string) ([]r
 			expanded = append(expanded, repo.Ref{Name: revision, Commit: commit})
 			continue
 		}
-		countBefore := len(expanded)
+		countBefore, matches := len(expanded), refname.Compile(revision)
+		firstComponent, _, hasSlash := strings.Cut(revision, "/")
 		for _, namespace := range getNamespaces() {
 			if namespace == "" && len(expanded) > countBefore {
 				break
+			} else if namespace == repo.TagNamespace && hasSlash && r.IsRemote(firstComponent) { // any lab can create such a tag
+				continue
 			}
 			refs, err := r.ListVisibleRefs(ctx, namespace)
 			if err != nil {
 				return nil, err
 			}
-			refs = slices.DeleteFunc(refs, func(ref repo.Ref) bool { return !refname.Match(revision, ref.Name) })
+			refs = slices.DeleteFunc(refs, func(ref repo.Ref) bool { return !matches(ref.Name) })
 			if namespace == repo.TagNamespace {
 				if refs, err = r.deleteHiddenTags(refs); err != nil {
 					return nil, err

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/replica"
 )
 
@@ -54,7 +54,7 @@ func (r *reading) getSelectedName(ref commitlog.RefID) string {
 		return r.patterns[index]
 	} else if name := r.GetPrimary().GetCachedRecord(ref).Name; name != "" && r.patterns.NewMatcher()(name) {
 		return name
-	} else if name == "" && slices.ContainsFunc(r.patterns, refname.IsPattern) {
+	} else if name == "" && slices.ContainsFunc(r.patterns, backend.IsGlob) {
 		return "record " + ref.Digest.String()
 	}
 	return ""

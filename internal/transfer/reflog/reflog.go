@@ -277,10 +277,10 @@ func sortNewestFirst(moves []*move) []*move {
 }
 
 // ListServerMoves implements backend.HistoryReader.
-func (r Reader) ListServerMoves(ctx context.Context, isOldest backend.IsOldestFunc) ([]backend.ServerMoves, error) {
+func (r Reader) ListServerMoves(ctx context.Context, names []string, isOldest backend.IsOldestFunc) ([]backend.ServerMoves, error) {
 	var servers map[*replica.Member]refMoves
 	if err := r.session.RunOperation(ctx, func(ctx context.Context) error {
-		refs, err := r.readRefs(ctx, backend.Patterns{"*"})
+		refs, err := r.readRefs(ctx, append(backend.Patterns{"*"}, names...))
 		if err != nil {
 			return err
 		}
