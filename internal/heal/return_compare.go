@@ -1,13 +1,18 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
@@ -17,6 +22,8 @@ import (
 type returnComparison struct {
 	// NextDirectory is the first pack directory that has not been compared, and NextRecentDirectory that of rewriteRecentAppends.
 	NextDirectory, NextRecentDirectory string
+	// Digests has the bucket digest of each of the member's pack directories after its comparison.
+	Digests map[string]codec.ID
 	// Unreadable are slices of the listings that have no intact copy. Search is the walk that tells whether a move reaches one.
 	Unreadable []slice.Address
 	Search     hashPass
@@ -42,10 +49,17 @@ func (t *task) completeFiles(ctx context.Context, m *replica.Member, progress *r
 		return nil, catchup.WrapSourceError(err)
 	}
 	c, err := t.getCopier(ctx, m)
+	earlier := maps.Clone(progress.Digests)
 	if err == nil {
 		err = t.forEachDirectoryBatch(ctx, m, names, progress, &progress.NextDirectory, func(batch []string, isExpired func() bool) error {
+			for _, name := range batch {
+				delete(earlier, name)
+			}
 			return t.completeDirectories(ctx, m, c, batch, progress, isExpired)
 		})
+	}
+	if err == nil && len(earlier) > 0 {
+		err = t.recheckDirectories(ctx, m, c, earlier, progress)
 	}
 	isLost := false
 	if err == nil && len(progress.Unreadable) > 0 {
@@ -95,7 +109,7 @@ func (t *task) forEachDirectoryBatch(ctx context.Context, m *replica.Member, nam
 // completeDirectories is completeFiles for the pack directories names. The copied files are its progress.
 func (t *task) completeDirectories(ctx context.Context, m *replica.Member, c *catchup.Copier, names []string, progress *returnProgress, isExpired func() bool) error {
 	result, err := t.compareDirectories(ctx, m, names, nil)
-	initialBytes := c.CopiedBytes.Load()
+	initialBytes, listings := c.CopiedBytes.Load(), result.listings
 	for missing, size := result.missing, int64(minCopyBatchSize); err == nil && len(missing) > 0; size = min(2*size, maxCopyBatchSize) {
 		if isExpired() && c.CopiedBytes.Load() > initialBytes {
 			return catchup.ErrStopped
@@ -114,7 +128,52 @@ func (t *task) completeDirectories(ctx context.Context, m *replica.Member, c *ca
 			progress.Unreadable = sliceutil.RemoveDuplicates(slices.Concat(progress.Unreadable, unreadable, selectUnreadable(batch, headers)))
 		}
 	}
-	return err
+	if err != nil || t.duration == 0 {
+		return err
+	}
+	var changed []string
+	for _, address := range result.missing {
+		changed = append(changed, packstore.GetDirectoryName(address.Pack))
+	}
+	if result, err = listDirectories(ctx, m, slices.Compact(changed)); err != nil {
+		return err
+	} else if maps.Copy(listings, result.listings); progress.Digests == nil {
+		progress.Digests = map[string]codec.ID{}
+	}
+	for name, directory := range listings {
+		progress.Digests[name] = directory.ComputeDigest()
+	}
+	return nil
+}
+
+// recheckDirectories compares those of the pack directories of earlier steps again that no longer have their digest: m may have lost
+// more since. A deleted file changes the time of its directory, so it begins with the latest. What its time limit leaves is the scrub's.
+func (t *task) recheckDirectories(ctx context.Context, m *replica.Member, c *catchup.Copier, digests map[string]codec.ID, progress *returnProgress) error {
+	byTime, err := m.Files.GetPacks().ListRecentDirectoryNames(ctx, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	ranks := map[string]int{} // A directory that has vanished has rank 0.
+	for index, name := range byTime {
+		ranks[name] = index + 1
+	}
+	maps.DeleteFunc(digests, func(name string, _ codec.ID) bool {
+		return len(name) != 3 || strings.Trim(name, "0123456789abcdef") != ""
+	}) // untrusted
+	names := slices.SortedFunc(maps.Keys(digests), func(a, b string) int { return cmp.Or(ranks[a]-ranks[b], cmp.Compare(a, b)) })
+	isExpired := t.startTimer()
+	for batch := range slices.Chunk(names, replica.MaxParallelCount) {
+		result, err := listDirectories(ctx, m, batch)
+		if err == nil {
+			err = t.completeDirectories(ctx, m, c, slices.DeleteFunc(batch, func(name string) bool {
+				return result.listings[name].ComputeDigest() == digests[name]
+			}), progress, isExpired)
+		}
+		if err != nil || isExpired() {
+			return err
+		}
+	}
+	return nil
 }
 
 // takePacks returns the first of addresses, which are sorted by location: those of whole packs that have about size bytes.

@@ -66,6 +66,8 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 			*progress = returnProgress{SnapshotID: snapshotID, Epoch: epoch}
 		} else if progress.SnapshotID != snapshotID {
 			*progress = returnProgress{SnapshotID: snapshotID, Epoch: epoch, HashReason: progress.HashReason}
+		} else if t.duration == 0 { // The member may have lost more since a step has compared it.
+			progress.returnComparison = returnComparison{}
 		}
 	}
 	if err := errors.Join(m.Files.RestoreFormat(ctx), m.RestoreLayout(ctx)); err != nil {

@@ -362,3 +362,30 @@ func TestRollbackToAnEarlierStepDuringTheLastOneVoidsTheReturn(t *testing.T) {
 		f.expectAlone(1)
 	})
 }
+
+func TestFileThatIsLostAfterItsComparisonIsCopiedBeforeTheReturn(t *testing.T) {
+	for _, usesRepair := range []bool{false, true} {
+		t.Run(fmt.Sprint("repair ", usesRepair), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				f.adjustSizes(func(sizes *backend.Sizes) { sizes.DirectoryBatchCount = 1 })
+				f.saveBranches(6, valueSize)
+				f.ReplaceDisk(1, "")
+				f.repair(bkv.RepairOptions{Start: true}, nil)
+				healers := f.withRequestDelay(func(int, transport.Request) {})
+				for range 3 { // The first step also copies everything, and each compares one directory.
+					MustReturn(runSingleStep(t.Context(), healers, time.Nanosecond))
+				}
+				MustSucceed(os.Remove(f.listFiles(1, ".0-")[0]))
+				if f.isInService(1) {
+					t.Fatal("the server has returned before the loss")
+				} else if usesRepair {
+					f.repair(bkv.RepairOptions{Quick: true}, nil)
+				}
+				for !f.isInService(1) {
+					MustReturn(runSingleStep(t.Context(), healers, time.Nanosecond))
+				}
+				f.expectAlone(1)
+			})
+		})
+	}
+}

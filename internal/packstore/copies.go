@@ -103,15 +103,14 @@ func (s Store) SyncDirectory(ctx context.Context, name string) error {
 	return s.Client.Replace(ctx, path.Join(s.Directory, PackDirectory, name, syncFileName), nil)
 }
 
-// ListRecentDirectoryNames returns those of the pack directories that have changed at most age before the last such change.
+// ListRecentDirectoryNames returns those of the pack directories that have changed at most age before the last such change, latest first.
 func (s Store) ListRecentDirectoryNames(ctx context.Context, age time.Duration) (names []string, _ error) {
 	entries, err := s.list(ctx, PackDirectory)
-	slices.SortFunc(entries, func(a, b transport.FileInfo) int { return b.ModTime.Compare(a.ModTime) })
+	slices.SortStableFunc(entries, func(a, b transport.FileInfo) int { return b.ModTime.Compare(a.ModTime) })
 	for _, entry := range entries {
 		if entry.IsDir && entries[0].ModTime.Sub(entry.ModTime) <= age {
 			names = append(names, entry.Name)
 		}
 	}
-	slices.Sort(names)
 	return names, err
 }
