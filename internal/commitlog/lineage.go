@@ -2,9 +2,9 @@ package commitlog
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"math"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +20,7 @@ const (
 	replacementPrefix = "replaces-"
 )
 
-// sourceSetting of a copy has the settings of its source, in the form of a URL's query. They take effect at a replacement.
+// sourceSetting of a copy has the settings of its source, as a JSON object. They take effect at a replacement.
 const sourceSetting = "source-settings"
 
 func formatTime(unixTime int64) string { return time.Unix(unixTime, 0).UTC().Format(time.RFC3339) }
@@ -75,18 +75,19 @@ func (s Snapshot) CompareLineage(source Snapshot) (isRelated, hasPredecessor boo
 // A unixTime of 0 keeps the earlier times, and any other replaces them, since a fast clock may have given those. It also stores the
 // other settings of source.
 func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
-	times, settings := map[string]int64{source.Repository.String(): unixTime}, url.Values{}
+	times, settings := map[string]int64{source.Repository.String(): unixTime}, map[string]string{}
 	for name, value := range source.Settings {
 		if id, isCopy := strings.CutPrefix(name, copyPrefix); isCopy {
 			times[id] = min(unixTime, parseTime(value))
 		} else if id, isReplaced := strings.CutPrefix(name, replacementPrefix); isReplaced {
 			times[id] = unixTime
 		} else if name != sourceSetting {
-			settings.Set(name, value)
+			settings[name] = value
 		}
 	}
 	// A copy passes on the settings of its own source. One that release 0.5 has written has taken them as its own.
-	s.Settings[sourceSetting] = settings.Encode()
+	encoded, _ := json.Marshal(settings) // no string can fail
+	s.Settings[sourceSetting] = string(encoded)
 	if stored, isStored := source.Settings[sourceSetting]; isStored {
 		if _, isCopy := source.GetCopyTime(); isCopy {
 			s.Settings[sourceSetting] = stored
@@ -107,9 +108,10 @@ func (s *Snapshot) MarkAsReplacement(unixTime, order int64, isComplete bool) {
 	if startTime, isCopy := s.GetCopyTime(); isCopy && !isComplete {
 		s.Losses = append(s.Losses, Loss{StartTime: startTime, UnixTime: unixTime, Order: order})
 	}
-	settings, _ := url.ParseQuery(s.Settings[sourceSetting]) // it omits a malformed pair
-	for name := range settings {
-		s.Settings[name] = cmp.Or(s.Settings[name], settings.Get(name))
+	var settings map[string]string
+	_ = json.Unmarshal([]byte(s.Settings[sourceSetting]), &settings) // a malformed value leaves the defaults
+	for name, value := range settings {
+		s.Settings[name] = cmp.Or(s.Settings[name], value)
 	}
 	delete(s.Settings, sourceSetting)
 	for name := range maps.Clone(s.Settings) {
