@@ -209,7 +209,9 @@ func (t *transfer) requireStoredTags(listing RemoteListing, options FetchOptions
 			!slices.ContainsFunc(listing.Branches, func(branch RemoteRef) bool { return branch.Name == tag.Name })
 		local, found := state.GetRef(tagNamespace + tag.Name)
 		isEmptied := backend.Head{Name: tagNamespace + tag.Name, Commit: tag.Commit}.IsEmptiedTag() // a repair can restore it
-		if (options.Tags || isNamed) && found && !isEmptied && local != tag.Commit && local != tag.SplitCommit {
+		// The next fetch from every server replaces a tag that this clone has never published.
+		mayBeReplaced := !t.IsEveryServerUsable() && tracking.IsUnpublished(state, tagNamespace+tag.Name)
+		if (options.Tags || isNamed) && found && !isEmptied && !mayBeReplaced && local != tag.Commit && local != tag.SplitCommit {
 			err = errors.Join(err, failure.Errorf(ErrRefused, "tag %q is at commit %.12s in this clone, and at %s on remote %s; "+
 				"tags never move, so use that hash, or clone again", tag.Name, local, tag.Commit, t.remote.Name))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/store"
 )
 
@@ -79,13 +80,19 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})
 			}
 		}
+		sentCommits := t.GetSeenState().SentCommits
 		pushed, err := t.tracker.Push(r.objects.WithSession(ctx, t.Session), backend.PushRequest{Heads: heads, AllowsLarge: options.AllowLarge, IsAtomic: options.Atomic})
 		result.Status, result.Refs = pushed.Status, nil
+		var unmoved []backend.Head
 		for index, head := range heads {
-			if err == nil && pushed.GetStatus(index) == PushUpToDate && slices.Contains(mapped, store.Ref{Name: head.Name, Hash: head.Commit}) {
-				if err = t.checkIsHead(ctx, head); errors.Is(err, ErrRefused) {
-					result.Status = PushRefused
-				}
+			if err == nil && pushed.GetStatus(index) == PushUpToDate && slices.Contains(mapped, store.Ref{Name: head.Name, Hash: head.Commit}) &&
+				!slices.Contains(sentCommits, head.Commit) { // The repetition of an unsaved push is no attempt to go back.
+				unmoved = append(unmoved, head)
+			}
+		}
+		if len(unmoved) > 0 {
+			if err = t.checkAreHeads(ctx, unmoved); errors.Is(err, ErrRefused) {
+				result.Status = PushRefused
 			}
 		}
 		if err == nil || !slices.ContainsFunc(pushed.Statuses, func(status PushStatus) bool { return status != pushed.Status }) {
@@ -101,14 +108,19 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 	return result, err
 }
 
-// checkIsHead refuses a commit that its branch contains but has moved past. Such a push is an attempt to go back, which must not seem to succeed.
-func (t *transfer) checkIsHead(ctx context.Context, head backend.Head) error {
-	refs, err := t.ListRefs(ctx, backend.Patterns{head.Name})
-	if err != nil || len(refs) == 0 || refs[0].Head == head.Commit {
+// checkAreHeads refuses a commit that its branch contains but has moved past. Such a push is an attempt to go back, which must not seem to succeed.
+func (t *transfer) checkAreHeads(ctx context.Context, heads []backend.Head) error {
+	refs, err := t.ListRefs(ctx, sliceutil.Map(heads, func(head backend.Head) string { return head.Name }))
+	if err != nil {
 		return err
 	}
-	return failure.Errorf(ErrRefused, "%s is at %.12s, which is newer than %.12s, and a branch never moves back; `bkv revert` the later commits, and push that",
-		strings.TrimPrefix(head.Name, branchNamespace), refs[0].Head, head.Commit)
+	for _, head := range heads {
+		if ref := (backend.FetchResult{Refs: refs}).GetRef(head.Name); !ref.Head.IsZero() && ref.Head != head.Commit {
+			return failure.Errorf(ErrRefused, "%s is at %.12s, which is newer than %.12s, and a branch never moves back; `bkv revert` the later commits, and push that",
+				strings.TrimPrefix(head.Name, branchNamespace), ref.Head, head.Commit)
+		}
+	}
+	return nil
 }
 
 // resolveMappedHeads returns the head of each of arguments that has the form REVISION:BRANCH.

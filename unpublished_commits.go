@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/transfer/push"
 )
 
 // publishedHeadsFile is the side file with the commits that counted as published when a remote was last removed.
@@ -73,7 +74,7 @@ func (r *remoteAccess) listOwnAndPublishedHeads() (own, published []Hash, err er
 		for _, heads := range seen.Servers {
 			published = slices.AppendSeq(published, maps.Values(heads))
 		}
-		published = append(published, seen.SentCommits...)
+		published = slices.Concat(published, seen.SentCommits, push.ListSentHeads(r.getBackendConfig(source)))
 	}
 	return own, slices.DeleteFunc(published, r.store.IsAbsent), err
 }

@@ -132,7 +132,8 @@ func (m *Member) GetCachedRecord(ref commitlog.RefID) Record {
 // ReadRecord returns the current record of ref. That takes one round trip, or two if the record is absent or has grown by several entries.
 func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, error) {
 	read := m.newRecordRead(ref)
-	read.rereadsEntry = ctx.Value(entryCheckKey{}) == ref
+	// A barrier does not sync an entry whose own fsync has failed, and a killed author reports no failure.
+	read.rereadsEntry = ctx.Value(entryCheckKey{}) == ref || !read.known.isOwnEntry && !read.known.entry.IsConfirmed && read.known.arrivalTime == 0
 	replies, err := m.Files.RunBatch(ctx, 0, read.listRequests()...)
 	if err != nil {
 		return Record{}, err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -46,8 +45,6 @@ type ref struct {
 	backend.Head
 	index      int
 	generation int64
-	// isFinal is set for a tag that is known to be saved, and needs no request.
-	isFinal bool
 	// mayCreate is set for a tag once no member in service can have another value.
 	mayCreate bool
 	// resent are commits of the head whose upload has lost bytes or expired. The ref then needs a new move, even if it has the head.
@@ -94,7 +91,16 @@ func (a *attempt) run(ctx context.Context) error {
 		return nil
 	}
 	// The checks for a loss have usually run beside the entries. The witness of recordVerdicts needs no reply.
-	if slices.ContainsFunc(a.servers, func(s *server) bool { return s.hasClosures }) {
+	hasVerdict := false
+	for _, s := range a.servers {
+		hasVerdict = hasVerdict || s.hasClosures
+		for _, r := range a.refs {
+			if current := s.refs[r.index]; current.isDone && a.holdsRefusedHead(s, r) {
+				hasVerdict, s.unchecked = true, append(s.unchecked, current.record.GetMove().Slice)
+			}
+		}
+	}
+	if hasVerdict {
 		if a.HealServer != nil && len(replica.ListCorruptions(a.session.Config)) > 0 {
 			if err := a.session.RunAll(ctx, a.HealServer); err != nil {
 				return err
@@ -136,8 +142,12 @@ func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
 	} else if err != nil {
 		return err
 	}
-	if err := a.runRound(ctx, servers, a.ensureClosures, bypassesCopy); err != nil || a.IsUploadOnly {
+	a.adoptUploads(selectUsable(servers))
+	if err := a.runRound(ctx, servers, a.ensureClosures, bypassesCopy); err != nil {
 		return err
+	} else if a.IsUploadOnly {
+		a.storeDurably(a.Heads)
+		return nil
 	}
 	// Round trips 2 and 3: the entries, on one server after the other, so that racing pushes are decided on the first.
 	if len(servers) == len(a.servers) { // the read-back is complete, so a later command starts its own
@@ -171,7 +181,10 @@ func newAttempt(ctx context.Context, p *push) (*attempt, error) {
 		}
 	}
 	p.hasStarted = true
-	p.state.deleteOldUploads(environment.Now().Unix())
+	p.state.deleteOldUploads(environment.Now().Unix(), p.session.State.SentCommits, func(head object.Hash) bool {
+		isStored, err := a.local.Store.Has(head)
+		return isStored || err != nil
+	})
 	for index, head := range p.Heads {
 		a.refs = append(a.refs, &ref{Head: head, index: index, restored: p.restored})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -28,7 +29,7 @@ func (a *attempt) ensureClosures(ctx context.Context, s *server) error {
 			if move := current.record.GetMove(); len(a.Offers) > 0 && move.Kind != commitlog.MoveRemoval && !move.Head.IsZero() && a.listEvidence(s)[move.Slice] {
 				s.unchecked = append(s.unchecked, move.Slice)
 			}
-		} else if !r.isFinal {
+		} else {
 			roots = append(roots, upload.Source{Head: r.Commit, Link: catchup.NewLink(current.record.Ref, current.record.GetMove())})
 		}
 	}
@@ -50,6 +51,23 @@ func (a *attempt) ensureClosures(ctx context.Context, s *server) error {
 	return err
 }
 
+// adoptUploads follows the upload. If one of servers gets a head from that, and the other has it in a slice that this push has not read, the
+// other gets a new move too.
+func (a *attempt) adoptUploads(servers []*server) {
+	for _, r := range a.refs {
+		for index, s := range servers {
+			current, peer := &s.refs[r.index], servers[len(servers)-1-index].refs[r.index]
+			move := current.record.GetMove()
+			if a.IsUploadOnly || current.relation != containsHead || move.Head != r.Commit || peer.relation != isBehind || backend.IsTag(r.Name) {
+				continue
+			} else if link := a.sending.plan.GetSource(r.Name).Link; link.Ref.IsZero() && link.Address != move.Slice {
+				a.exclude(move.Slice, true)
+				current.relation, current.isDone, s.hasClosures = isBehind, false, false
+			}
+		}
+	}
+}
+
 // restart returns the error that makes the session run another attempt.
 func (a *attempt) restart(cause error) error {
 	a.mutex.Lock()
@@ -61,9 +79,6 @@ func (a *attempt) restart(cause error) error {
 // completeOwnUploads follows roots through the uploads of this clone, and completes those on s. It returns them, and the other slices
 // that it reaches, unless s is known to have their closure.
 func (a *attempt) completeOwnUploads(ctx context.Context, s *server, roots []upload.Source) (uploads []*upload.Upload, unproven []slice.Link, _ error) {
-	if len(roots) == 0 { // The evidence has an entry for each saved tag.
-		return nil, nil, nil
-	}
 	isProven, isVisited := a.listEvidence(s), map[slice.Address]bool{}
 	for queue := roots; len(queue) > 0; queue = queue[1:] {
 		link := queue[0].Link
@@ -94,6 +109,12 @@ func (a *attempt) exclude(address slice.Address, isExcluded bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.excluded[address] = a.excluded[address] || isExcluded
+}
+
+func (a *attempt) isExcluded(address slice.Address) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.excluded[address]
 }
 
 // listEvidence returns the addresses whose closure s is known to have.

@@ -13,17 +13,25 @@ import (
 
 // storeSentCommits precedes the first entry. A later command must know which heads a server may have, and what to read back.
 func (a *attempt) storeSentCommits(servers []*server) {
-	sent, isNeeded := &a.session.State.SentCommits, false
+	sent, heads := &a.session.State.SentCommits, []backend.Head{}
 	for _, r := range a.refs {
 		if slices.ContainsFunc(servers, func(s *server) bool { return s.refs[r.index].relation == isBehind }) {
-			if isNeeded = true; !slices.Contains(*sent, r.Commit) {
+			if heads = append(heads, r.Head); !slices.Contains(*sent, r.Commit) {
 				*sent = append(*sent, r.Commit)
 			}
 		}
 	}
-	if isNeeded {
-		a.uploader.UpdateState(func(*upload.State) { a.state.save(a.session.Config) })
+	if len(heads) > 0 {
+		a.storeDurably(heads)
 		_ = a.session.SaveState(false) // the end of the operation warns of a failure
+	}
+}
+
+// storeDurably only warns of a failure, since a clone whose disk fails must still be able to push.
+func (a *attempt) storeDurably(heads []backend.Head) {
+	var err error
+	if a.uploader.UpdateState(func(*upload.State) { err = a.state.saveDurably(a.session.Config, heads) }); err != nil {
+		a.session.Config.Environment.OnWarning("cannot store which commits are sent: " + err.Error())
 	}
 }
 

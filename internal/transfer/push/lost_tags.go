@@ -15,7 +15,7 @@ func (a *attempt) refuseLostTags(ctx context.Context) error {
 	isNewTag := func(r *ref) bool {
 		return backend.IsTag(r.Name) && slices.ContainsFunc(a.servers, func(s *server) bool { return s.refs[r.index].relation == isBehind })
 	}
-	if !a.session.MayHaveLostMarks() || !slices.ContainsFunc(a.listOpenRefs(), isNewTag) {
+	if !a.session.MayHaveLostMarks() || !slices.ContainsFunc(a.refs, isNewTag) {
 		return nil
 	}
 	var lost []commitlog.Mark
@@ -23,7 +23,7 @@ func (a *attempt) refuseLostTags(ctx context.Context) error {
 		lost, err = m.Files.ReadLostMarks(ctx)
 		return err
 	})
-	for _, r := range a.listOpenRefs() {
+	for _, r := range a.refs {
 		id := commitlog.GetRefID(r.Name)
 		if isNewTag(r) && slices.ContainsFunc(lost, func(mark commitlog.Mark) bool { return mark.Ref == id && mark.Head != r.Commit }) {
 			for _, s := range a.servers {

@@ -214,7 +214,7 @@ func TestNewTagNeedsBothServersAndNeverMoves(t *testing.T) {
 	})
 }
 
-func TestSavedTagsNeedNoRequest(t *testing.T) {
+func TestSavedTagsNeedOneReadOfEachRecord(t *testing.T) {
 	runOnServers(t, 2, func(t *testing.T, f *fixture) {
 		writer := f.newLab()
 		var heads []backend.Head
@@ -225,7 +225,7 @@ func TestSavedTagsNeedNoRequest(t *testing.T) {
 		writer.expectPush(backend.Saved, heads...)
 		f.expectHeads(heads[0], heads[50], heads[100])
 		expectEqual(t, "the slice of a tag", f.listMoves(0, "tags/7")[0].Slice, f.listMoves(0, mainRef)[0].Slice)
-		expectAtMost(t, "the number of requests", writer.expectPush(backend.UpToDate, heads...).RequestCount, 24)
+		expectAtMost(t, "the number of requests", writer.expectPush(backend.UpToDate, heads...).RequestCount, 24+2*2*100) // a read and a stat on each server
 	})
 }
 

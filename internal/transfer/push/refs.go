@@ -43,40 +43,26 @@ func (a *attempt) initializeRefs(ctx context.Context) error {
 		return err
 	}
 	for _, r := range a.refs {
-		// A saved tag never changes.
-		lacksTag := func(s *server) bool {
-			seen := s.GetSeenMove(r.Name)
-			return seen.Head != r.Commit || !s.IsEvidence(seen)
+		// A lazy clone would download the commit of each saved tag.
+		if index := slices.IndexFunc(a.servers, func(s *server) bool { return s.GetSeenMove(r.Name).Head == r.Commit }); index >= 0 {
+			r.generation = a.servers[index].GetSeenMove(r.Name).Generation
+			continue
 		}
-		r.isFinal = backend.IsTag(r.Name) && len(r.resent) == 0 && !a.IsUploadOnly && !slices.ContainsFunc(a.servers, lacksTag) &&
-			a.session.State.SavedHeads[r.Name] == r.Commit
-		if !r.isFinal {
-			commit, err := object.ReadCommit(ctx, a.local.Reader, r.Commit)
-			if err != nil {
-				return err
-			}
-			r.generation = commit.Generation
+		commit, err := object.ReadCommit(ctx, a.local.Reader, r.Commit)
+		if err != nil {
+			return err
 		}
+		r.generation = commit.Generation
 	}
 	return nil
-}
-
-// listOpenRefs omits the saved tags, of which a push can have thousands.
-func (a *attempt) listOpenRefs() []*ref {
-	return slices.DeleteFunc(slices.Clone(a.refs), func(r *ref) bool { return r.isFinal })
 }
 
 // beginOn is round trip 1 on s.
 func (a *attempt) beginOn(ctx context.Context, s *server) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, r := range a.refs {
-		if r.isFinal {
-			s.refs[r.index] = serverRef{relation: containsHead, isDone: true}
-		}
-	}
 	if !a.IsUploadOnly {
 		group.Go(func() error {
-			return replica.RunParallel(groupContext, a.listOpenRefs(), func(ctx context.Context, r *ref) error { return a.readRef(ctx, s, r) })
+			return replica.RunParallel(groupContext, a.refs, func(ctx context.Context, r *ref) error { return a.readRef(ctx, s, r) })
 		})
 	}
 	group.Go(func() error { return a.findTracked(groupContext, s) })
@@ -121,7 +107,8 @@ func (a *attempt) readRef(ctx context.Context, s *server, r *ref) (err error) {
 // compareHead returns the relation of the ref whose last move on s is move.
 func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commitlog.Move) (_ relation, err error) {
 	result, isRelated := hasDiverged, false
-	switch needsMove := len(r.resent)+len(r.found) > 0; {
+	// An excluded slice could not be copied from s to the other server, so its closure on s may be corrupt.
+	switch needsMove := len(r.resent)+len(r.found) > 0 || a.isExcluded(move.Slice); {
 	case move.Head.IsZero(), move.Kind == commitlog.MoveRemoval, move.Head == r.Commit && needsMove:
 		return isBehind, nil
 	case move.Head == r.Commit:
@@ -134,16 +121,18 @@ func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commi
 		result = containsHead
 		isRelated, err = catchup.IsAncestor(ctx, a.session, s.Member, r.Commit, r.generation, move)
 	}
-	if !isRelated {
-		result = hasDiverged
+	if err != nil {
+		return isBehind, err // s fails, and has refused nothing
+	} else if !isRelated {
+		return hasDiverged, nil
 	}
-	return result, err
+	return result, nil
 }
 
 // compareTags follows round trip 1, and sets ref.mayCreate. A second server that cannot write must still show that it has no other value.
 func (a *attempt) compareTags(ctx context.Context) {
 	isCompared := a.session.IsEveryServerCompared()
-	_ = replica.RunParallel(ctx, a.listOpenRefs(), func(ctx context.Context, r *ref) error {
+	_ = replica.RunParallel(ctx, a.refs, func(ctx context.Context, r *ref) error {
 		if r.mayCreate = isCompared; !backend.IsTag(r.Name) {
 			return nil
 		} else if isCompared {

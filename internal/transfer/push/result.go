@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
@@ -31,16 +32,28 @@ func (a *attempt) updateOutcome(r *ref, update func(*outcome)) {
 	update(&a.outcomes[r.index])
 }
 
+// holdsRefusedHead reports whether the branch r on s contains the head that the other server refuses. A sync of any clone then publishes it.
+func (a *attempt) holdsRefusedHead(s *server, r *ref) bool {
+	return !backend.IsTag(r.Name) && s.refs[r.index].relation == containsHead &&
+		slices.ContainsFunc(a.servers, func(other *server) bool { return other.refs[r.index].relation == hasDiverged })
+}
+
 // recordVerdicts follows the last check. It completes the outcomes, stores what is now known, and sends the witnesses.
 func (a *attempt) recordVerdicts(ctx context.Context) {
 	var saved, partial []*ref
 	for _, r := range a.refs {
 		o, records, hasEntry := &a.outcomes[r.index], []replica.Record{}, false
-		for _, s := range selectUsable(a.servers) {
+		for _, s := range a.servers {
+			// A server that has failed since its refusal has still kept the other one from its entry.
 			current := s.refs[r.index]
 			if current.relation == hasDiverged {
 				o.refuser = s.Member
-			} else if current.isDone && s.hasClosures {
+			}
+			if s.GetError() != nil {
+				continue
+			} else if isHolder := a.holdsRefusedHead(s, r); isHolder && !current.isDone {
+				o.hasMoved = true
+			} else if current.relation != hasDiverged && current.isDone && (s.hasClosures || isHolder) {
 				o.completed = append(o.completed, s.Member)
 				if move := current.record.GetMove(); move.Head == r.Commit {
 					s.SetSeenMove(r.Name, move)
@@ -74,7 +87,7 @@ func (a *attempt) recordSaved(ctx context.Context, r *ref) {
 	delete(a.state.Partial, r.Name)
 	if previous := state.SavedHeads[r.Name]; previous == r.Commit {
 		return
-	} else if head := a.servers[0].refs[r.index].record.GetMove().Head; head == r.Commit || r.isFinal {
+	} else if head := a.servers[0].refs[r.index].record.GetMove().Head; head == r.Commit {
 		delete(state.CommonHeads, r.Name)
 	} else if commit, err := object.ReadCommit(ctx, a.local.Store, previous); err == nil && commit.Generation > r.generation {
 		return
@@ -103,7 +116,7 @@ func (p *push) getResult(ctx context.Context, last *attempt, err error) (result 
 	var refusal error
 	for index, o := range p.outcomes {
 		if o.refuser != nil && refusal == nil {
-			refusal = failure.Errorf(failure.ErrRefused, "%s %s", o.refuser.URL, describeRefusal(p.Heads[index].Name))
+			refusal = failure.Errorf(failure.ErrRefused, "%s %s", o.refuser.URL, describeRefusal(p.session.Config.Name, p.Heads[index].Name))
 		}
 	}
 	if refusal == nil && last.isVetoed {
@@ -176,12 +189,13 @@ func (p *push) newPartialError(o outcome, refusal error) error {
 	return partial
 }
 
-func describeRefusal(name string) string {
+func describeRefusal(remoteName, name string) string {
 	if tag, isTag := strings.CutPrefix(name, backend.TagPrefix); isTag {
 		return fmt.Sprintf("has tag %q at another commit, and tags never move; choose another name, and push the other tags by name", tag)
 	}
-	return fmt.Sprintf("has commits on %q that this clone's branch lacks; run `bkv sync`, or `bkv pull` and push again",
-		strings.TrimPrefix(name, backend.BranchPrefix))
+	branch := strings.TrimPrefix(name, backend.BranchPrefix)
+	return fmt.Sprintf("has commits on %q that the pushed commit lacks; run `bkv sync` if that is the current branch, or `bkv pull %s %s` and push again",
+		branch, refname.QuoteForShell(remoteName), refname.QuotePattern(branch))
 }
 
 // listUploads returns Result.Uploads.

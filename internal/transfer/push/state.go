@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
@@ -13,9 +14,13 @@ import (
 	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
-// state is what the pushes of a clone to one remote store. It gets no fsync: without it, a push sends more.
+// state is what the pushes of a clone to one remote store. Without Unsaved, a push would trust what an earlier one has sent, so a
+// durable copy precedes each entry and offer. Other changes get no fsync: without them, a push sends or reads more.
 type state struct {
-	Scope scope
+	// SyncCount is the number of durable copies so far, and SentHeads has the last head of each branch that preceded one.
+	SyncCount int64                  `json:",omitzero"`
+	SentHeads map[string]object.Hash `json:",omitempty"`
+	Scope     scope
 	upload.State
 	// Partial has the refs whose last push was completed on one server only.
 	Partial map[string]partialPush `json:",omitempty"`
@@ -43,16 +48,51 @@ func getStateName(config backend.Config) string {
 	return fmt.Sprint("push-", codec.ComputeDigest([]byte(config.Name)))
 }
 
-// readState returns an empty state for a missing or corrupt file.
+// syncedSuffix is that of the durable copy. A power loss can tear or roll back the other file.
+const syncedSuffix = "-synced"
+
+// readState returns an empty state if both files are missing or corrupt.
 func readState(config backend.Config) *state {
-	s := &state{}
-	if config.Files != nil && config.IsExclusive {
-		if s.stored, _ = config.Files.ReadFile(getStateName(config)); json.Unmarshal(s.stored, s) != nil {
-			s = &state{}
+	newest := &state{}
+	if config.Files == nil || !config.IsExclusive {
+		return newest
+	}
+	for _, suffix := range []string{syncedSuffix, ""} {
+		s := &state{}
+		if data, _ := config.Files.ReadFile(getStateName(config) + suffix); json.Unmarshal(data, s) == nil && s.SyncCount >= newest.SyncCount {
+			if newest = s; suffix == "" {
+				s.stored = data
+			}
 		}
 	}
-	s.ConvertExpired()
-	return s
+	newest.ConvertExpired()
+	return newest
+}
+
+// ListSentHeads returns the last head of each branch that the clone has sent to the remote of config, also before a power loss.
+func ListSentHeads(config backend.Config) []object.Hash {
+	config.IsExclusive = true // it only reads
+	return slices.Collect(maps.Values(readState(config).SentHeads))
+}
+
+// saveDurably is save with a durable copy, and precedes the entries or offers of heads.
+func (s *state) saveDurably(config backend.Config, heads []backend.Head) error {
+	if config.Files == nil || !config.IsExclusive {
+		return nil
+	} else if s.SentHeads == nil {
+		s.SentHeads = map[string]object.Hash{}
+	}
+	for _, head := range heads {
+		if !backend.IsTag(head.Name) {
+			s.SentHeads[head.Name] = head.Commit
+		}
+	}
+	s.SyncCount++
+	encoded, err := json.Marshal(s)
+	if s.save(config); err != nil {
+		return err
+	}
+	return config.Files.WriteFile(getStateName(config)+syncedSuffix, encoded, true)
 }
 
 // save ignores a failure, since a clone whose disk fails must still be able to push.
@@ -80,9 +120,18 @@ func (s *state) setSnapshot(snapshot commitlog.Snapshot) (hasChanged bool) {
 	return true
 }
 
-// deleteOldUploads bounds the uploads of branches that were abandoned.
-func (s *state) deleteOldUploads(unixTime int64) {
+// deleteOldUploads bounds the uploads of branches that were abandoned. It keeps each that an entry or an offer may reach, as long as
+// isStored accepts its head, since the push that saves it must read it back.
+func (s *state) deleteOldUploads(unixTime int64, sentCommits []object.Hash, isStored func(object.Hash) bool) {
 	const maxAge, maxCount = 30 * 24 * 3600, 4096
-	s.Unsaved = slices.DeleteFunc(s.Unsaved, func(u *upload.Upload) bool { return !u.IsReported && unixTime-u.UnixTime > maxAge })
-	s.Unsaved = s.Unsaved[max(len(s.Unsaved)-maxCount, 0):]
+	excessCount := len(s.Unsaved) - maxCount
+	s.Unsaved = slices.DeleteFunc(s.Unsaved, func(u *upload.Upload) bool {
+		if excessCount <= 0 && unixTime-u.UnixTime <= maxAge {
+			return false
+		} else if (u.IsReported || u.MayBeNamed || len(u.Replaced) > 0 || slices.Contains(sentCommits, u.Head)) && isStored(u.Head) {
+			return false
+		}
+		excessCount--
+		return true
+	})
 }

@@ -1,11 +1,9 @@
 package push_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -78,12 +76,7 @@ func TestExpiredHeadThatItsBranchContainsIsSavedOnlyIfItIsReadable(t *testing.T)
 					return
 				}
 				for index := range f.Servers {
-					intact := slices.Clone(f.readSlice(index, address))
-					for _, path := range f.listPackFiles(index, address.Pack.String()+".*") {
-						corrupt := slices.Clone(intact)
-						corrupt[len(corrupt)/2]++
-						MustSucceed(os.WriteFile(path, bytes.ReplaceAll(MustReturn(os.ReadFile(path)), intact, corrupt), 0o666))
-					}
+					f.corruptUpload(index, address)
 				}
 				writer.expectPush(backend.Refused, head)
 			})
