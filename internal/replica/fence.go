@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -62,7 +63,7 @@ func (m *Member) Fence(ctx context.Context, ref commitlog.RefID) error {
 		Operation: transport.OperationAppend, Path: m.Files.GetRecordPath(ref), Data: commitlog.EncodeFenceReceipt(fence.Anchor),
 		Offset: record.view.extent.GetEnd(), MustExist: true, HasDurableEntry: true,
 	}
-	if _, err = m.runWriteBatch(ctx, 0, receipt); !m.HasSyncFailure() {
+	if _, err = m.runWriteBatch(ctx, 0, receipt); !errors.Is(err, failure.ErrServerLost) { // that is a failed fsync of this append
 		return context.Cause(ctx) // Without the receipt, the next fence is only appended again.
 	}
 	return err
