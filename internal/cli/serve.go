@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
@@ -16,6 +18,13 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
+)
+
+const (
+	// maxRequestLineSize bounds the JSON of a request, without its payload. It has room for a few million keys.
+	maxRequestLineSize = 256 << 20
+	// serveReleaseInterval is the longest time for which a server without a request keeps gc from freeing a pack.
+	serveReleaseInterval = 2 * time.Second
 )
 
 // serveRequest is one line of input. docs/format/serve.md says which fields each operation takes.
@@ -57,7 +66,9 @@ type serveEnd struct {
 type stdioServer struct {
 	*app
 	// path is the directory that the user has named, with its symbolic links.
-	path         string
+	path string
+	// requestMutex is held during a request, which can replace repository.
+	requestMutex sync.Mutex
 	repository   *bkv.Repository
 	warningMutex sync.Mutex
 	warnings     []string
@@ -83,7 +94,13 @@ func newServeCommand(a *app) *cobra.Command {
 		if err := server.openCurrentClone(); err != nil {
 			return err
 		}
-		return errors.Join(server.serveRequests(command.Context(), bufio.NewReaderSize(a.stdin, 64<<10)), server.repository.Close())
+		ctx, cancel := context.WithCancel(command.Context())
+		var releases sync.WaitGroup
+		releases.Go(func() { server.releasePacksPeriodically(ctx) })
+		err = server.serveRequests(ctx, bufio.NewReaderSize(a.stdin, 64<<10))
+		cancel()
+		releases.Wait()
+		return errors.Join(err, server.repository.Close())
 	}
 	return command
 }
@@ -107,25 +124,54 @@ func (s *stdioServer) openCurrentClone() error {
 	return nil
 }
 
+func (s *stdioServer) releasePacksPeriodically(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(serveReleaseInterval):
+			s.requestMutex.Lock()
+			_ = s.repository.ReleasePacks() // Only downloads are at stake, and the next request reports a lasting failure.
+			s.requestMutex.Unlock()
+		}
+	}
+}
+
 func (s *stdioServer) addWarning(message string) {
 	s.warningMutex.Lock()
 	defer s.warningMutex.Unlock()
 	s.warnings = append(s.warnings, message)
 }
 
+// readServeRequest reads one line, and no more than about maxSize bytes of a longer one.
+func readServeRequest(input *bufio.Reader, maxSize int) (request serveRequest, err error) {
+	var fragments [][]byte
+	for size := 0; len(fragments) == 0 || errors.Is(err, bufio.ErrBufferFull); {
+		var fragment []byte
+		fragment, err = input.ReadSlice('\n')
+		if size += len(fragment); size > maxSize {
+			return request, newUsageError("the request is longer than %d bytes; pass fewer keys in one call", maxSize)
+		}
+		fragments = append(fragments, bytes.Clone(fragment))
+	}
+	if err == nil {
+		err = json.Unmarshal(bytes.Join(fragments, nil), &request, json.RejectUnknownMembers(true))
+	}
+	if err != nil {
+		return request, newUsageError("malformed request; the client and the program may be of different releases: %w", err)
+	}
+	return request, nil
+}
+
 // serveRequests returns at the end of input, or at a malformed request, after which no request's start is known.
 func (s *stdioServer) serveRequests(ctx context.Context, input *bufio.Reader) error {
 	for {
-		line, err := input.ReadBytes('\n')
-		if errors.Is(err, io.EOF) && len(line) == 0 {
+		if _, err := input.Peek(1); errors.Is(err, io.EOF) {
 			return nil
 		}
-		var request serveRequest
-		if err == nil {
-			err = json.Unmarshal(line, &request, json.RejectUnknownMembers(true))
-		}
+		request, err := readServeRequest(input, maxRequestLineSize)
 		if err != nil {
-			return newUsageError("malformed request; the client and the program may be of different releases: %w", err)
+			return err
 		}
 		payload := &io.LimitedReader{R: input, N: request.PayloadSize}
 		var end serveEnd
@@ -164,6 +210,8 @@ func writeItems[T any](s *stdioServer, items iter.Seq2[T, error], limit int) err
 }
 
 func (s *stdioServer) answerRequest(ctx context.Context, request serveRequest, payload *io.LimitedReader) error {
+	s.requestMutex.Lock()
+	defer s.requestMutex.Unlock()
 	if err := s.openCurrentClone(); err != nil {
 		return err
 	}
