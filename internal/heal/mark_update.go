@@ -351,7 +351,8 @@ var lostHistoryHash = object.ComputeHash(object.KindCommit, backend.NewLostHisto
 
 // listCommonHeads returns a mark for each of refs whose head is the same, and durable (I4), on all members. This attempt has read their
 // records. It appends a barrier behind a head without a mark or a confirmation, which a power loss could still remove. That proves
-// nothing on a single server, since a barrier succeeds after the failed fsync of an entry.
+// nothing on a single server, since a barrier succeeds after the failed fsync of an entry. Member.IsDurable does not suffice: a member
+// may be stale here, and a false mark would be reported until its loss is accepted.
 func (u *markUpdate) listCommonHeads(ctx context.Context, refs []commitlog.RefID) (map[commitlog.RefID]commitlog.Mark, error) {
 	var mutex sync.Mutex
 	counts := map[commitlog.Mark]int{}

@@ -30,7 +30,7 @@ func TestChecksCatchEachMutationOfLossesAndReports(t *testing.T) {
 			{"report: let a new epoch excuse a saved head", "^report: .* no server has that",
 				"internal/heal/verify.go", "func verifyExpectedHeads", "return nil"},
 			{"report: trust the refs of an earlier epoch", "^report: the status .* is saved",
-				findings, "if slices.Equal(next.Findings, stored.Findings)", "if next.SupersededEpochs = nil; isUnconfirmed { next.LostURLs = nil }"},
+				findings, "if slices.EqualFunc(next.Findings, stored.Findings", "if next.SupersededEpochs = nil; isUnconfirmed { next.LostURLs = nil }"},
 		},
 		firstReportSeed: {
 			{"report: store no loss in a reading command", "^report: the status .* is saved",
@@ -38,7 +38,7 @@ func TestChecksCatchEachMutationOfLossesAndReports(t *testing.T) {
 			{"report: take a provisional head as saved", "^report: the status .* is saved",
 				state, "heads := maps.Clone(s.State.SavedHeads)", "for name, seen := range s.Members[0].seen { s.State.SavedHeads[name] = seen.Head }"},
 			{"report: never clear a loss", "^report: after a sync",
-				findings, "if slices.Equal(next.Findings, stored.Findings)", "if len(next.LostURLs) == 0 { next.LostURLs = stored.LostURLs }"},
+				findings, "if slices.EqualFunc(next.Findings, stored.Findings", "if len(next.LostURLs) == 0 { next.LostURLs = stored.LostURLs }"},
 		},
 	})
 }
