@@ -82,11 +82,13 @@ for index in $(seq %d); do test "$(cat check/values/key$(printf %%03d $index))" 
 	}
 }
 
-// describeRemote returns the refs, settings and reflog of the remote in variables, and the epochs of its servers.
+// describeRemote returns the refs, settings and reflog of the remote in variables, and the epochs of its servers. It has no pipeline,
+// whose errors would arrive in either order.
 func (s *sandbox) describeRemote(variables string) func() string {
 	return func() string {
 		stdout, _, _ := s.pasteScript("workstation", `rm -rf reader; bkv init -q reader; cd reader; bkv remote add origin `+variables+` || exit
-exec 2>&1; bkv ls-remote; bkv reflog; bkv remote config origin | grep -v ^copy-of-; bkv remote status --json | jq '.servers[].epoch'`, s.environment...)
+exec 2>&1; bkv ls-remote; bkv reflog; bkv remote config origin > settings; grep -v ^copy-of- settings
+bkv remote status --json > status; jq '.servers[].epoch' status`, s.environment...)
 		return stdout
 	}
 }
