@@ -56,6 +56,7 @@ Release 0.5 pushed, fetched, verified and collected beside this program before t
 - Reading every marked record in each `remote copy` raised a run from 201 to 416 requests with 100 tags. A copy now does so when the pass is due, and with `--replace`. Between two passes, a record that the destination has lost is noticed only by `verify` and `remote status`.
 - A mark that a member had only under `recovered/` was released at the next common head of its ref. It now stays.
 - Seed 9000101000128: after a salvage, a catch-up copied only the last move, and a lost commit hid the marked ancestor. A member now also contains what it has through the other member's head.
+- Seed 9000103000020: `--accept-loss` moved a branch back, and a clone restored the old head, which descends from the marked one only through a lost commit. After the accepted loss of a commit, a record's move from the marked head to a higher generation suffices. Without one it does not, since a repair can also replace a broken head by a diverged one.
 - The prototype failed seed 8000052000174. That was [an older fault of the cache](bugs/0.5/seed-8000052000174-cache-outlives-a-rollback.md).
 
 ## What remains
