@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -186,5 +187,21 @@ func TestFullDiskIsTheErrorOfEveryCommandThatItStops(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestCollectionFreesEveryCopyOfAPackWhoseOldestCopyIsOldEnough(t *testing.T) {
+	servers := startRemote(t, 2)
+	abandonUpload(t, servers, 100_000)
+	operator, options := createEmptyClone(servers), bkv.RemoteGCOptions{OlderThan: time.Hour}
+	if freedBytes := MustReturn(operator.CollectRemoteGarbage(t.Context(), options)); freedBytes > 0 {
+		t.Fatalf("remote gc has freed %d bytes of a recent upload", freedBytes)
+	}
+	for _, path := range servers.GlobFiles(0, "packs/*") {
+		MustSucceed(os.Chtimes(path, time.Time{}, time.Now().Add(-2*time.Hour)))
+	}
+	MustReturn(operator.CollectRemoteGarbage(t.Context(), options))
+	if remaining := slices.Concat(servers.GlobFiles(0, "packs/*.data"), servers.GlobFiles(1, "packs/*.data")); len(remaining) > 0 {
+		t.Errorf("remote gc has left %q", remaining)
 	}
 }

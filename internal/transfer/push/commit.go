@@ -120,6 +120,9 @@ func (a *attempt) newMove(r *ref, record, peerRecord replica.Record) commitlog.M
 
 // sendReceipts bounds the time of each new move that the other server of a pair has not repeated. A failure only widens its date.
 func (a *attempt) sendReceipts(ctx context.Context) {
+	// The other server has usually just timed out, and this one may have been silent for as long.
+	ctx, cancel := context.WithTimeout(ctx, a.session.Config.Environment.RetryTimeout/4)
+	defer cancel()
 	usable := selectUsable(a.servers)
 	for _, s := range usable {
 		refs := slices.DeleteFunc(slices.Clone(a.refs), func(r *ref) bool {

@@ -231,3 +231,41 @@ func TestReaderDoesNotKeepAnUnconfirmedEntryThatPrecedesItsBarrier(t *testing.T)
 		}
 	})
 }
+
+// Both servers stop answering at a request of the push. Without a pipeline, an entry gets five attempts of half the retry timeout.
+func TestPushToSilentServersWaitsForNoFurtherRequestAfterATimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		valueCount    int
+		isLastRequest func(transport.Request) bool
+		maxDuration   time.Duration
+	}{
+		"at the second entry": {1, isEntry, 90 * time.Second},
+		"in a large upload":   {40, isDataAppend, 45 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, servers *Remote) {
+				var isArmed, isSilent atomic.Bool
+				machine := servers.WithLinks(NewFastLink(), NewFastLink())
+				for index := range servers.URLs {
+					machine = machine.WithRequestHook(index, func(ctx context.Context, request transport.Request, send func(transport.Request) error) error {
+						if isSilent.CompareAndSwap(false, isArmed.Load() && index == 1 && test.isLastRequest(request)); !isSilent.Load() {
+							return send(request)
+						}
+						<-ctx.Done()
+						return ctx.Err()
+					})
+				}
+				machine.Options.Remote.RetryTimeout = 30 * time.Second
+				lab := machine.OpenClone(false)
+				SaveNewCommit(t, lab, "first")
+				CommitRandomValues(t, lab, "second", test.valueCount, 200_000)
+				isArmed.Store(true)
+				startTime := time.Now()
+				if _, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil {
+					t.Error("the push has succeeded")
+				}
+				expectAtMost(t, "the simulated time of the push", time.Since(startTime), test.maxDuration)
+			})
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport"
@@ -159,7 +160,7 @@ func (u *Uploader) writeOn(t *target, w *write) (isAppended bool, _ error) {
 		}
 	}
 	u.startRollback(t, address.Pack, validLength)
-	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected) || t.ctx.Err() != nil {
+	if errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected) || errors.Is(err, failure.ErrUnreachable) || t.ctx.Err() != nil {
 		return false, cmp.Or(context.Cause(t.ctx), err)
 	}
 	// An append at its planned offset shows that the pack has kept its length. Without one, that needs a read before the pack is retired (I9a).

@@ -1,6 +1,7 @@
 package reliable
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -16,11 +17,12 @@ const SectorSize = 512
 const maxBadSectorCount = 64
 
 // ReadWithSubstitute is Read for a file that only grows. Each bad sector reads as substitute, which has SectorSize bytes,
-// and unreadableEnd is the end of the last one, or 0. The result is one reply unless attempts keep failing with transport.ErrUnreadable.
+// and unreadableEnd is the end of the last one, or 0. The result is one reply, unless attempts keep failing with transport.ErrUnreadable, or
+// a long one is interrupted.
 func (c *Client) ReadWithSubstitute(
 	ctx context.Context, path string, offset, length int64, substitute []byte,
 ) (data []byte, unreadableEnd int64, err error) {
-	data, isUnreadable, err := c.readUnlessUnreadable(ctx, path, offset, length, maxUnreadableCount)
+	data, isUnreadable, err := c.readResuming(ctx, path, offset, length)
 	if !isUnreadable {
 		return data, 0, err
 	}
@@ -69,4 +71,45 @@ func (c *Client) readUnlessUnreadable(
 		return reply{data: data}, err
 	})
 	return result.data, result.isUnreadable, err
+}
+
+// overlapSize exceeds a fence of a record, so that equal overlaps include a random anchor.
+const overlapSize = 512
+
+// readResuming is readUnlessUnreadable for a file that only grows, and continues an interrupted reply. A power loss can replace the end
+// of such a file, so each continuation repeats overlapSize bytes, and the read starts again if those differ.
+func (c *Client) readResuming(ctx context.Context, path string, offset, length int64) (data []byte, isUnreadable bool, _ error) {
+	const maxRestartCount = 4
+	type reply struct {
+		data                    []byte
+		isPartial, isUnreadable bool
+	}
+	for restartCount := 0; ; {
+		start := max(len(data)-overlapSize, 0)
+		var unreadableCount atomic.Int32
+		next, err := runRead(ctx, c, func(ctx context.Context) (reply, error) {
+			received, err := c.readOnce(ctx, path, offset+int64(start), length-int64(start))
+			if errors.Is(err, transport.ErrUnreadable) && unreadableCount.Add(1) >= maxUnreadableCount {
+				return reply{isUnreadable: true}, nil
+			} else if IsInterruption(err) && !errors.Is(err, transport.ErrUnreadable) && len(received) >= smallSize && ctx.Err() == nil && restartCount < maxRestartCount {
+				return reply{data: received, isPartial: true}, nil
+			}
+			return reply{data: received}, err
+		})
+		if err != nil || next.isUnreadable {
+			return nil, next.isUnreadable, err
+		} else if !bytes.HasPrefix(next.data, data[start:]) {
+			data, restartCount = nil, restartCount+1
+			continue
+		} else if start == 0 {
+			data = next.data
+		} else {
+			data = append(data[:start], next.data...)
+		}
+		if !next.isPartial || int64(len(data)) == length {
+			return data, false, nil
+		}
+		c.transferCount.Add(1)
+		c.retries.Add(1)
+	}
 }
