@@ -45,6 +45,9 @@ On 4 of 32 cores at a load of about 40, alternating with 9dcd9345. The directory
 
 Each batch lists the directory again, and opens each remaining file.
 
+`bkv-bench month --labs 3 --day 3s --history 31000` passed in one run, with 8 kills and 67 connection faults; a watcher peaked at 46 MiB. The model, `TestRandomFaultsLoseNoFileThatStatusCallsSaved`, runs the jobs one step
+at a time, so it has no race between them. `BKV_LAB_MODEL_SEEDS` sets its number of seeds. It fails without the sync of files, without the copy of replaced lines, and without the ownership of exported files.
+
 ## Offline
 
 A download during an outage waits for the retry timeout, some of it under the write lock. So a scan first runs without downloads. Checking the nodes of each file costs three paths of the tree, and is done only

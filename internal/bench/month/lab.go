@@ -63,6 +63,12 @@ func (l *lab) enroll(ctx context.Context) error {
 	} else if err := os.WriteFile(filepath.Join(l.Directory, ".bkv", "watch.toml"), []byte(l.formatConfig("")), 0o666); err != nil {
 		return err
 	}
+	if l.workload.HistoryCount > 0 { // a file that precedes the first scan is not known to be new
+		_, err := l.Run(ctx, "pull", "origin", historyBranch)
+		if err := errors.Join(err, l.writeRun(0)); err != nil {
+			return err
+		}
+	}
 	l.startWatcher(ctx)
 	return nil
 }

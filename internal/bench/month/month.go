@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +32,7 @@ const (
 // Options configure a run. AddFlags describes each field.
 type Options struct {
 	LabCount, DayCount int
+	HistoryCount       int
 	DayDuration        time.Duration
 	MaxSize            int64
 	Turnover           float64
@@ -41,6 +44,7 @@ type Options struct {
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.LabCount, "labs", o.LabCount, "number of labs")
 	flags.IntVar(&o.DayCount, "days", o.DayCount, "number of simulated days")
+	flags.IntVar(&o.HistoryCount, "history", o.HistoryCount, "number of earlier commits, from which the branch of each lab starts")
 	flags.DurationVar(&o.DayDuration, "day", o.DayDuration, "duration of a simulated day")
 	flags.Int64Var(&o.MaxSize, "max-size", o.MaxSize, "max-size of each watch.toml, in bytes")
 	flags.Float64Var(&o.Turnover, "turnover", o.Turnover, "incompressible bytes that each instrument writes, as a multiple of --max-size")
@@ -106,7 +110,32 @@ func (w *workload) startServers(ctx context.Context) (err error) {
 	if _, err := w.analyst.Clone(ctx, w.pair.RootURLs, "--lazy"); err != nil {
 		return err
 	}
+	if err := w.pushHistory(ctx); err != nil {
+		return err
+	}
 	return w.approveCalibration(ctx, 0)
+}
+
+// historyBranch has the HistoryCount earlier commits, of which the last has no key.
+const historyBranch = "history"
+
+func (w *workload) pushHistory(ctx context.Context) error {
+	if w.HistoryCount <= 0 {
+		return nil
+	}
+	var lines []byte
+	for index := range w.HistoryCount - 1 {
+		lines = fmt.Appendf(lines, `{"key":"counter","value":"%d"}`+"\n"+`{"commit":"Count"}`+"\n", index)
+	}
+	lines = append(lines, `{"key":"counter","delete":true}`+"\n"+`{"commit":"Delete the counter"}`+"\n"...)
+	path := filepath.Join(w.analyst.Directory, "history.jsonl")
+	err := os.WriteFile(path, lines, 0o666)
+	for _, args := range [][]string{{"import", path}, {"push", "origin", "main:" + historyBranch}, {"maintain"}} {
+		if err == nil {
+			_, err = w.analyst.Run(ctx, args...)
+		}
+	}
+	return err
 }
 
 func (w *workload) startLabs(ctx context.Context) error {
