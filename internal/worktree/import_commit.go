@@ -21,9 +21,11 @@ func (d *directoryImporter) stageSegments(ctx context.Context) error {
 		if current != file.Value {
 			continue
 		}
-		if file.LineChange == filetree.LinesEdited {
+		switch file.LineChange {
+		case filetree.LinesKept:
+		case filetree.LinesEdited:
 			d.addWarning(fmt.Sprintf("the append-only file of key %q has changed some of its imported lines, which only the history now has", key))
-		} else if file.LineChange == filetree.LinesDropped {
+		case filetree.LinesDropped:
 			if err := d.keepReplacedLines(ctx, key, edits.Add); err != nil {
 				return err
 			}
