@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
@@ -60,16 +61,36 @@ func (r *Repository) LogFiltered(ctx context.Context, filter LogFilter, revision
 // another common ancestor. Unrelated histories have none.
 func (r *Repository) FindMergeBases(ctx context.Context, leftRevision, rightRevision string) ([]Hash, error) {
 	return readAtRevision(ctx, func(ctx context.Context) ([]Hash, error) {
-		left, err := r.Resolve(ctx, leftRevision)
-		if err != nil {
-			return nil, err
-		}
-		right, err := r.Resolve(ctx, rightRevision)
-		if err != nil {
-			return nil, err
-		}
-		return r.revisions.FindMergeBases(ctx, left, right)
+		_, _, bases, err := r.findMergeBases(ctx, leftRevision, rightRevision)
+		return bases, err
 	})
+}
+
+// ResolveMergeBase returns the commit against which a merge into leftRevision computes the changes of rightRevision. If they have several
+// merge bases, it stores their merge as a commit that no ref reaches, and that only this Repository value is certain to read. A key on
+// which those bases conflict has the value of leftRevision there. Unrelated histories are ErrInvalid.
+func (r *Repository) ResolveMergeBase(ctx context.Context, leftRevision, rightRevision string) (Hash, error) {
+	return readAtRevision(ctx, func(ctx context.Context) (Hash, error) {
+		left, right, bases, err := r.findMergeBases(ctx, leftRevision, rightRevision)
+		if err == nil && len(bases) == 0 {
+			err = failure.Errorf(ErrInvalid, "%s and %s have 0 merge bases; name the two revisions to compare", leftRevision, rightRevision)
+		}
+		if err != nil || len(bases) == 1 {
+			return cmp.Or(bases...), err
+		}
+		base, _, err := r.local.merger.WriteVirtualBase(ctx, left, right, merge.Options{})
+		return base, err
+	})
+}
+
+func (r *Repository) findMergeBases(ctx context.Context, leftRevision, rightRevision string) (left, right Hash, bases []Hash, err error) {
+	if left, err = r.Resolve(ctx, leftRevision); err == nil {
+		right, err = r.Resolve(ctx, rightRevision)
+	}
+	if err == nil {
+		bases, err = r.revisions.FindMergeBases(ctx, left, right)
+	}
+	return left, right, bases, err
 }
 
 // checkComplete returns ErrRevisionNotFound for a commit that an interrupted fetch left without some of its

@@ -61,13 +61,13 @@ func (s *Snapshot) summarizeBranch(ctx context.Context, summary *BranchSummary, 
 		}
 	}
 	var objects object.Reader = r.objects
-	if len(bases) > 1 { // the difference from one base has the changes of the others, so the effect of merging only this head is used
-		merged, err := r.local.computeMerge(ctx, s.core.Commit, []Ref{summary.Ref}, MergeOptions{Rules: options.Rules, DryRun: true})
+	if len(bases) > 1 { // the difference from one base has the changes of the others
+		mergeOptions := merge.Options{Rules: options.Rules.getSet(), DryRun: true, IsLazy: r.objects.IsLazy()}
+		base, err := merge.ComputeVirtualBase(ctx, r.objects, r.graph, s.core.Commit, summary.Commit, mergeOptions)
 		if err != nil {
 			return err
-		} else if merged.Status == merge.StatusMerged {
-			objects, roots = merged.Objects, [2]Hash{s.core.Root, merged.Tree}
 		}
+		objects, roots[0] = base.Objects, base.Tree
 	}
 	if options.Rules == nil {
 		if options.Rules, err = r.local.readStoredRules(ctx, s.core.Root); err != nil {

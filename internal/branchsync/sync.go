@@ -21,6 +21,10 @@ import (
 // commit unless it had to do without the server that refused it.
 const maxRefusalCount = 6
 
+// maxResolvedRoundCount bounds the refused pushes of a sync with resolutions. No leader applies those, so a faster client that keeps
+// changing a resolved key can overtake every round.
+const maxResolvedRoundCount = 8
+
 // maxCancelCount bounds the rounds of a sync that has a conflict, and whose branch moves whenever it cancels its offers.
 const maxCancelCount = 6
 
@@ -32,6 +36,8 @@ type Request struct {
 	Rules rules.Set
 	// RequiresPull makes Run call Fetch and Merge even if a push shows that there is nothing to merge.
 	RequiresPull bool
+	// HasResolutions is set if Merge settles conflicts that a leader's merge reports.
+	HasResolutions bool
 	// MayRefusePull is set if Merge can fail without a conflict, so that no other client may merge the commit before it.
 	MayRefusePull bool
 	// Fetch fetches the remote branch.
@@ -102,6 +108,7 @@ func (s *syncRun) reportEarlierPushes(err error) error {
 }
 
 func (s *syncRun) runRounds(ctx context.Context) error {
+	refusedRoundCount := 0
 	for refusalCounts, cancelCount, hasRefetched := map[object.Hash]int{}, 0, false; ; {
 		mayOffer, err := false, s.remote.Fetch(ctx, s.Fetch)
 		ctx := s.tracker.Store.WithSession(ctx, s.tracker.Remote)
@@ -144,6 +151,9 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 		}
 		if !wasRefused {
 			return err
+		}
+		if refusedRoundCount++; s.HasResolutions && refusedRoundCount == maxResolvedRoundCount {
+			return fmt.Errorf("the remote branch has moved during each of %d rounds, so sync again once the other writers of the resolved keys pause: %w", refusedRoundCount, err)
 		}
 		if refusalCounts[commit]++; refusalCounts[commit] == maxRefusalCount {
 			return fmt.Errorf("the refusing server's head cannot be fetched, so check it with `bkv verify` on the remote: %w", err)

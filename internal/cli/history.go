@@ -274,14 +274,8 @@ func splitDiffRange(ctx context.Context, repository *bkv.Repository, argument st
 	if err != nil {
 		return nil, err
 	}
-	bases, err := repository.FindMergeBases(ctx, pinned[0], pinned[1])
-	if err != nil {
-		return nil, err
-	}
-	if len(bases) != 1 {
-		return nil, newUsageError("%s and %s have %d merge bases; expected one, so name the two revisions to compare", from, to, len(bases))
-	}
-	return []string{bases[0].String(), pinned[1]}, nil
+	base, err := repository.ResolveMergeBase(ctx, pinned[0], pinned[1])
+	return []string{base.String(), pinned[1]}, err
 }
 
 // pinRevisions returns the hash of each of revisions, for a command that uses one twice while its ref may move.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -16,6 +17,8 @@ import (
 // elementReader compares the values of one key by their elements.
 type elementReader struct {
 	findEdits editFinder
+	// rule is nil if the key has none.
+	rule *rules.Rule
 	// err is the first error of findEdits, after which no values differ.
 	err error
 }
@@ -32,7 +35,7 @@ func (r *elementReader) findContents(ctx context.Context, ref, other value.Ref) 
 // hasContent reports whether element has content in ref, and another one in other.
 func (r *elementReader) hasContent(ctx context.Context, ref, other value.Ref, element, content string) bool {
 	actual, isDifferent := r.findContents(ctx, ref, other)[element]
-	return isDifferent && actual == content
+	return isDifferent && (actual == content || element != "" && r.rule.AreEqualContents(actual, content))
 }
 
 // replaces is hasContent for a write of ref over previous. If a rule cannot read previous, as for a new key, it compares with fallback.
@@ -48,7 +51,7 @@ func (r *elementReader) replaces(ctx context.Context, ref, previous, fallback va
 func (m *merger) takesUnwrittenValue(ctx context.Context, folded *fold, check *stepCheck, key string, contents *contentMerger) (bool, error) {
 	candidate, reader := check.candidates[key], &elementReader{findEdits: findWholeEdit}
 	if contents != nil {
-		reader.findEdits = contents.findEditedElements
+		reader.findEdits, reader.rule = contents.findEditedElements, contents.rule
 		isUnreadable := func(ref value.Ref) bool { return reader.findContents(ctx, ref, candidate.base) == nil }
 		if !isSentinel(candidate.sides[0]) && slices.ContainsFunc(candidate.sides[:], isUnreadable) {
 			reader.findEdits = findWholeEdit

@@ -23,7 +23,7 @@ type PickOptions struct {
 
 // CherryPick commits the changes that revision made onto the current branch.
 func (m *Merger) CherryPick(ctx context.Context, revision string, options PickOptions) (Result, error) {
-	picked, err := m.readPickedChange(ctx, revision, options.Mainline)
+	picked, err := m.readPickedChange(ctx, revision, options)
 	if err != nil {
 		return Result{}, err
 	}
@@ -33,7 +33,7 @@ func (m *Merger) CherryPick(ctx context.Context, revision string, options PickOp
 
 // Revert commits the inverse of the changes that revision made onto the current branch.
 func (m *Merger) Revert(ctx context.Context, revision string, options PickOptions) (Result, error) {
-	picked, err := m.readPickedChange(ctx, revision, options.Mainline)
+	picked, err := m.readPickedChange(ctx, revision, options)
 	if err != nil {
 		return Result{}, err
 	}
@@ -52,6 +52,8 @@ func (m *Merger) Revert(ctx context.Context, revision string, options PickOption
 type pickedChange struct {
 	ancestor Hash
 	commit   repo.Commit
+	// start is ancestor, or the start of the range if ancestor is the virtual base of several merge bases.
+	start Hash
 }
 
 // String describes the change for a commit message.
@@ -59,15 +61,16 @@ func (c pickedChange) String() string {
 	if c.ancestor.IsZero() || slices.Equal(c.commit.Parents, []Hash{c.ancestor}) {
 		return "commit " + c.commit.Hash.String()
 	}
-	return fmt.Sprintf("commits %s..%s", c.ancestor, c.commit.Hash)
+	return fmt.Sprintf("commits %s..%s", c.start, c.commit.Hash)
 }
 
-func (m *Merger) readPickedChange(ctx context.Context, revision, mainline string) (pickedChange, error) {
+func (m *Merger) readPickedChange(ctx context.Context, revision string, options PickOptions) (pickedChange, error) {
+	mainline := options.Mainline
 	if strings.Contains(revision, "..") {
 		if mainline != "" {
 			return pickedChange{}, failure.Errorf(failure.ErrInvalid, "give either the range %s or --mainline", revision)
 		}
-		return m.readPickedRange(ctx, revision)
+		return m.readPickedRange(ctx, revision, options.Options)
 	}
 	commit, err := m.ReadSourceCommit(ctx, revision)
 	if err != nil {
@@ -78,10 +81,10 @@ func (m *Merger) readPickedChange(ctx context.Context, revision, mainline string
 			"branch had before it, which `bkv reflog` lists if it was pushed", revision)
 	}
 	ancestor, err := m.ResolveMainline(ctx, commit, mainline, false)
-	return pickedChange{ancestor, commit}, err
+	return pickedChange{ancestor, commit, ancestor}, err
 }
 
-func (m *Merger) readPickedRange(ctx context.Context, revisionRange string) (pickedChange, error) {
+func (m *Merger) readPickedRange(ctx context.Context, revisionRange string, options merge.Options) (pickedChange, error) {
 	included, excluded := rev.SplitRanges([]string{revisionRange})
 	commit, err := m.ReadSourceCommit(ctx, included[0])
 	if err != nil {
@@ -95,14 +98,24 @@ func (m *Merger) readPickedRange(ctx context.Context, revisionRange string) (pic
 	switch {
 	case err != nil:
 		return pickedChange{}, err
-	case len(bases) != 1:
-		return pickedChange{}, failure.Errorf(failure.ErrInvalid, "the ends of %s have %d merge bases, so the range is ambiguous; "+
-			"name single commits, which `bkv log %s` lists", revisionRange, len(bases), refname.QuoteForShell(revisionRange))
+	case len(bases) == 0:
+		return pickedChange{}, newAmbiguousRangeError(revisionRange, "its ends have 0 merge bases")
+	case len(bases) > 1:
+		base, conflictingKeys, err := m.WriteVirtualBase(ctx, start.Hash, commit.Hash, options)
+		if err == nil && len(conflictingKeys) > 0 {
+			err = newAmbiguousRangeError(revisionRange, fmt.Sprintf("its %d merge bases conflict on %q", len(bases), conflictingKeys[0]))
+		}
+		return pickedChange{base, commit, start.Hash}, err
 	case bases[0] == commit.Hash:
 		return pickedChange{}, failure.Errorf(failure.ErrInvalid,
 			"the range %s is empty, because %s contains %s", revisionRange, excluded[0], included[0])
 	}
-	return pickedChange{bases[0], commit}, nil
+	return pickedChange{bases[0], commit, bases[0]}, nil
+}
+
+func newAmbiguousRangeError(revisionRange, cause string) error {
+	return failure.Errorf(failure.ErrInvalid, "the range %s is ambiguous, because %s; name single commits, which `bkv log %s` lists",
+		revisionRange, cause, refname.QuoteForShell(revisionRange))
 }
 
 // ResolveMainline is bkv.Repository.ResolveMainline. followsMerges is that of ResolveRevision.

@@ -50,13 +50,13 @@ func (m *Merger) checkRevertedRange(ctx context.Context, picked pickedChange, en
 	if name == "" || name == "HEAD" || name == "@" || c.endBranch == current.Branch {
 		return nil
 	}
-	heads := append(repo.CollectCommits(slices.Concat(local, fetched)), picked.commit.Hash)
+	heads := append(repo.CollectCommits(slices.Concat(local, fetched)), picked.commit.Hash, picked.start)
 	if err := m.Objects.EnsureHistory(ctx, heads...); err != nil {
 		return err
 	}
 	m.Objects.IndexCommits(ctx, heads...)
 	var err error
-	if c.commits, _, err = m.Graph.ListNew(ctx, []Hash{picked.commit.Hash}, []Hash{picked.ancestor}); err != nil {
+	if c.commits, _, err = m.Graph.ListNew(ctx, []Hash{picked.commit.Hash}, []Hash{picked.start}); err != nil {
 		return err
 	}
 	// The default remote decides, unless the commits have reached it only with the current branch.
@@ -199,5 +199,5 @@ func (c *rangeChecker) findSharedCommits(ctx context.Context, heads []repo.Ref) 
 
 func (c *rangeChecker) newForeignCommitError(commit Hash, branch string) error {
 	return failure.Errorf(failure.ErrInvalid, "nothing was reverted, because the range also has commit %.12s of %s; `bkv log %.12s..%.12s` lists the range; %s",
-		commit, branch, c.picked.ancestor, c.picked.commit.Hash, revertAdvice)
+		commit, branch, c.picked.start, c.picked.commit.Hash, revertAdvice)
 }

@@ -33,6 +33,9 @@ func (m *Merger) RevertSelection(ctx context.Context, selection CommitSelection,
 	if selection.Author == "" || options.Mainline != "" {
 		return Result{}, failure.Errorf(failure.ErrInvalid, "a revert of selected commits needs an author, and takes no mainline")
 	}
+	if err := m.checkLostCommits(ctx, selection); err != nil {
+		return Result{}, err
+	}
 	commits, err := m.selectCommits(ctx, selection)
 	if err != nil {
 		return Result{}, err

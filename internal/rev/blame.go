@@ -82,9 +82,15 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, findRule Ru
 		return nil, err
 	}
 	data, err := history.readContent(ctx, history.versions[len(history.versions)-1])
-	var elements []rules.Element
+	// elementIndexes has the index of each attribution among all elements.
+	elementIndexes, elementCount := []int(nil), 0
 	if err == nil {
-		elements, err = rule.ListElements(data)
+		err = rule.VisitElements(data, func(element rules.Element) {
+			if elementCount++; isSelected(rule, selector, element.Location) {
+				attributions = append(attributions, Attribution{Location: element.Location, Value: new(element.Value)})
+				elementIndexes = append(elementIndexes, elementCount-1)
+			}
+		})
 	} else if !errors.As(err, new(unreadableError)) {
 		return nil, err
 	}
@@ -128,13 +134,11 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, findRule Ru
 	state, err := trace.traceChanges()
 	if err != nil {
 		return nil, err
-	} else if state == nil || len(state.changes) != len(elements) {
+	} else if state == nil || len(state.changes) != elementCount {
 		return nil, failure.Errorf(failure.ErrInvalid, "key %q is too large to compare with its earlier versions", key)
 	}
-	for index, element := range elements {
-		if isSelected(rule, selector, element.Location) {
-			attributions = append(attributions, Attribution{element.Location, history.versions[state.changes[index].getSourceIndex()].Commit, &elements[index].Value})
-		}
+	for index, elementIndex := range elementIndexes {
+		attributions[index].Commit = history.versions[state.changes[elementIndex].getSourceIndex()].Commit
 	}
 	if len(attributions) == 0 && !selector.IsZero() {
 		return nil, failure.Errorf(failure.ErrKeyNotFound, "key %q has no such row, column or field in commit %.12s; `bkv blame` without them lists all. "+

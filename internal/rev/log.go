@@ -231,8 +231,10 @@ func (r *Resolver) selectCommitsChanging(ctx context.Context, commits []repo.Com
 	for _, commit := range commits {
 		rootIndexes[commit.Hash], roots = len(roots), append(roots, commit.Tree)
 	}
-	for _, commit := range commits {
-		for _, parent := range commit.Parents {
+	parents := make([][]Hash, len(commits))
+	for index, commit := range commits {
+		parents[index], _ = r.Graph.GetLosses().SkipGaps(commit.Parents)
+		for _, parent := range parents[index] {
 			if _, found := rootIndexes[parent]; !found {
 				root, err := r.ReadTree(ctx, parent)
 				if err != nil {
@@ -247,8 +249,8 @@ func (r *Resolver) selectCommitsChanging(ctx context.Context, commits []repo.Com
 		return nil, err
 	}
 	for index, commit := range commits {
-		isUnchanged := len(commit.Parents) == 0 && values[index] == value.Ref{}
-		for _, parent := range commit.Parents {
+		isUnchanged := len(parents[index]) == 0 && values[index] == value.Ref{}
+		for _, parent := range parents[index] {
 			isUnchanged = isUnchanged || values[rootIndexes[parent]] == values[index]
 		}
 		if !isUnchanged {

@@ -92,3 +92,8 @@ func (r *Rule) FindEditedElements(oldData, newData []byte) map[string]string {
 	}
 	return elements
 }
+
+// AreEqualContents reports whether two contents that FindEditedElements has returned differ at most in the spelling of a number. r may be nil.
+func (r *Rule) AreEqualContents(first, second string) bool {
+	return first == second || r != nil && r.IsNumeric && first != "" && second != "" && normalizeCell(first[1:]) == normalizeCell(second[1:])
+}

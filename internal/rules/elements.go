@@ -14,44 +14,44 @@ type Element struct {
 	Value string
 }
 
-// ElementMatch relates an element to an older version. OldIndex is its index in ListElements of that version, or -1.
+// ElementMatch relates an element to an older version. OldIndex is its index in VisitElements of that version, or -1.
 type ElementMatch struct {
 	OldIndex int32
 	IsEqual  bool
 }
 
-// ListElements returns the elements of data in their order. An empty value has none. An error says why r cannot read data.
-func (r *Rule) ListElements(data []byte) (elements []Element, _ error) {
+// VisitElements visits the elements of data in their order. An empty value has none. An error says why r cannot read data.
+func (r *Rule) VisitElements(data []byte, visit func(Element)) error {
 	text, _, err := decodeText(data)
 	if err != nil || text == "" {
-		return nil, err
+		return err
 	}
 	switch {
 	case r.IsTable():
 		parsed, err := r.parseLoneTable(text)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, rowName := range parsed.rows.names {
 			cells, location := parsed.splitCells(parsed.rows.elements[rowName]), r.locateCell(rowName, "")
 			for _, location.Column = range parsed.columns.names {
-				elements = append(elements, Element{location, parsed.getValue(cells, parsed.columns.elements[location.Column]).text})
+				visit(Element{location, parsed.getValue(cells, parsed.columns.elements[location.Column]).text})
 			}
 		}
 	case r.Strategy == JSON:
 		err = visitLeaves(text, func(pointer string, leaf *jsonValue) {
-			elements = append(elements, Element{Location{Field: &pointer}, formatJSON(leaf.text)})
+			visit(Element{Location{Field: &pointer}, formatJSON(leaf.text)})
 		})
 	default:
 		lines, err := parseLines(text)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for index, line := range lines.texts {
-			elements = append(elements, Element{Location{Lines: []int{index + 1, index + 1}}, line})
+			visit(Element{Location{Lines: []int{index + 1, index + 1}}, line})
 		}
 	}
-	return elements, err
+	return err
 }
 
 func (r *Rule) parseLoneTable(text string) (*table, error) {
@@ -103,16 +103,17 @@ func (r *Rule) MatchElements(oldData, newData []byte) (matches []ElementMatch, _
 		})
 		return matches, cmp.Or(oldErr, err)
 	}
-	return matchLines(oldText, newText)
+	return r.matchLines(oldText, newText)
 }
 
-func matchLines(oldText, newText string) (matches []ElementMatch, _ error) {
+func (r *Rule) matchLines(oldText, newText string) (matches []ElementMatch, _ error) {
 	oldLines, newLines, err := parsePair(oldText, newText, parseLines)
 	if err != nil {
 		return nil, err
 	}
 	// A diff could take an earlier, equal line for an appended one.
-	if oldCount := len(oldLines.texts); hasPrefix(newLines.texts, oldLines.texts) {
+	isAppend := hasPrefix(newLines.texts, oldLines.texts)
+	if oldCount := len(oldLines.texts); isAppend {
 		newLines.hunks = []hunk{{oldCount, oldCount, oldCount, len(newLines.texts)}}
 	} else if newLines.hunks, err = diffSequences(oldLines.texts, newLines.texts); err != nil {
 		return nil, err
@@ -122,6 +123,9 @@ func matchLines(oldText, newText string) (matches []ElementMatch, _ error) {
 		for offset := range equal.getNewCount() {
 			matches[equal.newStart+offset] = ElementMatch{int32(equal.oldStart + offset), true}
 		}
+	}
+	if !isAppend {
+		r.matchUniqueRecords(oldLines, newLines, matches)
 	}
 	return matches, nil
 }

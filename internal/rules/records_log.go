@@ -100,6 +100,9 @@ func mergeRecordNames(records versions[*recordSequence], isSet bool) ([]string, 
 	for _, side := range sideIndexes {
 		other := records[getOtherSide(side)]
 		isMoved := findMovedRecords(base, other)
+		if len(added[side]) == 0 { // No record replaces a deleted one, so the move matters only if it may be a second addition.
+			isMoved = findOvertakenRecords(base, other)
+		}
 		for _, name := range listUnshared(base, records[side]) {
 			switch text := getRowKey(name); {
 			case !isSet && !hasEqualAdditions && !other.hasElement(name):
@@ -150,6 +153,15 @@ func findMovedRecords(base, side *recordSequence) map[string]bool {
 		}
 	}
 	return isMoved
+}
+
+// findOvertakenRecords returns the records of base that side has after one that followed them in base.
+func findOvertakenRecords(base, side *recordSequence) map[string]bool {
+	isOvertaken, names, maxIndex := map[string]bool{}, listShared(side, base), -1
+	for position, index := range findIndexes(base.names, names) {
+		isOvertaken[names[position]], maxIndex = index < maxIndex, max(maxIndex, index)
+	}
+	return isOvertaken
 }
 
 // mergeLogOrder returns the names of both sides in their merged order. Unless a side reordered the base, a record that replaces

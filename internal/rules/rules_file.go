@@ -41,6 +41,9 @@ func ParseStored(data []byte) (Set, error) {
 		return nil, failure.Errorf(failure.ErrInvalid, "the rules are larger than %d bytes", MaxFileSize)
 	}
 	text, _, err := decodeText(data)
+	if err == nil {
+		err = checkKeyCounts(text)
+	}
 	if err != nil {
 		return nil, failure.Errorf(failure.ErrInvalid, "invalid rules: %w", err)
 	}
