@@ -155,3 +155,28 @@ func TestRevertTakesTheValueBeforeAllSelectedCommits(t *testing.T) {
 		expectValue(t, repository, "HEAD", key, format.formatElements(expected))
 	}
 }
+
+// The lab's versions have odd indexes. Each history has another author's edit within something that the lab has added, which the revert must report.
+func TestRevertKeepsEditsWithinAnAddedElement(t *testing.T) {
+	t.Parallel()
+	formats := listElementFormats()
+	for name, test := range map[string]struct {
+		format   elementFormat
+		versions []string
+	}{
+		"added field": {formats[1], []string{`{"b":0}`, `{"a":{"x":1},"b":0}`, `{"a":{"x":1,"y":1},"b":0}`, `{"a":{"x":1,"y":1},"b":1}`}},
+		"later field": {formats[1], []string{`{"b":0}`, `{"a":{"x":1},"b":0}`, `{"a":{"x":1},"b":0,"c":0}`, `{"a":{"x":1},"b":1,"c":0}`, `{"a":{"x":1,"y":1},"b":1,"c":0}`}},
+		"overwritten": {formats[1], []string{`{"b":0}`, `{"a":{"x":1},"b":0}`, `{"a":{"x":3},"b":0}`, `{"a":{"x":4},"b":0}`}},
+		"edited row":  {formats[0], []string{"id,v\na,0\n", "id,v\na,0\nb,1\n", "id,v\na,0\nb,2\n", "id,v\na,5\nb,2\n"}},
+		"new column":  {formats[0], []string{"id,v\na,0\n", "id,v\na,0\nb,1\n", "id,v,w\na,0,7\nb,1,8\n", "id,v,w\na,5,7\nb,1,8\n"}},
+	} {
+		repository := test.format.initRepository(t)
+		for index, version := range test.versions {
+			repository.options.Author = []string{"analyst", "lab"}[index%2]
+			commitKey(t, repository, "k", version)
+		}
+		if _, err := repository.RevertSelection(t.Context(), CommitSelection{Author: "lab"}, PickOptions{}); !errors.Is(err, ErrConflict) {
+			t.Errorf("%s: the revert gives %q, %v; expected a conflict", name, readAllValues(t, repository, "HEAD")["k"], err)
+		}
+	}
+}

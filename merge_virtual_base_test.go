@@ -71,12 +71,16 @@ func TestBlameAndRevertFollowRecordsThatMergesHaveReordered(t *testing.T) {
 		for lab := range labCount {
 			mustReturn(repository.CreateBranch(ctx, fmt.Sprint("lab/", lab), "main"))
 		}
-		for step := range 20 {
+		heads := []Hash{commits["start"]}
+		for step := range 30 {
 			repository.options.Author = fmt.Sprint("lab/", random.IntN(labCount))
 			mustReturn(repository.Switch(ctx, repository.options.Author))
-			mustReturn(repository.Merge(ctx, []string{fmt.Sprint("lab/", random.IntN(labCount))}, MergeOptions{}))
+			for range random.IntN(3) {
+				mustReturn(repository.Merge(ctx, []string{heads[len(heads)-1-random.IntN(min(len(heads), 5))].String()}, MergeOptions{}))
+			}
 			record := fmt.Sprint(repository.options.Author, " step ", step)
 			commits[record] = commitKey(t, repository, key, readAllValues(t, repository, "HEAD")[key]+record+"\n")
+			heads = append(heads, commits[record])
 		}
 		mustReturn(repository.Switch(ctx, "main"))
 		mustReturn(repository.Merge(ctx, []string{"lab/*"}, MergeOptions{}))

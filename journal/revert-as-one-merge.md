@@ -18,3 +18,6 @@ back to the value that the author had left. The first is fixed. The second is th
 reported some of those as conflicts, by accident of its rounds.
 
 Cost: a key that other commits changed in between is parsed two more times for each run of commits. Other keys are not read. This was not timed.
+
+A second wrong guess: comparing the *names* of the edited elements is enough. An object that the author added is one element, so a field that somebody added
+within it was deleted silently. The base and the target must differ by exactly the contents of the change (`TestRevertKeepsEditsWithinAnAddedElement`).

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -37,6 +38,7 @@ func NewInverter(ctx context.Context, objects object.ReadWriter, ours object.Has
 	if err == nil && options.Rules == nil {
 		inverter.set, err = ReadRules(ctx, objects, ref)
 	}
+	inverter.set = inverter.set.AdaptToChange()
 	return inverter, failure.Ignore(err, failure.ErrInvalid) // ApplyInverses reports malformed rules
 }
 
@@ -160,23 +162,23 @@ func (e *elementInverse) addEarlierChange(before, after []byte) bool {
 		return false
 	}
 	// The target lacks a part of the change: another commit has replaced or undone that.
-	const theirs = 1
+	const ours, theirs = 0, 1
 	undone, isUndone := e.mergeVersions(after, e.target, before, theirs)
 	applied, isApplied := e.mergeVersions(before, e.target, after, theirs)
-	for name := range e.rule.FindEditedElements(undone, applied) {
-		isApplied = isApplied && newNameFilter(edited)(name)
+	if !isUndone || !isApplied || !maps.Equal(e.rule.FindEditedElements(applied, undone), e.rule.FindEditedElements(after, before)) {
+		return false // The two would also differ in another commit's edit, such as one within an added row or object.
 	}
 	editedLater, otherThanBefore := e.rule.FindEditedElements(e.target, e.base), e.rule.FindEditedElements(before, e.target)
 	shared = slices.DeleteFunc(shared, func(name string) bool { return !newNameFilter(editedLater)(name) })
-	preferred := 0
+	var preferred []int
 	if slices.ContainsFunc(shared, newNameFilter(otherThanBefore)) {
-		preferred, e.overwritten = theirs, append(e.overwritten, shared...)
-	} else {
-		e.restored = append(e.restored, shared...)
+		preferred, e.overwritten = []int{theirs}, append(e.overwritten, shared...)
+	} else if len(shared) > 0 {
+		preferred, e.restored = []int{ours}, append(e.restored, shared...)
 	}
-	base, isMerged := e.mergeVersions(e.target, e.base, applied, preferred)
+	base, isMerged := e.mergeVersions(e.target, e.base, applied, preferred...)
 	e.base, e.target = base, undone
-	return isUndone && isApplied && isMerged
+	return isMerged
 }
 
 // mergeVersions is a three-way merge. preferred may have the index of the side that wins conflicts: 0 for ours, and 1 for theirs.

@@ -49,7 +49,7 @@ func (r *Rule) mergeLog(lines versions[*lineList], writer *recordWriter) error {
 			return err
 		}
 	}
-	names, err := mergeRecordNames(records, r.Strategy == RecordSet)
+	names, err := r.mergeRecordNames(records)
 	for _, name := range names {
 		found := findVersions(records, name)
 		writer.writeRecord(found, findKeepingSide(found))
@@ -83,8 +83,8 @@ func checkLastRecord(records versions[*recordSequence], side int) error {
 }
 
 // mergeRecordNames applies the additions and deletions of both sides.
-func mergeRecordNames(records versions[*recordSequence], isSet bool) ([]string, error) {
-	base := records[baseIndex]
+func (r *Rule) mergeRecordNames(records versions[*recordSequence]) ([]string, error) {
+	base, isSet := records[baseIndex], r.Strategy == RecordSet
 	added := mapVersions(records, func(side *recordSequence) []string { return listUnshared(side, base) })
 	if !isSet {
 		if err := checkCommonAdditions(records, added); err != nil {
@@ -100,7 +100,7 @@ func mergeRecordNames(records versions[*recordSequence], isSet bool) ([]string, 
 	for _, side := range sideIndexes {
 		other := records[getOtherSide(side)]
 		isMoved := findMovedRecords(base, other)
-		if len(added[side]) == 0 { // No record replaces a deleted one, so the move matters only if it may be a second addition.
+		if r.isForChange && len(added[side]) == 0 { // No record replaces a deleted one, so the move matters only if it may be a second addition.
 			isMoved = findOvertakenRecords(base, other)
 		}
 		for _, name := range listUnshared(base, records[side]) {
