@@ -8,6 +8,7 @@ import os
 import re
 import threading
 import warnings
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timezone
@@ -16,7 +17,7 @@ from typing import IO, Any
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.implementations.local import make_path_posix, trailing_sep
+from fsspec.implementations.local import LocalFileSystem, trailing_sep
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate, isfilelike, tokenize
 
@@ -67,7 +68,7 @@ def _convert_local_paths(paths: Any) -> copies.Paths:
     """Return the absolute form of a local path or of a list of them. A trailing separator stays."""
 
     def convert_path(path: str) -> str:
-        return str(make_path_posix(path)).rstrip("/") + ("/" if trailing_sep(path) else "")
+        return str(LocalFileSystem._strip_protocol(path)).rstrip("/") + ("/" if trailing_sep(path) else "")
 
     paths = copies.convert_paths(paths)
     return convert_path(paths) if isinstance(paths, str) else list(map(convert_path, paths))
@@ -224,6 +225,7 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     def __init__(self, repository: FilePath = ".", **options: Any) -> None:
         super().__init__(**options)
         self.repository = _open_shared_repository(os.path.abspath(repository))
+        self._writers: weakref.WeakValueDictionary[tuple[str, str], ValueWriter] = weakref.WeakValueDictionary()
 
     @classmethod
     def _parent(cls, path: str) -> str:
@@ -269,7 +271,12 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         return self._get_type(path) is not None
 
     def isfile(self, path: str) -> bool:
-        return self._get_type(path) == "file"
+        # After a failed COPY, DuckDB removes its open file if this is true.
+        return self._find_open_writer(path) is not None or self._get_type(path) == "file"
+
+    def _find_open_writer(self, path: str) -> ValueWriter | None:
+        writer = self._writers.get(self._parse_path(path))
+        return None if writer is None or writer.closed else writer
 
     def isdir(self, path: str) -> bool:
         return self._get_type(path) == "directory"
@@ -436,7 +443,8 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             raise NotImplementedError(f"mode {mode!r} is not supported")
         if mode == "xb" and self.exists(path):
             raise FileExistsError(errno.EEXIST, "Key exists", path)
-        return ValueWriter(self, path, autocommit, options.get("compressor"))
+        writer = self._writers[self._parse_path(path)] = ValueWriter(self, path, autocommit, options.get("compressor"))
+        return writer
 
     def _get_staged_key(self, path: str) -> str:
         revision, key = self._parse_path(path)
@@ -563,6 +571,9 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             raise IsADirectoryError(errno.EISDIR, "Only directories are selected; pass recursive=True", path1)
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
+        if isinstance(path, str) and self._find_open_writer(path) is not None:
+            self.rm_file(path)
+            return
         paths = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
         entries = self._find_entries(paths)
         if not recursive and (other_paths := [name for name in paths if name not in entries]):
@@ -572,4 +583,6 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     def rm_file(self, path: str) -> None:
         if not self.isfile(path):
             raise _create_absence_error(path)
+        if (writer := self._find_open_writer(path)) is not None:
+            writer.is_discarded = True  # As on a disk, it still accepts writes.
         self.stage_changes({path: None})

@@ -13,6 +13,7 @@ from typing import IO, Any
 from fsspec.spec import AbstractBufferedFile
 from fsspec.transaction import Transaction
 
+from .archives import find_completeness_check
 from .errors import InvalidError
 
 Compressor = Callable[..., IO[bytes]]
@@ -34,6 +35,10 @@ def _is_in_finalizer() -> bool:
     return any(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
+def _is_in_python_compressor() -> bool:
+    return any(frame.f_globals.get("__name__") in ("gzip", "fsspec.compression") for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
 def _compress_file(content: IO[bytes], compressor: Compressor) -> IO[bytes]:
     compressed = tempfile.TemporaryFile()
     # Some compressors close their output, so they get a descriptor of their own.
@@ -48,6 +53,7 @@ class ValueWriter(AbstractBufferedFile):
 
     Text wrappers, `fsspec.open`, pandas and pyarrow call `close` after a failure too, without passing the exception.
     So `close` discards the value if it runs during an exception that is newer than the file, or from a finalizer.
+    The only unclosed file that is staged is a compressed one that its writer has ended before any failure.
     """
 
     def __init__(self, filesystem: Any, path: str, autocommit: bool, compressor: Compressor | None) -> None:
@@ -56,6 +62,7 @@ class ValueWriter(AbstractBufferedFile):
         self._compressor = compressor
         self._earlier_exceptions = _list_active_exceptions()
         self._write_error: BaseException | None = None
+        self._is_complete: Callable[[IO[bytes]], bool] | None = None
         super().__init__(filesystem, path, "wb", autocommit=autocommit)
 
     def _initiate_upload(self) -> None:
@@ -72,24 +79,42 @@ class ValueWriter(AbstractBufferedFile):
             raise
         return True
 
-    def close(self) -> None:
-        if self.closed:
-            return
+    def write(self, data: Any) -> int:
+        is_start, size = self.loc == 0, int(super().write(data))
+        if is_start and size and not self._compressor:
+            self._is_complete = find_completeness_check(memoryview(data).cast("B")[:4].tobytes())
+        # Python's compressors also end their stream in the finalizer of a text wrapper, which cannot be told from a `close`.
+        if self._is_complete and (self._describe_failure() or _is_in_python_compressor()):
+            self._is_complete = None
+        return size
+
+    def _describe_failure(self) -> str | None:
         exception = sys.exc_info()[1]
         if exception is not None and not any(exception is other for other in self._earlier_exceptions):
-            self._discard_with_warning(f"its file was closed during the exception {type(exception).__name__}")
-        elif _is_in_finalizer():
-            self._discard_with_warning(_UNCLOSED_REASON)
-        else:
-            try:
-                if self._write_error:
-                    raise OSError(f"{self.path} is not staged, because a write to its temporary file has failed") from self._write_error
-                super().close()
-                if self.autocommit:
-                    self.commit()
-            except BaseException:
-                self.discard()
-                raise
+            return f"its file was closed during the exception {type(exception).__name__}"
+        return _UNCLOSED_REASON if _is_in_finalizer() else None
+
+    def close(self) -> None:
+        if self.is_discarded:
+            self.discard()
+        if self.closed:
+            return
+        failure = self._describe_failure()
+        if failure and not (failure == _UNCLOSED_REASON and self._is_complete):
+            self._discard_with_warning(failure)
+            return
+        try:
+            if self._write_error:
+                raise OSError(f"{self.path} is not staged, because a write to its temporary file has failed") from self._write_error
+            super().close()
+            self.content.seek(0)
+            if failure and self._is_complete and not self._is_complete(self.content):
+                self._discard_with_warning(failure)
+            elif self.autocommit:
+                self.commit()
+        except BaseException:
+            self.discard()
+            raise
 
     def commit(self) -> None:
         if not self.is_discarded:

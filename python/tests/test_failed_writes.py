@@ -2,6 +2,7 @@ import contextlib
 import gc
 import gzip
 import os
+import random
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
@@ -15,6 +16,7 @@ import pyarrow.parquet
 import pytest
 from bkv.filesystem import BkvFileSystem
 from conftest import commit_values
+from fsspec.implementations.zip import ZipFileSystem
 
 pytestmark = pytest.mark.filterwarnings("ignore:bkv. .* is not staged")
 
@@ -40,7 +42,7 @@ class Unprintable:
 @pytest.fixture
 def files(repository: bkv.Repository) -> BkvFileSystem:
     commit_values(repository, {"a": b"complete", "d/a": b"complete"})
-    return BkvFileSystem(repository.path)
+    return BkvFileSystem(repository=repository.path)
 
 
 def expect_nothing_staged(files: BkvFileSystem) -> None:
@@ -107,16 +109,18 @@ def test_failed_parquet_write_is_not_staged(files: BkvFileSystem) -> None:
 
 @pytest.mark.parametrize("key", ["d/a", "d/new", "/a"])
 @pytest.mark.parametrize("file_format", ["csv", "parquet"])
-def test_failed_duckdb_copy_is_not_staged(files: BkvFileSystem, key: str, file_format: str) -> None:
+@pytest.mark.parametrize("compression", ["uncompressed", "gzip", "zstd"])
+def test_failed_duckdb_copy_is_not_staged(files: BkvFileSystem, key: str, file_format: str, compression: str) -> None:
     database = duckdb.connect()
     database.register_filesystem(files)
-    statement = "copy (select if(range < {}, range, error('failed')) from range(300000)) to 'bkv://:{}' (format {})"
+    statement = "copy (select if(range < {}, range, error('failed')) from range(300000)) to 'bkv://:{}' (format {}, compression {})"
     with pytest.raises(duckdb.Error, match="failed"):
-        database.execute(statement.format(290_000, key, file_format))
+        database.execute(statement.format(290_000, key, file_format, compression))
     database.execute("select 1")
     expect_nothing_staged(files)
-    database.execute(statement.format(300_000, key, file_format))
-    assert database.sql(f"select count(*) from read_{file_format}('bkv://:{key}')").fetchone() == (300_000,)
+    database.execute(statement.format(300_000, key, file_format, compression))
+    option = f", compression='{compression}'" if file_format == "csv" else ""
+    assert database.sql(f"select count(*) from read_{file_format}('bkv://:{key}'{option})").fetchone() == (300_000,)
 
 
 def test_file_whose_temporary_copy_is_incomplete_is_not_staged(files: BkvFileSystem, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -160,4 +164,51 @@ def test_failed_write_of_several_keys_stages_none(files: BkvFileSystem, tmp_path
         callback.relative_update = change_file
         with pytest.raises(error):
             files.put(paths, [":b", ":c"], callback=callback)
+    expect_nothing_staged(files)
+
+
+@pytest.mark.parametrize("codec", ["gzip", "zstd"])
+def test_unclosed_compressed_file_is_staged_only_if_it_is_complete(files: BkvFileSystem, codec: str) -> None:
+    generator = random.Random(1)
+    for size in (0, 100, 1000, 300_000):
+        content = pyarrow.compress(generator.randbytes(size) + bytes(size), codec, asbytes=True)
+        for length in {4, 5, len(content) - 1, *(generator.randrange(len(content)) for _ in range(20))}:
+            files.open(":b", "wb").write(content[:length])
+        expect_nothing_staged(files)
+        files.open(":b", "wb").write(content)
+        assert files.cat(":b") == content
+        files.rm(":b")
+
+
+def test_closed_zip_file_system_is_staged(files: BkvFileSystem) -> None:
+    for is_closed in (False, True):
+        archive = ZipFileSystem("bkv://:b.zip", "w", target_options=files.storage_options, skip_instance_cache=True)
+        archive.pipe("gain", b"1")
+        if is_closed:
+            archive.close()
+        del archive
+        gc.collect()
+        assert files.exists(":b.zip") == is_closed
+
+
+@pytest.mark.xfail(strict=True, reason="the cache uploads its file by a call of put, which an exception handler may also make")
+def test_failed_write_through_a_cache_is_not_staged(files: BkvFileSystem) -> None:
+    with pytest.raises(ZeroDivisionError), fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file:
+        file.write(b"part")
+        raise ZeroDivisionError
+    expect_nothing_staged(files)
+
+
+@pytest.mark.xfail(strict=True, reason="the destructor of pyarrow's compressor calls close, and has no Python frame")
+def test_unclosed_pyarrow_compressor_is_not_staged(files: BkvFileSystem) -> None:
+    pyarrow.CompressedOutputStream(pyarrow.PythonFile(files.open(":a", "wb"), mode="w"), "gzip").write(b"part")
+    expect_nothing_staged(files)
+
+
+@pytest.mark.xfail(strict=True, reason="DuckDB removes the destination by a call of rm")
+def test_failed_duckdb_copy_without_a_temporary_file_keeps_the_key(files: BkvFileSystem) -> None:
+    database = duckdb.connect()
+    database.register_filesystem(files)
+    with pytest.raises(duckdb.Error, match="failed"):
+        database.execute("copy (select if(range < 9000, range, error('failed')) from range(9999)) to 'bkv://:d/a' (use_tmp_file false)")
     expect_nothing_staged(files)

@@ -128,3 +128,9 @@ def test_open_file_is_pickled_and_block_cached(repository: bkv.Repository, tmp_p
     commit_values(repository, {"gain": b"0.93"})
     for file in open_files:
         assert file.read(2) + pickle.loads(pickle.dumps(file)).read() == b"1.07"
+
+
+@pytest.mark.xfail(strict=True, reason='DirFileSystem expects the names below "main:" to start with "main:/"')
+def test_directory_file_system_lists_the_root(repository: bkv.Repository) -> None:
+    commit_values(repository, {"gain": b"1"})
+    assert DirFileSystem("main:", BkvFileSystem(repository.path)).ls("", detail=False) == ["gain"]

@@ -1,0 +1,53 @@
+"""Recognizes complete compressed files. DuckDB and fsspec's ZipFileSystem end such a file without closing it."""
+
+import gzip
+import io
+import zipfile
+import zlib
+from collections.abc import Callable
+from typing import IO
+
+_READ_SIZE = 1 << 20
+_ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
+_ZSTD_RUN_LENGTH_BLOCK = 1
+
+
+def _is_complete_gzip(content: IO[bytes]) -> bool:
+    try:
+        with gzip.open(content) as stream:
+            while stream.read(_READ_SIZE):
+                pass
+    except (EOFError, gzip.BadGzipFile, zlib.error):
+        return False
+    return True
+
+
+def _is_complete_zstd(content: IO[bytes]) -> bool:
+    """Follow the block sizes of RFC 8878, section 3.1.1. The standard library has no decoder before Python 3.14."""
+    size = content.seek(0, io.SEEK_END)
+    content.seek(0)
+    while len(header := content.read(5)) == 5 and header.startswith(_ZSTD_MAGIC):
+        flags = header[4]
+        is_single_segment, has_checksum = flags >> 5 & 1, flags >> 2 & 1
+        content.seek(1 - is_single_segment + (0, 1, 2, 4)[flags & 3] + (is_single_segment, 2, 4, 8)[flags >> 6], io.SEEK_CUR)
+        block = 0
+        while not block & 1:
+            if len(header := content.read(3)) < 3:
+                return False
+            block = int.from_bytes(header, "little")
+            content.seek(1 if block >> 1 & 3 == _ZSTD_RUN_LENGTH_BLOCK else block >> 3, io.SEEK_CUR)
+        if content.seek(4 * has_checksum, io.SEEK_CUR) == size:
+            return True
+    return False
+
+
+_CHECKS_BY_MAGIC: dict[bytes, Callable[[IO[bytes]], bool]] = {
+    b"\x1f\x8b": _is_complete_gzip,
+    _ZSTD_MAGIC: _is_complete_zstd,
+    b"PK\x03\x04": zipfile.is_zipfile,
+}
+
+
+def find_completeness_check(first_bytes: bytes) -> Callable[[IO[bytes]], bool] | None:
+    """Return the function that tells whether a file that starts with `first_bytes` is complete, if its format has an end."""
+    return next((check for magic, check in _CHECKS_BY_MAGIC.items() if first_bytes.startswith(magic)), None)
