@@ -1,0 +1,14 @@
+# OU12: wrong names at the root, and with `REV:/KEY`
+
+**Found by** the independent check of 9dcd9345.
+
+**How it showed.** `walk("lab/17:")` yielded `17:gain`. Mappers, `DirFileSystem` and `read_parquet` raised errors.
+
+**Cause.** fsspec splits and joins at `/`, and expects a result to start with the directory that it has passed.
+
+**Fix.** A result has the spelling of its argument. `walk` is our own, and no longer takes an unreachable server for an empty directory.
+Making `REV:/KEY` the only spelling would also fix `DirFileSystem` at the root, but would change the keys of every result of `cat`.
+
+**Cost.** None.
+
+**Tests.** `test_names_are_relative_to_each_spelling_of_a_directory`, `test_pandas_reads_a_directory_in_both_spellings`, `test_walk_reports_an_unreachable_server`.

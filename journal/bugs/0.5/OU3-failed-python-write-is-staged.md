@@ -1,0 +1,14 @@
+# OU3, CN11: a failed Python write stages a truncated value
+
+**Found by** the independent check of 9dcd9345.
+
+**How it showed.** After an exception in `with fsspec.open`, `to_csv` or `to_parquet`, the partial file had replaced the staged value.
+
+**Cause.** Only `__exit__` of the innermost file knew of the exception. Every wrapper and the garbage collector call `close`.
+
+**Fix.** `close` discards the value during a newer exception or in a finalizer. An fsspec transaction, `put`, `pipe` and `copy` stage all keys or none.
+See [the design](../../python-failed-writes.md), and docs/known-issues.md for the three cases that remain.
+
+**Cost.** A program that never closes its file now gets a warning and no value. `copy` needs temporary space for all of its values.
+
+**Tests.** python/tests/test_failed_writes.py.
