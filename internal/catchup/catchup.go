@@ -228,6 +228,10 @@ func (c *Copier) runWindow(ctx context.Context) error {
 	if err := replica.RunParallel(ctx, c.backlogs, func(ctx context.Context, b *backlog) error { return c.appendWindow(ctx, b, closure) }); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(c.backlogs, func(b *backlog) bool { return b.isOvertaken }) { // A rollback of the target looks the same.
+		clear(c.isComplete)
+		clear(c.copiedHeaders)
+	}
 	c.backlogs = slices.DeleteFunc(c.backlogs, func(b *backlog) bool {
 		if b.goal > 0 && b.appended.Sequence >= b.goal && !b.isOvertaken {
 			_ = c.finishRef(b.ref, b.appended, nil)

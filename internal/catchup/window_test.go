@@ -228,3 +228,17 @@ func TestWindowsWalkTheHistoryBehindALostSliceOnce(t *testing.T) {
 		t.Errorf("CatchUp returned %v after %d checks of its own copies, expected the loss of %s and none", err, checkCount.Load(), lost.Slice)
 	}
 }
+
+func TestCopierForgetsItsCopiesOnceARefHasAnUnexpectedHead(t *testing.T) {
+	f := newFixture(t)
+	f.Environment.Sizes.FirstWindow = 1
+	pushes, backup := f.pushChain(mainRef, 4), f.Servers[1].Backup()
+	c := f.newShortCopier()
+	ExpectError(t, f.catchUp(c, mainRef), ErrStopped)
+	f.Servers[1].RollBack(backup)
+	_, err := c.session.BeginRepair(t.Context(), commitlog.StaleLoss, c.target)
+	MustSucceed(t, err)
+	c.ShouldStop = nil
+	MustSucceed(t, f.catchUp(c, mainRef))
+	f.expectMoves(mainRef, pushes...)
+}

@@ -85,7 +85,7 @@ func (t *task) forEachDirectoryBatch(ctx context.Context, m *replica.Member, nam
 	visit func(batch []string, isExpired func() bool) error,
 ) error {
 	start, _ := slices.BinarySearch(names, *next)
-	isExpired, batchSize := t.startTimer(), t.getDirectoryBatchSize()
+	isExpired, batchSize := t.startReturnTimer(), t.getDirectoryBatchSize()
 	if t.duration == 0 {
 		batchSize *= 8 // The copies of each batch take about 15 round trips.
 	}
@@ -161,7 +161,7 @@ func (t *task) recheckDirectories(ctx context.Context, m *replica.Member, c *cat
 		return len(name) != 3 || strings.Trim(name, "0123456789abcdef") != ""
 	}) // untrusted
 	names := slices.SortedFunc(maps.Keys(digests), func(a, b string) int { return cmp.Or(ranks[a]-ranks[b], cmp.Compare(a, b)) })
-	isExpired := t.startTimer()
+	isExpired := t.startReturnTimer()
 	for batch := range slices.Chunk(names, replica.MaxParallelCount) {
 		result, err := listDirectories(ctx, m, batch)
 		if err == nil {
@@ -219,7 +219,7 @@ func (t *task) reachesUnreadable(ctx context.Context, m *replica.Member, progres
 		pass.hashPass = newHashPass(t.session.Config.Environment.Now())
 		pass.isUnreadable = isUnreadable
 	}
-	isExpired := t.startTimer()
+	isExpired := t.startReturnTimer()
 	if pass.LostCount == 0 {
 		err = t.hashMoves(ctx, m, &pass, func() int64 { return math.MaxInt64 }, func(int64) (bool, error) {
 			progress.Search = pass.hashPass

@@ -79,7 +79,7 @@ func (t *task) hashNewest(ctx context.Context, m *replica.Member, c *catchup.Cop
 	if err != nil {
 		return false, err
 	}
-	for isExpired, limit := t.startTimer(), t.getReturnHashSize(); ; {
+	for isExpired, limit := t.startReturnTimer(), t.getReturnHashSize(); ; {
 		maxCount := progress.MoveCount + int(max(limit-progress.ByteCount, 0)/(moveOverhead+scrubbedMoveSize)) + 1
 		moves, missedBytes, err := listNewestMoves(ctx, m, c.Absent, records, progress.NewestOrder, maxCount)
 		moves = moves[min(progress.MoveCount, len(moves)):]

@@ -132,7 +132,7 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 	case !isPeerTrusted || t.isRestoredInPlace:
 		progress.HashReason = reasonNoPeer
 	}
-	isExpired, batchSize := t.startTimer(), len(refs)
+	isExpired, batchSize := t.startReturnTimer(), len(refs)
 	if t.duration > 0 {
 		c.ShouldStop, batchSize = isExpired, cmp.Or(t.session.GetSizes().PreparedRefCount, replica.MaxParallelCount)
 		defer func() { c.ShouldStop = nil }()

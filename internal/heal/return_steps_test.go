@@ -2,6 +2,7 @@ package heal_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -388,4 +389,52 @@ func TestFileThatIsLostAfterItsComparisonIsCopiedBeforeTheReturn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The seed has unsaved heads whose only copies are corrupt, so its hash meets lost slices before it ends.
+func TestShortStepsHashPastALostSlice(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.adjustSizes(func(sizes *backend.Sizes) { sizes.HashBatch = 1 })
+		labs, backup := f.saveBranches(3, valueSize), f.BackUp(0)
+		var values [][]byte
+		for _, l := range labs {
+			saved := f.expected[l.branch]
+			values = append(values, l.getValue(l.pushWithout(1)))
+			f.expected[l.branch] = saved
+		}
+		f.restore(1, f.BackUp(0))
+		f.ReplaceDisk(0, backup)
+		for _, value := range values {
+			f.corruptValue(1, value)
+		}
+		f.repair(bkv.RepairOptions{Start: true, Admit: true}, nil)
+		healers := f.withRequestDelay(func(int, transport.Request) {})
+		for stepCount := 0; !f.isInService(1); stepCount++ {
+			if MustReturn(runSingleStep(t.Context(), healers, time.Nanosecond)); stepCount == 100 {
+				t.Fatalf("the server is not in service after %d steps", stepCount)
+			}
+		}
+		f.expectAlone(1)
+	})
+}
+
+func TestLostReplyToAFenceReceiptDoesNotEndARepair(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		unlucky := f.newLabOn(f.withWriteHook(func(_ int, path string, _ []byte) error {
+			if strings.Contains(path, "/heads/") {
+				return transport.ErrSyncFailed
+			}
+			return nil
+		}), "main")
+		unlucky.commit(1, valueSize)
+		_, _ = unlucky.Push(t.Context(), bkv.PushOptions{}) // It flags the failed fsync.
+		expectRepair(t, newOperator(f.withWriteHook(func(_ int, path string, data []byte) error {
+			if strings.Contains(path, "/heads/") && len(data) == commitlog.AnchorSize {
+				return errors.New("connection reset")
+			}
+			return nil
+		})), bkv.RepairOptions{}, nil)
+		f.expectHealed()
+	})
 }
