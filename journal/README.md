@@ -21,6 +21,8 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3-recovery.md](format-3-recovery.md): Admission, return to service and the copy lease of format 3
 - [inventory-and-gaps.md](inventory-and-gaps.md): Lost entries, vanished packs, simultaneous salvages, and the healing that stays weaker than 0.4
 - [return-to-service.md](return-to-service.md): What a return to service hashes, and other faults of the membership
+- [bounded-healing.md](bounded-healing.md): Windows, goals and leases: steps that always make progress
+- [fenced-return.md](fenced-return.md): The fenced return to service, fences that do not accumulate, and seeding
 - [marks.md](marks.md): Evidence of a saved push that outlives its epoch, and what it costs
 - [format-3-salvage.md](format-3-salvage.md): Losses on every server in format 3
 - [format-3-dates.md](format-3-dates.md): Dates, the reflog and exclusions on format 3

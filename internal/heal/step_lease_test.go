@@ -2,6 +2,7 @@ package heal_test
 
 import (
 	"context"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,5 +96,19 @@ func TestRepairLeavesALongIndexUpdateToMaintenance(t *testing.T) {
 		f.expectHealed()
 		f.runSteps()
 		expectAtMost(t, "the lag of the index after the steps", getLag(), 0)
+	})
+}
+
+func TestNightlyMaintenanceComparesTheListingsEveryNight(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.adjustSizes(func(sizes *backend.Sizes) { sizes.EveryPassRefCount = 1 })
+		labs := f.saveBranches(2, valueSize)
+		maintain := func() { MustReturn(newOperator(f.Remote).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) }
+		maintain()
+		path, _ := f.findValue(1, []byte(f.expected[labs[0].branch]["c2/0"]))
+		MustSucceed(os.Remove(path))
+		time.Sleep(24*time.Hour - time.Minute)
+		maintain()
+		f.expectAlone(1)
 	})
 }

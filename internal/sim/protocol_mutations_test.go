@@ -81,9 +81,9 @@ func TestChecksCatchEachMutation(t *testing.T) {
 			{"repair: return to service without the missed moves", "^I9: a repair ends without",
 				"internal/heal/replicate.go", "func replicateAll", "return nil"},
 			{"repair: return to service without the missing files", "^I5: ",
-				"internal/heal/repair.go", "func completeFiles", "return nil, nil"},
+				"internal/heal/return_compare.go", "func completeFiles", "return nil, nil"},
 			{"repair: ignore the heads that only a stale member has", "^I5: ",
-				"internal/heal/repair.go", "func prepareStale", "return nil, nil"},
+				"internal/heal/return_prepare.go", "func prepareStale", "return nil, nil"},
 		},
 	})
 }
