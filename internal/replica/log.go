@@ -233,6 +233,12 @@ func (v *logView) setEntry(entry commitlog.Entry) {
 // hasAppended reports whether v.own is the append of r.
 func (v logView) hasAppended(r logRead) bool { return v.own.Anchor == commitlog.GetAnchor(r.nonce) }
 
+// hasAppendFrom reports whether v has all of appended, and that starts at offset or later.
+func (v logView) hasAppendFrom(appended []byte, offset int64) bool {
+	index := bytes.Index(v.extent.Data, appended)
+	return index >= 0 && v.extent.Offset+int64(index) >= offset
+}
+
 // getPadding returns the bytes that must precede the next append, or nil. If the record ends in a bad sector, its author could never read
 // the append of r, and so has no base.
 func (v logView) getPadding(r logRead) []byte {

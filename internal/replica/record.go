@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -332,7 +331,8 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 	record, err := m.sendAppend(ctx, base.Ref, read, firstNote, attemptCount, probes...)
 	switch view := record.view; {
 	case view.hasAccepted(read) && view.hasAppended(read):
-	case view.hasAppended(read) && !view.contents.HasUndecided && view.extent.HasPosition(base.Base):
+	case view.hasAppended(read) && !view.contents.HasUndecided && view.extent.HasPosition(base.Base),
+		view.hasAppendFrom(read.appended, base.Base.Offset+commitlog.WindowSize): // the undecided entry of another writer says nothing about this one
 		return record, Void, err
 	default:
 		record.unacknowledged = read.appended
@@ -368,10 +368,7 @@ func (m *Member) MoveRef(ctx context.Context, record Record, decide func(Record)
 				break
 			}
 		}
-		maps.DeleteFunc(windowEnds, func(appended string, end int64) bool {
-			index := bytes.Index(record.view.extent.Data, []byte(appended))
-			return index >= 0 && record.view.extent.Offset+int64(index) >= end
-		})
+		maps.DeleteFunc(windowEnds, func(appended string, end int64) bool { return record.view.hasAppendFrom([]byte(appended), end) })
 		var update *commitlog.Update
 		if update, err = decide(record); update == nil || err != nil {
 			break

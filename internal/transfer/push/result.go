@@ -151,6 +151,8 @@ func (p *push) getRefResult(ctx context.Context, index int, refusal error) (back
 		return backend.Unknown, newUncertainError(p.session.GetFailure(ctx))
 	case refusal != nil:
 		return backend.Refused, fmt.Errorf("push refused: %w", refusal)
+	case !backend.IsTag(p.Heads[index].Name):
+		return backend.Unknown, p.session.GetFailure(ctx)
 	}
 	const format = "the new tag %q needs both servers, as tags never move: %v"
 	tag := strings.TrimPrefix(p.Heads[index].Name, backend.TagPrefix)

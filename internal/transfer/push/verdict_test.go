@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
@@ -268,4 +269,22 @@ func TestPushToSilentServersWaitsForNoFurtherRequestAfterATimeout(t *testing.T) 
 			})
 		})
 	}
+}
+
+// The entry of a third writer has a base before the range that the push reads back.
+func TestVoidEntryBesideAnUndecidedOneIsRefused(t *testing.T) {
+	runOnServers(t, 1, func(t *testing.T, f *fixture) {
+		writer, digest := f.newLab(), commitlog.GetRefID(mainRef).Digest.String()
+		writer.save("first")
+		rival, path := writer.copyDisk()(), f.Servers[0].GetPath("heads/"+digest[:2]+"/"+digest)
+		first := commitlog.Extent{Data: MustReturn(os.ReadFile(path))}.Decode().Accepted[0]
+		f.failOnce(0, isEntry, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			EditFile(path, func(record []byte) []byte {
+				return append(record, MustReturn(commitlog.EncodeEntry(codec.ID{1}, commitlog.Extent{Data: record}.FindAppend(first.Nonce), first.Payload))...)
+			})
+			rival.save("rival")
+			return apply(request)
+		})
+		writer.expectPush(backend.Refused, writer.commit("second"))
+	})
 }
