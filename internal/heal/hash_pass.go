@@ -221,7 +221,7 @@ func (p *hashPass) takeMoves(ctx context.Context, m *replica.Member, c *catchup.
 				return nil
 			}
 			mutex.Lock()
-			if size -= move.Slice.Length + scrubbedMoveSize; !c.Absent.HasSlice(move.Slice) {
+			if size -= move.Slice.Length + scrubbedMoveSize; !isExempt(c.Absent, move, m.GetCachedRecord(ref).GetMove()) {
 				p.Pending = append(p.Pending, move.Slice)
 			}
 			mutex.Unlock()

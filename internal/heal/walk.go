@@ -91,15 +91,21 @@ func (w *storeWalk) queueMoves(ctx context.Context, records []replica.Record) er
 	})
 }
 
+// isExempt reports whether a walk skips move, in a record whose last move is last. A line of absent is permanent, and a catch-up can copy a
+// broken slice again and make it the head, so such a move is skipped only while another has superseded it.
+func isExempt(absent *catchup.Absent, move, last commitlog.Move) bool {
+	return absent.HasSlice(move.Slice) && (move.Slice != last.Slice || absent.IsReplaced(slice.Link{Address: move.Slice}))
+}
+
 // forEachBatch passes the slices of the new moves of records to visit, one call at a time.
 func (w *storeWalk) forEachBatch(ctx context.Context, records []replica.Record, visit func([]slice.Link) error) error {
 	var mutex sync.Mutex
 	var batch []slice.Link
-	add := func(moves []commitlog.Move) (err error) {
+	add := func(moves []commitlog.Move, last commitlog.Move) (err error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, move := range moves {
-			if !w.absent.HasSlice(move.Slice) {
+			if !isExempt(w.absent, move, last) {
 				batch = append(batch, slice.Link{Address: move.Slice})
 			}
 		}
@@ -113,7 +119,7 @@ func (w *storeWalk) forEachBatch(ctx context.Context, records []replica.Record, 
 			// The last entry of an earlier call was provisional, so another one can have replaced it.
 			if err != nil || entry.End <= w.starts[record.Ref] {
 				return err
-			} else if err := add(entry.Moves); err != nil {
+			} else if err := add(entry.Moves, record.GetMove()); err != nil {
 				return err
 			}
 		}

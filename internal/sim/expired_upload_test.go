@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"maps"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/slice"
@@ -29,4 +31,39 @@ func TestPushIsNotSavedIfAPartOfItsExpiredUploadIsLostBeforeItsEntry(t *testing.
 			})
 		}
 	})
+}
+
+// A restore removes an upload from server0 before its entry lands, while server1 has yet to get it. Healing lists that slice as broken, and
+// removes the new branch. The push then reaches server1, and either goes on, or is killed so that a catch-up copies its move.
+func TestHeadWhoseSliceWasListedAsBrokenIsVerified(t *testing.T) {
+	for _, isKilled := range []bool{false, true} {
+		runDirected(t, 2, func(w *world, lab *client) {
+			w.killsBackgroundSteps, w.retryTimeout = true, time.Hour
+			s, operator := w.servers[0], w.addClone(false)
+			w.runUntilIdle()
+			packs := [2]disk{s.disk.selectFiles("packs"), w.servers[1].disk.selectFiles("packs")}
+			p := w.startCommand(w.addClone(false), "commit, push", switchTo("new"), w.commitKeys(1), pushBranch)
+			first := w.holdRequest(p, matchServer(0, isCommitAppend))
+			backup := s.disk.omitFiles("packs")
+			maps.Copy(backup, packs[0])
+			s.replaceDisk(backup, 0)
+			w.deliverRequest(first, delivery{})
+			second := w.holdRequest(p, matchServer(1, isCommitAppend))
+			late := w.servers[1].disk.selectFiles("packs") // as if its append were still in transit
+			maps.DeleteFunc(w.servers[1].disk, func(name string, _ *file) bool { return late[name] != nil && packs[1][name] == nil })
+			w.runWhilePaused(p, func() {
+				w.waitForExit(w.startCommand(operator, "fetch", fetchEverything)) // it finds the loss
+				w.waitForExit(w.startCommand(operator, "maintain", runCompleteUpkeep))
+			})
+			maps.Copy(w.servers[1].disk, late)
+			w.require(len(s.getStoreView().readFile("absent")) > 0, "healing has listed no slice")
+			if isKilled {
+				w.killProcess(p)
+			}
+			w.deliverRequest(second, delivery{})
+			w.waitForExit(p)
+			w.runCommand(operator, "maintain", runCompleteUpkeep)
+			w.runCommand(operator, "verify", verifyRemote)
+		})
+	}
 }
