@@ -23,6 +23,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [return-to-service.md](return-to-service.md): What a return to service hashes, and other faults of the membership
 - [bounded-healing.md](bounded-healing.md): Windows, goals and leases: steps that always make progress
 - [fenced-return.md](fenced-return.md): The fenced return to service, fences that do not accumulate, and seeding
+- [provisional-entries.md](provisional-entries.md): One predicate for durable entries
 - [marks.md](marks.md): Evidence of a saved push that outlives its epoch, and what it costs
 - [format-3-salvage.md](format-3-salvage.md): Losses on every server in format 3
 - [format-3-dates.md](format-3-dates.md): Dates, the reflog and exclusions on format 3

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport"
@@ -84,4 +85,29 @@ func expectSyncAfterCollection(t *testing.T, interruptsFetch bool) {
 	server.ExpectIntact(reader)
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 	ExpectValue(t, server.CloneFrom(), "main", "result", "1")
+}
+
+// The clone's branch moves to the provisional head without its values, and only then is that upload collected.
+func TestKnownIssueLazyCloneCannotSaveACommitOnACollectedProvisionalHead(t *testing.T) {
+	server := StartLocal(t, 1)
+	operator := server.CloneFrom()
+	SaveNewCommit(t, operator, "saved")
+	lab, recordPath := server.OpenClone(true), server.GetRecordPath(0, "heads/main")
+	var savedRecord []byte
+	writer := server.WithAppendHook(0, func(path string, data []byte) error {
+		if !IsEntryAppend(path, data) {
+			return nil
+		}
+		savedRecord = MustReturn(os.ReadFile(recordPath))
+		EditFile(recordPath, func(record []byte) []byte { return append(record, data...) })
+		return transport.ErrRejected
+	}).OpenClone(false)
+	CommitRandomValues(t, writer, "unsaved", 4, UnsavedValueSize)
+	ExpectPush(t, writer, bkv.PushUnknown, transport.ErrRejected)
+	MustReturn(lab.Pull(t.Context(), bkv.PullOptions{Branch: "main"}))
+	CommitKey(t, lab, "result", "1")
+	EditFile(recordPath, func([]byte) []byte { return savedRecord })
+	MustReturn(operator.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{IncludeRetained: true}))
+	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
+	knownissue.ExpectFailure(t, "of a commit on a collected provisional head", "missing object", err)
 }

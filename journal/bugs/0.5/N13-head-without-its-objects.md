@@ -1,0 +1,14 @@
+# N13: a server accepts a head without its objects (open)
+
+**Found by** the independent check of 9dcd9345.
+
+**How it showed.** A disk snapshot was restored in place while an entry was in transit. A clone of that server exited 8.
+
+**Cause.** The base of an entry is the previous append of its clone, or a barrier beside the upload, so a snapshot can have the base and lack the slice.
+
+**Fix.** None is kept. A barrier after the upload was built and measured. It voids the entry, but that entry then proves that its base was lost, so the same clone still exits 8, and the server still needs the same repair.
+It also misses a backup that has copied the packs before the records ([unconfirmed-heads.md](../../unconfirmed-heads.md)).
+
+**Cost.** With that barrier, an ordinary push took 5 round trips instead of 3, 4 fsyncs on each server instead of 3, and 71 requests on each OpenSSH server. Sending it to both servers at once would save one of those round trips.
+
+**Tests.** `TestKnownIssueServerAcceptsAHeadWhoseSliceARestoreHasRemoved` is expected to fail.
