@@ -96,6 +96,19 @@ func (s *Store) RenewSessions() {
 	}
 }
 
+// renewOutdatedSessions retires set if another process has since seen more of a remote that ctx reads through it, and reports whether it has.
+func (s *Store) renewOutdatedSessions(ctx context.Context, set *downloaderSet) bool {
+	for index, downloader := range set.downloaders {
+		if checker, canCheck := downloader.(interface{ IsOutdated() bool }); canCheck && set.getDownloader(ctx, index) == downloader && checker.IsOutdated() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			set.isOutdated = true
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Store) getCurrentSet() *downloaderSet {
 	return s.downloaderSets[len(s.downloaderSets)-1]
 }

@@ -121,10 +121,11 @@ func (s *Store) Prefetch(ctx context.Context, hashes []object.Hash) error {
 	if err != nil || len(absent) == 0 {
 		return err
 	}
-	return s.retryAfterRemoteChange(func() error { return s.downloadFromAnyRemote(ctx, absent) })
+	return s.retryAfterRemoteChange(func() error { return s.downloadFromAnyRemote(ctx, absent, true) })
 }
 
-func (s *Store) downloadFromAnyRemote(ctx context.Context, absent []object.Hash) error {
+// downloadFromAnyRemote fails only as a new process would, if mayRenew is set.
+func (s *Store) downloadFromAnyRemote(ctx context.Context, absent []object.Hash, mayRenew bool) error {
 	set, err := s.acquireDownloaders()
 	if err != nil {
 		return err
@@ -144,7 +145,9 @@ func (s *Store) downloadFromAnyRemote(ctx context.Context, absent []object.Hash)
 			firstErr = err
 		}
 	}
-	if errors.Is(firstErr, failure.ErrUnreachable) {
+	if mayRenew && ctx.Err() == nil && s.renewOutdatedSessions(ctx, set) {
+		return s.downloadFromAnyRemote(ctx, absent, false)
+	} else if errors.Is(firstErr, failure.ErrUnreachable) {
 		return fmt.Errorf("%w; for offline use of a lazy clone, run `bkv fetch --prefix PREFIX` beforehand", firstErr)
 	}
 	return firstErr

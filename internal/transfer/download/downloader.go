@@ -105,6 +105,9 @@ func (d *Downloader) newFinder() *finder {
 	return f
 }
 
+// IsOutdated reports whether a new Downloader of a new session would start with other heads or store directories.
+func (d *Downloader) IsOutdated() bool { return d.session.IsStateOutdated() }
+
 // NewGraph returns a commit graph in memory that reads from d, and starts with the clone's.
 func (d *Downloader) NewGraph() *graph.Graph {
 	if local := d.session.Config.Local.Graph; local != nil {

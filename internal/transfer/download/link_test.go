@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -86,6 +87,27 @@ func TestConcurrentLookupsShareOneTimeout(t *testing.T) {
 				}
 				isFailing.Store(false)
 				ExpectValue(t, reader, "main~8", GetTestKey("key", 0), GetTestValue(GetTestKey("key", 0)))
+			})
+		})
+	}
+}
+
+// The packs of an upload have random names, and their order decides which slices are read first.
+func TestKilledFetchKeepsThePartsOfAnUpload(t *testing.T) {
+	for attempt := range 4 {
+		t.Run(fmt.Sprint(attempt), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
+				AdjustEnvironment(&r.Options.Remote, func(environment *backend.Environment) { environment.Sizes.Part = 100_000 })
+				link := &Link{BytesPerSecond: 125_000, RoundTripTime: 40 * time.Millisecond}
+				lab, reader := r.CloneThrough(NewFastLink()), r.CloneThrough(link)
+				CommitRandomValues(t, lab, "run", 150, 20_000)
+				MustReturn(lab.Push(t.Context(), bkv.PushOptions{}))
+				restarted := r.KillAndReopen(reader, link, 2_000_000, func(ctx context.Context) {
+					_, _ = reader.Fetch(ctx, bkv.FetchOptions{})
+				})
+				if result := MustReturn(restarted.Fetch(t.Context(), bkv.FetchOptions{})); result.DataBytes > 1_800_000 {
+					t.Errorf("the second fetch read %d of 3,000,000 bytes, after the first had read 2,000,000", result.DataBytes)
+				}
 			})
 		})
 	}

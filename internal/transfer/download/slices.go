@@ -59,7 +59,9 @@ func (d *Downloader) FetchSlices(ctx context.Context, roots []Target) error {
 		if round, err = walk.takeWithEarlierMoves(groupContext, r, maxMoveCount); err == nil {
 			added, err = f.readRound(groupContext, &walk, round)
 		}
-		if bodies = append(bodies, added...); err == nil && (walk.IsDone() || len(bodies) >= maxRoundCount || sumExtentLengths(bodies) >= maxRoundSize) {
+		// The slice with the commits of an upload precedes its parts, since a later fetch looks for stored parts only if it has that head.
+		hasParts := slices.ContainsFunc(walk.pending, Target.IsPart) && slices.ContainsFunc(round, func(t Target) bool { return !t.IsPart() })
+		if bodies = append(bodies, added...); err == nil && (walk.IsDone() || hasParts || len(bodies) >= maxRoundCount || sumExtentLengths(bodies) >= maxRoundSize) {
 			full := bodies
 			bodies = nil
 			group.Go(func() error { return r.Read(groupContext, full) })
