@@ -16,7 +16,7 @@ type frontier struct {
 	isDivided bool
 }
 
-// NewQueue returns the queue of heads and their ancestors.
+// NewQueue returns the queue of heads, which should be oldest first, and their ancestors.
 func NewQueue(heads []object.Hash) *Queue { return &Queue{stack: []frontier{{heads: heads}}} }
 
 // IsEmpty reports whether all commits have been added.
@@ -33,7 +33,11 @@ func (b *Builder) AddNext(ctx context.Context, q *Queue) (heads []object.Hash, _
 		}
 		// After a division, only an invalid commit and its descendants can be beyond the limit.
 		if len(rest) > 0 && !top.isDivided {
-			top.isDivided = true
+			if half := len(top.heads) / 2; half > 0 { // A walk from several heads on one line would repeat itself.
+				rest, top.heads = top.heads[:half], top.heads[half:]
+			} else {
+				top.isDivided = true
+			}
 			q.stack = append(q.stack, frontier{heads: rest})
 			b.clearCaches()
 			continue

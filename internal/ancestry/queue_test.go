@@ -1,6 +1,7 @@
 package ancestry
 
 import (
+	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -86,6 +87,34 @@ func TestLongPushTakesBoundedSegmentsAndFewReads(t *testing.T) {
 	}
 	if indexedCount != len(h.hashes) || s.readBytes.Load() > 8*blockSize*commitCount {
 		t.Errorf("%d of %d commits are indexed, after reads of %d bytes", indexedCount, len(h.hashes), s.readBytes.Load())
+	}
+}
+
+// countingReader counts the reads of commits.
+type countingReader struct {
+	CommitReader
+	readCount *int
+}
+
+func (r countingReader) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	*r.readCount++
+	return r.CommitReader.Read(ctx, hash)
+}
+
+func TestQueueOfManyPushesOfOneBranchReadsEachCommitAFewTimes(t *testing.T) {
+	t.Parallel()
+	h, s := &history{}, &server{files: map[string][]byte{}}
+	var heads []object.Hash
+	for range 50 {
+		heads = append(heads, h.addLine(100, 1, heads[max(len(heads)-1, 0):]...)...)
+	}
+	readCount := 0
+	reader := countingReader{newLocalReader(t, h), &readCount}
+	for q := NewQueue(heads); !q.IsEmpty(); {
+		s.addNext(t, reader, q, Limits{350, math.MaxInt, math.MaxInt64})
+	}
+	if readCount > 12*len(h.hashes) {
+		t.Errorf("%d commits took %d reads", len(h.hashes), readCount)
 	}
 }
 

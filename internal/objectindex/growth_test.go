@@ -13,7 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-var growthCommitCount = flag.Int64("growth-commits", 1_500_000, "number of commits of TestGrowthWithFrequentHashes")
+var growthCommitCount = flag.Int64("growth-commits", 2_500_000, "number of commits of TestGrowthWithFrequentHashes")
 
 const (
 	commitsPerDay    = 600 * 24
@@ -127,9 +127,9 @@ func TestGrowthWithFrequentHashes(t *testing.T) {
 			t.Parallel()
 			m.addCommits(t, *growthCommitCount)
 			var entryCount, writtenCount, meanRunCount float64
-			maxRunCount := 0
+			maxRunCount, maxMergeCount := 0, 0.0
 			for _, r := range m.current.runs {
-				entryCount += float64(r.entryCount)
+				entryCount, maxMergeCount = entryCount+float64(r.entryCount), max(maxMergeCount, m.current.getTotals().countEntries(r, r))
 			}
 			for _, count := range m.writtenCounts {
 				writtenCount += count
@@ -138,9 +138,9 @@ func TestGrowthWithFrequentHashes(t *testing.T) {
 				meanRunCount, maxRunCount = meanRunCount+math.Ldexp(float64(len(p.runs)), -p.region.Depth), max(maxRunCount, len(p.runs))
 			}
 			lastDay := min(400, len(m.writtenCounts)-1)
-			t.Logf("%d files, the largest with %d entries; each entry was written %.1f times; a lookup reads %.1f runs, and at most %d; day %d writes %.1f times as much as day 10",
-				len(m.current.runs), m.maxRunSize, writtenCount/entryCount, meanRunCount, maxRunCount, lastDay, m.getDailyMean(lastDay)/m.getDailyMean(10))
-			if m.maxRunSize > 450_000 || float64(len(m.current.runs)) > 100+entryCount/40_000 || writtenCount > math.Log2(float64(*growthCommitCount/commitsPerUpdate))*1.1*entryCount ||
+			t.Logf("%d files, the largest with %d entries; the largest merge had %.0f million; each entry was written %.1f times; a lookup reads %.1f runs, and at most %d; day %d writes %.1f times as much as day 10",
+				len(m.current.runs), m.maxRunSize, maxMergeCount/1e6, writtenCount/entryCount, meanRunCount, maxRunCount, lastDay, m.getDailyMean(lastDay)/m.getDailyMean(10))
+			if m.maxRunSize > 450_000 || float64(len(m.current.runs)) > 100+entryCount/40_000 || writtenCount > 9*entryCount || maxMergeCount > 50e6 ||
 				maxRunCount > 20+int(*growthCommitCount/100_000) {
 				t.Error("one of those figures exceeds its limit")
 			}

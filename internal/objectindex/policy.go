@@ -9,7 +9,7 @@ import (
 )
 
 // mergePolicy trades the number of runs that a lookup reads against the bytes that upkeep rewrites.
-// journal/object-index.md has the measurements behind its values.
+// journal/object-index.md and journal/index-growth.md have the measurements behind its values.
 type mergePolicy struct {
 	// targetEntryCount bounds the expected size of a run, and so the I/O of a merge step.
 	targetEntryCount int
@@ -17,10 +17,12 @@ type mergePolicy struct {
 	// sizeRatio times as large as the others together.
 	minInputCount int
 	sizeRatio     float64
+	// An interval that fills more than maxFileCount runs starts no further merge, so a large index is never rewritten whole.
+	maxFileCount int
 }
 
 func getDefaultPolicy() mergePolicy {
-	return mergePolicy{targetEntryCount: 170_000, minInputCount: 4, sizeRatio: 2}
+	return mergePolicy{targetEntryCount: 170_000, minInputCount: 4, sizeRatio: 2, maxFileCount: 128}
 }
 
 // getDensity returns the number of entries that r would have if it covered all hashes.
@@ -111,10 +113,13 @@ func (m mergePolicy) listDueSteps(v *view, p partition) (steps []mergeStep) {
 // All regions must follow a merge, at its depth. So a run that is narrower than the sequence needs waits for a longer one.
 func (m mergePolicy) selectInputs(totals entryTotals, runs []*run) []*run {
 	for first, oldest := range runs {
-		depth := oldest.region.Depth
+		depth, oldestCount := oldest.region.Depth, totals.countEntries(oldest, oldest)
+		if oldestCount > float64(m.maxFileCount*m.targetEntryCount) {
+			continue
+		}
 		for last := first + 1; last < len(runs); last++ {
 			depth = max(depth, runs[last].region.Depth)
-			if last-first+1 >= m.minInputCount && totals.countEntries(runs[first+1], runs[last])*m.sizeRatio >= totals.countEntries(oldest, oldest) &&
+			if last-first+1 >= m.minInputCount && totals.countEntries(runs[first+1], runs[last])*m.sizeRatio >= oldestCount &&
 				depth <= m.chooseDepth(totals.countEntries(oldest, runs[last])) {
 				return runs[first : last+1]
 			}

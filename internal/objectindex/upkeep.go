@@ -9,6 +9,8 @@ import (
 	"path"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cuvela/bkv/internal/bucket"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -22,6 +24,9 @@ const (
 	// fullMergeBatchSize is the number of steps after which MergeAll deletes superseded runs.
 	fullMergeBatchSize = 32
 )
+
+// smallProcessMergeSlot keeps a watcher from merging on both servers at once. A step holds its run twice, which can be 25 MB.
+var smallProcessMergeSlot = semaphore.NewWeighted(1)
 
 func getRunConcurrency() int { return pipeline.SelectBufferSize(maxConcurrentRuns, 1) }
 
@@ -188,6 +193,12 @@ func (x *Index) executeSteps(ctx context.Context, scanned *view, steps []mergeSt
 }
 
 func (x *Index) executeStep(ctx context.Context, step mergeStep) (*run, error) {
+	if pipeline.SelectBufferSize(false, true) {
+		if err := smallProcessMergeSlot.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer smallProcessMergeSlot.Release(1)
+	}
 	lists, err := mapConcurrently(ctx, maxConcurrentRequests, step.inputs, func(ctx context.Context, r *run) ([]byte, error) {
 		entries, err := readRegion(ctx, x.newReader(r, 0), step.region)
 		if err != nil {

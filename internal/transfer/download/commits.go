@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // prefix is the header and the commits of a slice.
@@ -27,14 +28,14 @@ type parent struct {
 	maxGeneration int64
 }
 
-// decodePrefix returns the commits that decode, also with an error, unless the header is corrupt.
+// decodePrefix returns the commits that decode, also with an error, unless the header is corrupt. Their records are parts of data.
 func decodePrefix(address slice.Address, data []byte) (*prefix, error) {
 	header, err := slice.DecodeHeader(address, data)
 	if err != nil {
 		return nil, err
 	}
 	p := &prefix{Header: header, parents: map[codec.ID]parent{}}
-	err = visitRecords(bytes.Clone(data[address.GetRecordsOffset():getPrefixLength(address)]), func(entry pack.Entry, record []byte) error {
+	err = visitRecords(data[address.GetRecordsOffset():getPrefixLength(address)], func(entry pack.Entry, record []byte) error {
 		p.commits = append(p.commits, slice.Record{Hash: entry.Hash, Data: record})
 		return nil
 	})
@@ -132,7 +133,7 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			buffered = append(buffered, commits...)
+			buffered = append(buffered, cloneRecords(commits)...)
 			return nil
 		})
 		if err != nil {
@@ -174,6 +175,13 @@ func (d *Downloader) storeLinkedCommits(bodies [][]byte, links []Target) (pendin
 	}
 	slices.Reverse(pending)
 	return pending, isPending, nil
+}
+
+// cloneRecords frees the reply that records are parts of.
+func cloneRecords(records []slice.Record) []slice.Record {
+	return sliceutil.Map(records, func(record slice.Record) slice.Record {
+		return slice.Record{Hash: record.Hash, Data: bytes.Clone(record.Data)}
+	})
 }
 
 func sumLengths(records []slice.Record) (byteCount int64) {

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,6 +66,11 @@ type Downloader struct {
 	ancestry ancestryCache
 	// largeReads has the storedRecords that readNodesAt does not read again.
 	largeReads sync.Map
+	// lostObjects has the hashes whose loss is accepted, and which d has searched on every server.
+	lostObjects       sync.Map
+	hasSearchedLosses atomic.Bool
+	// isRestoring is set by DownloadRestored.
+	isRestoring bool
 
 	mutex   sync.Mutex
 	servers []*server
@@ -218,6 +224,37 @@ func (d *Downloader) runLookup(ctx context.Context, hashes []object.Hash, newLoo
 
 // DownloadRecords implements objectcache.Source.
 func (d *Downloader) DownloadRecords(ctx context.Context, hashes []object.Hash) error {
+	index := slices.IndexFunc(hashes, d.isKnownLost)
+	if index < 0 {
+		return d.searchRecords(ctx, hashes)
+	} else if others := slices.DeleteFunc(slices.Clone(hashes), d.isKnownLost); len(others) > 0 {
+		if err := d.searchRecords(ctx, others); err != nil {
+			return err
+		}
+	}
+	return objectcache.NewAcceptedLossError(hashes[index])
+}
+
+func (d *Downloader) isKnownLost(hash object.Hash) bool {
+	_, found := d.lostObjects.Load(hash)
+	return found
+}
+
+// rememberLosses keeps a short-lived d from searching again for the accepted losses that l has not found. The closure check of a full clone
+// would meet the others one by one, so it also searches for all of those together.
+func (d *Downloader) rememberLosses(ctx context.Context, l *lookup) {
+	if !d.options.IsOperation && !d.isRestoring || l.reader.GetFailure() != nil {
+		return
+	}
+	for _, hash := range l.missing {
+		d.lostObjects.Store(hash, nil)
+	}
+	if local := d.session.Config.Local; !local.IsLazy && d.Cache == local.Store && !d.hasSearchedLosses.Swap(true) {
+		_ = d.Prefetch(ctx, d.Losses.ListLostObjects()) // After a failure, each is searched when it is needed.
+	}
+}
+
+func (d *Downloader) searchRecords(ctx context.Context, hashes []object.Hash) error {
 	l, err := d.runLookup(ctx, hashes, func() *lookup { return &lookup{cache: d.Cache, store: d.Cache.WriteRecord} })
 	if _, isLocal := errors.AsType[localError](err); isLocal || (err != nil && ctx.Err() != nil) {
 		return err
@@ -226,6 +263,7 @@ func (d *Downloader) DownloadRecords(ctx context.Context, hashes []object.Hash) 
 		return nil
 	} else if err == nil {
 		if d.readLosses(ctx, l.reader); len(d.Losses.SelectUnaccepted(l.missing)) == 0 {
+			d.rememberLosses(ctx, l)
 			return objectcache.NewAcceptedLossError(l.missing[0])
 		}
 		if err = l.reader.GetFailure(); err == nil && l.reader.getFinding() != nil {
@@ -261,8 +299,27 @@ func (d *Downloader) ListCopyDownloaders() []objectcache.CopyDownloader {
 // readLosses adds the accepted losses of the servers that answer. Without them, a download fails as if none had been accepted.
 func (d *Downloader) readLosses(ctx context.Context, r *Reader) {
 	for _, s := range r.servers {
-		_ = d.Losses.Add(loss.DecodeEntries(readAbsent(ctx, r, s))...)
+		if !hasReadLosses(ctx, r, s) {
+			if data := readAbsent(ctx, r, s); d.Losses.Add(loss.DecodeEntries(data)...) == nil {
+				s.absentSize.Store(int64(len(data)))
+			}
+		}
 	}
+}
+
+// hasReadLosses reports whether the list of s, which only grows, still has the size at which it was added. It can have megabytes, and a walk
+// meets each of its objects.
+func hasReadLosses(ctx context.Context, r *Reader, s *server) (isUnchanged bool) {
+	if size := s.absentSize.Load(); size > 0 {
+		_ = r.run(ctx, s, func(ctx context.Context) error {
+			info, err := s.member.Client.Stat(ctx, s.member.Files.GetPath(absentPath))
+			if isUnchanged = err == nil && info.Size == size; errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return err
+		})
+	}
+	return isUnchanged
 }
 
 // readAbsent returns the list of losses of s, or nil if that fails.

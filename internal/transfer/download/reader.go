@@ -53,6 +53,8 @@ type server struct {
 	// hasFailed puts the server last until it answers again.
 	hasFailed atomic.Bool
 	index     serverIndex
+	// absentSize is that of the list of losses which has been added to the Downloader's.
+	absentSize atomic.Int64
 	// lastTimeout is the error of the last request for which the server was unreachable.
 	lastTimeout atomic.Pointer[error]
 }

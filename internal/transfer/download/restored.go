@@ -13,9 +13,10 @@ import (
 )
 
 // DownloadRestored reads the accepted losses, and closes the gaps whose commits the servers have again. A full clone also gets the other objects of its accepted
-// losses that they have again. d.Cache must be the clone's store.
+// losses that they have again. d.Cache must be the clone's store, and d has no other use.
 func (d *Downloader) DownloadRestored(ctx context.Context) error {
 	local := d.session.Config.Local
+	d.isRestoring = true
 	r, _, err := d.start(ctx)
 	if err != nil {
 		return err

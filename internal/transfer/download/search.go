@@ -36,6 +36,8 @@ type search struct {
 	large               []*largeTable
 	// isExhausted has the boundaries with which a lookup has visited every slice.
 	isExhausted map[boundary]bool
+	// walkedCounts has for each boundary the number of targets that the walk had when it last ran out of them.
+	walkedCounts map[boundary]int
 	// headsByReference has the seen heads by the trees and the parents of their commits.
 	headsByReference map[object.Hash]Target
 	isReferenced     map[object.Hash]bool
@@ -259,6 +261,10 @@ func listAllMoves(ctx context.Context, m *replica.Member) ([]Target, error) {
 
 // runWalk continues the walk, and adds heads to it. It prefers the links of the visited slices, since those were relevant to earlier lookups.
 func (l *lookup) runWalk(ctx context.Context, searched boundary, heads []Target) error {
+	// Without a new target, a change between the two servers would only look up all skipped slices again.
+	if count, found := l.walkedCounts[searched]; found && count == len(l.walk.isAdded) && l.walk.IsDone() && !slices.ContainsFunc(heads, l.walk.isNew) {
+		return nil
+	}
 	if l.skippedBy != searched {
 		near := l.walk.TakeRound(maxRoundCount)
 		l.walk.Restore(l.skipped)
@@ -308,6 +314,9 @@ func (l *lookup) runWalk(ctx context.Context, searched boundary, heads []Target)
 		if err := l.readLinkedCommits(ctx); err != nil {
 			return err
 		}
+	}
+	if l.walk.IsDone() {
+		l.walkedCounts[searched] = len(l.walk.isAdded)
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ func (f *sliceFetch) readRound(ctx context.Context, walk *Walk, round []Target) 
 		extents[index] = &Extent{Address: target.Address, Length: getPrefixLength(target.Address), Consume: func(data []byte) (err error) {
 			next, err := decodePrefix(target.Address, data)
 			if next != nil {
-				prefixes[index] = next
+				next.commits, prefixes[index] = cloneRecords(next.commits), next
 			}
 			if err == nil && isWhole {
 				return f.storeSlice(next, data[getPrefixLength(target.Address):][:next.NodeLength+next.BlobLength])

@@ -97,11 +97,15 @@ func (w *Walk) Add(targets ...Target) {
 	}
 	start := len(w.pending)
 	for _, target := range targets {
-		if !target.Address.IsZero() && !w.isAdded[getSliceID(target.Address)] && w.isNeeded(target) {
+		if w.isNew(target) {
 			w.isAdded[getSliceID(target.Address)], w.pending = true, append(w.pending, target)
 		}
 	}
 	slices.Reverse(w.pending[start:])
+}
+
+func (w *Walk) isNew(target Target) bool {
+	return !target.Address.IsZero() && !w.isAdded[getSliceID(target.Address)] && w.isNeeded(target)
 }
 
 func (w *Walk) isNeeded(target Target) bool { return w.IsNeeded == nil || w.IsNeeded(target) }
