@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -231,4 +233,22 @@ func TestUpdateDownloadsOnlyTheCommitsThatItIndexes(t *testing.T) {
 	if indexedCount := int(x.runs.GetCursor().Offset); err != nil || indexedCount == len(keyLists) || source.commitCount > indexedCount+2 {
 		t.Errorf("Update has downloaded %d commits, and indexed %d of %d; error %v", source.commitCount, indexedCount, len(keyLists), err)
 	}
+}
+
+// The run has valid checksums, and one flipped bit in the term of the first commit.
+func TestKnownIssueWrongEntryOfTheKeyIndexOmitsACommit(t *testing.T) {
+	t.Parallel()
+	h := createHistory(t, [][]string{{"key"}})
+	x := h.openIndex()
+	entry := objectindex.Entry{Hash: (Key + "key").computeHash()}
+	entry.Hash[0], entry.Slice[6] = entry.Hash[0]^1, 1
+	cursor, err := x.readCursor(t.Context(), 1)
+	MustSucceed(t, err)
+	MustSucceed(t, x.runs.Add(t.Context(), objectindex.Cursor{}, cursor, []objectindex.Entry{entry}))
+	h.repairIndex(1)
+	var omission error
+	if positions, err := h.findCandidates("key"); err == nil && len(positions) == 0 {
+		omission = errors.New("the index omits the commit")
+	}
+	knownissue.ExpectFailure(t, "N16", "omits the commit", omission)
 }

@@ -99,12 +99,12 @@ type batch struct {
 	start, end int64
 }
 
-// coalesceExtents groups extents, which are sorted by their location.
+// coalesceExtents groups extents, which are sorted by their urgency and location.
 func (s *server) coalesceExtents(extents []*Extent, stage int) (batches []batch) {
 	maxSize := min(max(s.windowSize.Load()/4, minActiveBytes/2), maxBatchSize)
 	for index, extent := range extents {
 		start, end := extent.getStart(), extent.getStart()+extent.Length
-		if index > 0 && stage != stageSingle {
+		if index > 0 && stage != stageSingle && extent.isUrgent == extents[index-1].isUrgent {
 			last, previous := &batches[len(batches)-1], extents[index-1].Address
 			isSameSlice := previous.Offset == extent.Address.Offset && [4]byte(previous.Digest[:]) == [4]byte(extent.Address.Digest[:])
 			if previous.Pack == extent.Address.Pack && (isSameSlice || stage == stageAcrossSlices) && start-last.end <= maxGapSize && end-last.start <= maxSize {

@@ -92,12 +92,12 @@ func TestConcurrentLookupsShareOneTimeout(t *testing.T) {
 	}
 }
 
-// The packs of an upload have random names, and their order decides which slices are read first.
+// Many small parts are read whole, and the others after their headers.
 func TestKilledFetchKeepsThePartsOfAnUpload(t *testing.T) {
-	for attempt := range 4 {
-		t.Run(fmt.Sprint(attempt), func(t *testing.T) {
+	for _, partSize := range []int{70_000, 300_000} {
+		t.Run(fmt.Sprint(partSize), func(t *testing.T) {
 			RunOnLinks(t, func(t *testing.T, r *Remote) {
-				AdjustEnvironment(&r.Options.Remote, func(environment *backend.Environment) { environment.Sizes.Part = 100_000 })
+				AdjustEnvironment(&r.Options.Remote, func(environment *backend.Environment) { environment.Sizes.Part = partSize })
 				link := &Link{BytesPerSecond: 125_000, RoundTripTime: 40 * time.Millisecond}
 				lab, reader := r.CloneThrough(NewFastLink()), r.CloneThrough(link)
 				CommitRandomValues(t, lab, "run", 150, 20_000)

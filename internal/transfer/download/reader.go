@@ -193,6 +193,8 @@ type Extent struct {
 	// IsRead is set once Consume has returned nil.
 	IsRead bool
 
+	// isUrgent puts the extent before the others of its read.
+	isUrgent bool
 	// attempts has an element for each server.
 	attempts [2]struct {
 		// isExhausted is set if every file that could hold the extent has been read.
@@ -234,6 +236,11 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 		}
 	}
 	pending := slices.SortedFunc(slices.Values(extents), func(a, b *Extent) int {
+		if a.isUrgent != b.isUrgent && a.isUrgent {
+			return -1
+		} else if a.isUrgent != b.isUrgent {
+			return 1
+		}
 		return cmp.Or(slices.Compare(a.Address.Pack[:], b.Address.Pack[:]), cmp.Compare(a.getStart(), b.getStart()))
 	})
 	totalSize := sumExtentLengths(extents)

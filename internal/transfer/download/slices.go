@@ -37,7 +37,8 @@ type sliceFetch struct {
 // FetchSlices stores the objects of roots and of the slices that they link to, up to the commits of the clone's graph. It reads no
 // table of a large slice, since a record gives its own hash. It skips a slice without an intact copy, so the closure check follows.
 //
-// It needs no stored progress to resume: the commits of a slice are stored last, and so show that the slice is.
+// It needs no stored progress to resume: the commits of a slice are stored last, and so show that the slice is. Of the parts of
+// such a slice, it samples the tables.
 func (d *Downloader) FetchSlices(ctx context.Context, roots []Target) error {
 	r, _, err := d.start(ctx)
 	if err != nil {
@@ -55,13 +56,10 @@ func (d *Downloader) FetchSlices(ctx context.Context, roots []Target) error {
 	var bodies []*Extent
 	for err == nil && !walk.IsDone() {
 		var round []Target
-		var added []*Extent
 		if round, err = walk.takeWithEarlierMoves(groupContext, r, maxMoveCount); err == nil {
-			added, err = f.readRound(groupContext, &walk, round)
+			bodies, err = f.readRound(groupContext, &walk, round, bodies)
 		}
-		// The slice with the commits of an upload precedes its parts, since a later fetch looks for stored parts only if it has that head.
-		hasParts := slices.ContainsFunc(walk.pending, Target.IsPart) && slices.ContainsFunc(round, func(t Target) bool { return !t.IsPart() })
-		if bodies = append(bodies, added...); err == nil && (walk.IsDone() || hasParts || len(bodies) >= maxRoundCount || sumExtentLengths(bodies) >= maxRoundSize) {
+		if err == nil && (walk.IsDone() || len(bodies) >= maxRoundCount || sumExtentLengths(bodies) >= maxRoundSize) {
 			full := bodies
 			bodies = nil
 			group.Go(func() error { return r.Read(groupContext, full) })
@@ -73,8 +71,8 @@ func (d *Downloader) FetchSlices(ctx context.Context, roots []Target) error {
 	return err
 }
 
-// readRound stores the small slices of round, adds its links to walk, and returns the extents of the other slices' records.
-func (f *sliceFetch) readRound(ctx context.Context, walk *Walk, round []Target) (bodies []*Extent, err error) {
+// readRound stores the small slices of round, adds its links to walk, and appends the extents of the other slices' records to bodies.
+func (f *sliceFetch) readRound(ctx context.Context, walk *Walk, round []Target, bodies []*Extent) (_ []*Extent, err error) {
 	wholeSize := int64(smallSliceSize)
 	if len(round) > manySliceCount {
 		wholeSize = mediumSliceSize
@@ -102,7 +100,12 @@ func (f *sliceFetch) readRound(ctx context.Context, walk *Walk, round []Target) 
 			extents[index].Length = target.Address.Length
 		}
 	}
-	if err := f.Read(ctx, extents); err != nil {
+	var urgent []*Extent
+	if slices.ContainsFunc(round, func(t Target) bool { return t.IsPart() && smallSliceSize < t.Address.Length && t.Address.Length <= wholeSize }) {
+		urgent = slices.DeleteFunc(slices.Clone(bodies), func(e *Extent) bool { return !e.isUrgent })
+		bodies = slices.DeleteFunc(bodies, func(e *Extent) bool { return e.isUrgent })
+	}
+	if err := f.Read(ctx, slices.Concat(urgent, extents)); err != nil {
 		return nil, err
 	}
 	var samples []*Extent
@@ -126,7 +129,9 @@ func (f *sliceFetch) readRound(ctx context.Context, walk *Walk, round []Target) 
 		}
 		if length := next.NodeLength + next.BlobLength; length > 0 {
 			consume := func(data []byte) error { return f.storeSlice(next, data) }
-			bodies = append(bodies, &Extent{Address: target.Address, Offset: getPrefixLength(target.Address), Length: length, Consume: consume})
+			// A later fetch looks for stored parts only if it has the head of their upload.
+			isUrgent := !target.IsPart() && slices.ContainsFunc(next.Links, slice.Link.IsPart)
+			bodies = append(bodies, &Extent{Address: target.Address, Offset: getPrefixLength(target.Address), Length: length, Consume: consume, isUrgent: isUrgent})
 		} else if err := f.storeSlice(next, nil); err != nil {
 			return nil, err
 		}
