@@ -101,7 +101,9 @@ func (f *sliceFetch) readRound(ctx context.Context, walk *Walk, round []Target, 
 		}
 	}
 	var urgent []*Extent
-	if slices.ContainsFunc(round, func(t Target) bool { return t.IsPart() && smallSliceSize < t.Address.Length && t.Address.Length <= wholeSize }) {
+	if slices.ContainsFunc(round, func(t Target) bool {
+		return t.IsPart() && smallSliceSize < t.Address.Length && t.Address.Length <= wholeSize
+	}) {
 		urgent = slices.DeleteFunc(slices.Clone(bodies), func(e *Extent) bool { return !e.isUrgent })
 		bodies = slices.DeleteFunc(bodies, func(e *Extent) bool { return e.isUrgent })
 	}
