@@ -21,7 +21,7 @@ var reportingCommand = regexp.MustCompile(`verify|status|repair|maint|step|upkee
 
 // inheritedDifference matches the partial results that another process's fault causes: a backlog whose lease that holds, a split
 // branch, and a head that only one server has.
-var inheritedDifference = regexp.MustCompile(`another client is still copying|that this clone's branch lacks|no saved value was freed, because only`)
+var inheritedDifference = regexp.MustCompile(`another client is still copying|that the pushed commit lacks|no saved value was freed, because only`)
 
 // recordFault notes that a request of p to s has met a fault.
 func (p *process) recordFault(s *server) { p.hasMetFault[s.index] = true }

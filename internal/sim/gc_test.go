@@ -62,13 +62,18 @@ func (w *world) startLocalGC(c *client) *process {
 	if !w.hasOnlyFullClones { // in such a run every server loses data
 		options.MaxSize, c.isLazy, c.fetched = drawElement[int64](w, 1, 1, 30_000), true, nil
 	}
+	// The objects that vanish during this command may be those that an earlier gc has verified.
+	firstNumber := w.processCount + 1
+	if index := slices.IndexFunc(w.processes, func(p *process) bool { return p.client == c && p.command == "gc" }); index >= 0 {
+		firstNumber = w.processes[index].number
+	}
 	p := w.startCommand(c, "gc", func(p *process, r *bkv.Repository) error {
 		local := remotetest.GetStore(r).Local
 		used := listUsedObjects(p.ctx, local)
 		result, err := r.CollectGarbage(p.ctx, options)
 		freed, listErr := objectwalk.ListAbsent(local, used)
 		p.addCheck(func() {
-			w.checkFreedObjects(p, freed)
+			w.checkFreedObjects(p, firstNumber, freed)
 			for event, hasOccurred := range map[string]bool{
 				"gc: value evicted": result.EvictedCount > 0, "gc: unreachable object freed": result.UnreachableCount > 0, "gc: refused": err != nil,
 			} {
@@ -102,10 +107,11 @@ func listUsedObjects(ctx context.Context, local *store.Store) (used []object.Has
 	return used
 }
 
-// checkFreedObjects requires that each server durably has each of freed, unless it has lost data since a gc that is still running began.
-func (w *world) checkFreedObjects(p *process, freed []object.Hash) {
+// checkFreedObjects requires that each server durably has each of freed, unless it has lost data since the start of the process
+// firstNumber, which is the first gc of that clone to overlap p.
+func (w *world) checkFreedObjects(p *process, firstNumber int, freed []object.Hash) {
 	for _, s := range w.servers {
-		if len(freed) == 0 || s.lastProcessBeforeLoss >= p.number {
+		if len(freed) == 0 || s.lastProcessBeforeLoss >= firstNumber {
 			continue
 		}
 		stored := s.auditor.getDurable().getStoredObjects()

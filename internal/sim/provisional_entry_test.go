@@ -33,7 +33,7 @@ func TestGCFreesNoValueOfAHeadThatOneServerHasOnlyProvisionally(t *testing.T) {
 			used := listUsedObjects(p.ctx, local)
 			_, err := r.CollectGarbage(p.ctx, bkv.GCOptions{MaxSize: 1})
 			freed, _ := objectwalk.ListAbsent(local, used)
-			p.addCheck(func() { w.checkFreedObjects(p, freed) })
+			p.addCheck(func() { w.checkFreedObjects(p, p.number, freed) })
 			return err
 		}))
 	})
