@@ -62,6 +62,22 @@ func TestTagHidesNoHashPrefixOrRemoteBranch(t *testing.T) {
 	})
 }
 
+// In a long history, a name such as 2027 is some commit's prefix by chance.
+func TestShortNameSelectsItsRef(t *testing.T) {
+	ctx, lab := t.Context(), StartLocal(t, 1).CloneFrom()
+	first, second := CommitKey(t, lab, "k", "1"), CommitKey(t, lab, "k", "2")
+	for length := 4; length <= 7; length++ {
+		name := first.String()[:length]
+		MustReturn(lab.CreateTag(ctx, name, "HEAD"))
+		if length < 7 {
+			ExpectRevision(t, lab, name, second)
+		} else {
+			_, err := lab.Resolve(ctx, name)
+			expectInvalid(t, "a tag that is 7 digits of another commit", err)
+		}
+	}
+}
+
 // A shell splits the advice into words, with which the fetch then succeeds, and selects only that branch.
 func TestAdvisedFetchIsQuoted(t *testing.T) {
 	if _, err := exec.LookPath("sh"); err != nil {

@@ -41,6 +41,9 @@ func getNamespaces() []string {
 
 const (
 	MinHashPrefixLength = 4
+	// minHiddenPrefixLength is that of the shortest ref name that is checked against the hashes. Shorter names, such as 2027, match a
+	// commit by chance: among 100,000 commits, 4 digits match 1.5 on average, and 7 digits 0.0004.
+	minHiddenPrefixLength = 7
 	// printedHashLength is that of the prefixes which commands print, and treat as unique.
 	printedHashLength = 12
 	// maxPrefixMatches is the number of objects, of any kind, among which a commit is looked for.
@@ -144,7 +147,7 @@ func (r *Resolver) resolveName(ctx context.Context, name string) (Hash, error) {
 // downloads the history only for a prefix that is as long as those which commands print.
 func (r *Resolver) checkHiddenCommit(ctx context.Context, name string, commit Hash) error {
 	prefix := strings.ToLower(name)
-	if !isHashPrefix(prefix) || strings.HasPrefix(commit.String(), prefix) {
+	if len(prefix) < minHiddenPrefixLength || !isHashPrefix(prefix) || strings.HasPrefix(commit.String(), prefix) {
 		return nil
 	}
 	commits, err := r.findCommitsByPrefix(prefix)
