@@ -328,7 +328,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 		return c.planRef(ctx, ref) // A power loss may have removed the entry.
 	}
 	// Nobody would look at the ref again if a power loss removed the unsynced entry of a killed push or healer.
-	isDurable := own.IsConfirmed || own.IsOwn || head.Kind == commitlog.MoveUpgrade || (!own.IsOnPeer && (record.IsOnPeer || !c.SyncsCopies))
+	isDurable := c.target.IsDurable(own, record) || !own.IsOnPeer && !c.SyncsCopies
 	if last.Head == head.Head && !isDurable && c.target.GetError() == nil {
 		if synced, err := c.target.TakeBase(ctx, ref, false); err != nil {
 			return err
