@@ -23,7 +23,7 @@ func NewQueue(heads []object.Hash) *Queue { return &Queue{stack: []frontier{{hea
 func (q *Queue) IsEmpty() bool { return len(q.stack) == 0 }
 
 // AddNext adds the oldest commits of q, which is not empty, and returns the heads for Confirm. The index of b must have the commits that earlier
-// calls have added.
+// calls have added. It adds at least one unless it empties q, so that callers make progress who each have time for one segment.
 func (b *Builder) AddNext(ctx context.Context, q *Queue) (heads []object.Hash, _ error) {
 	for {
 		top := &q.stack[len(q.stack)-1]
@@ -47,7 +47,10 @@ func (b *Builder) AddNext(ctx context.Context, q *Queue) (heads []object.Hash, _
 		if isComplete {
 			q.stack = q.stack[:len(q.stack)-1]
 		}
-		return heads, err
+		if err != nil || len(b.added) > 0 || q.IsEmpty() {
+			return heads, err
+		}
+		b.clearCaches()
 	}
 }
 
@@ -57,4 +60,6 @@ func (b *Builder) clearCaches() {
 	clear(b.nodesByHash)
 	clear(b.nodesByPosition)
 	clear(b.isUnstored)
+	clear(b.clockRanges) // The second build must know the same clocks.
+	b.clocks = map[clockRange]clock{{}: nil}
 }

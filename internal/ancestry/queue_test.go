@@ -118,6 +118,24 @@ func TestQueueOfManyPushesOfOneBranchReadsEachCommitAFewTimes(t *testing.T) {
 	}
 }
 
+// Each step has time for one segment, and starts with a new queue.
+func TestEachSegmentOfANewQueueAddsACommit(t *testing.T) {
+	t.Parallel()
+	h, s := &history{}, &server{files: map[string][]byte{}}
+	root := h.addLine(1, 1)
+	var heads []object.Hash
+	for range 8 {
+		heads = append(heads, h.addLine(3, 1, root...)...)
+	}
+	for isEmpty := false; !isEmpty; {
+		q := NewQueue(heads)
+		builder := s.addNext(t, newLocalReader(t, h), q, Limits{1, math.MaxInt, math.MaxInt64})
+		if isEmpty = q.IsEmpty(); builder.GetAddedCount() == 0 && !isEmpty {
+			t.Fatalf("a segment after %d commits has added none", builder.GetCommitCount())
+		}
+	}
+}
+
 func TestQueueEndsDespiteALongLineAfterAWrongGeneration(t *testing.T) {
 	t.Parallel()
 	h, s := &history{}, &server{files: map[string][]byte{}}

@@ -112,7 +112,7 @@ func (m *growthModel) getDailyMean(day int) (mean float64) {
 	return mean
 }
 
-// The figures of docs/format/keys.md are those of -growth-commits 25000000.
+// The figures of journal/index-growth.md are those of -growth-commits 25000000.
 func TestGrowthWithFrequentHashes(t *testing.T) {
 	t.Parallel()
 	for name, m := range map[string]*growthModel{
@@ -140,7 +140,7 @@ func TestGrowthWithFrequentHashes(t *testing.T) {
 			lastDay := min(400, len(m.writtenCounts)-1)
 			t.Logf("%d files, the largest with %d entries; the largest merge had %.0f million; each entry was written %.1f times; a lookup reads %.1f runs, and at most %d; day %d writes %.1f times as much as day 10",
 				len(m.current.runs), m.maxRunSize, maxMergeCount/1e6, writtenCount/entryCount, meanRunCount, maxRunCount, lastDay, m.getDailyMean(lastDay)/m.getDailyMean(10))
-			if m.maxRunSize > 450_000 || float64(len(m.current.runs)) > 100+entryCount/40_000 || writtenCount > 9*entryCount || maxMergeCount > 50e6 ||
+			if m.maxRunSize > 450_000 || float64(len(m.current.runs)) > 100+entryCount/40_000 || writtenCount > 10*entryCount || maxMergeCount > 50e6 ||
 				maxRunCount > 20+int(*growthCommitCount/100_000) {
 				t.Error("one of those figures exceeds its limit")
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
@@ -41,9 +42,12 @@ type recordCursor struct {
 	readSize    int64
 }
 
-// recordEntry describes an entry by its last move. Only a catch-up writes one with many.
+// recordEntry describes an entry by its last move. Only a catch-up writes one with many. A queue holds about ten for each ref.
 type recordEntry struct {
-	target download.Target
+	// head is zero for a removal.
+	head                 object.Hash
+	slice                slice.Address
+	sequence, generation int64
 	// start is 0 if it is unknown. order never decreases within a record.
 	start, order int64
 	moveCount    int
@@ -101,22 +105,24 @@ func (q *moveQueue) takeOldest(ctx context.Context, moveLimit int, readSize int6
 		if c.entries = c.entries[1:]; next.start > 0 {
 			c.BaseOffset = next.start + 1
 		}
-		if targets = append(targets, lists[index]...); !next.target.Head.IsZero() {
-			targets, heads = append(targets, next.target), append(heads, next.target.Head)
+		if targets = append(targets, lists[index]...); !next.head.IsZero() {
+			move := commitlog.Move{Head: next.head, Slice: next.slice, Sequence: next.sequence, Generation: next.generation}
+			targets, heads = append(targets, download.NewTarget(c.RefID, move)), append(heads, next.head)
 		}
 	}
 	q.records = slices.DeleteFunc(q.records, func(c *recordCursor) bool { return c.isAtEnd && len(c.entries) == 0 })
 	return targets, heads, err
 }
 
-// refill reads further entries of c if it has few. Of a ref whose new entries are unknown, it reads only the last.
+// refill reads further entries of c if it has few. Of a ref whose new entries are unknown, it takes only the last head.
 func (q *moveQueue) refill(ctx context.Context, c *recordCursor, minSize int64) error {
 	if c.isAtEnd || len(c.entries) > c.refillCount {
 		return nil
 	} else if c.isAtEnd = c.BaseOffset == 0; c.isAtEnd {
 		moves, err := catalog.ReadMoves(ctx, q.member, []catalog.ChangedRef{c.ChangedRef})
-		for _, move := range slices.Backward(moves) {
-			c.appendEntry(0, []commitlog.Move{move.Move})
+		// No offset could record that only some of those moves are indexed.
+		if index := slices.IndexFunc(moves, func(move catalog.Move) bool { return move.Kind != commitlog.MoveRemoval }); index >= 0 {
+			c.appendEntry(0, []commitlog.Move{moves[index].Move})
 		}
 		return err
 	}
@@ -128,7 +134,7 @@ func (q *moveQueue) refill(ctx context.Context, c *recordCursor, minSize int64) 
 	for _, size := range []int64{c.readSize, 2 * maxEntrySize} {
 		isCut, err := q.visitEntries(ctx, c.RefID, c.readOffset, size, c.appendEntry)
 		if c.isAtEnd = !isCut; err != nil || c.isAtEnd || len(c.entries) > previousCount {
-			c.refillCount = max((len(c.entries)-previousCount)/2, 1)
+			c.entries, c.refillCount = slices.Clone(c.entries), max((len(c.entries)-previousCount)/3, 1) // The clone frees the spare capacity.
 			return err
 		}
 	}
@@ -142,7 +148,7 @@ func (c *recordCursor) appendEntry(start int64, moves []commitlog.Move) {
 	last := moves[len(moves)-1]
 	entry := recordEntry{start: start, order: last.Order, moveCount: len(moves)}
 	if last.Kind != commitlog.MoveRemoval {
-		entry.target = download.NewTarget(c.RefID, last)
+		entry.head, entry.slice, entry.sequence, entry.generation = last.Head, last.Slice, last.Sequence, last.Generation
 	}
 	if len(c.entries) > 0 {
 		entry.order = max(entry.order, c.entries[len(c.entries)-1].order)
