@@ -75,6 +75,8 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [stored-values.md](stored-values.md): Values that the server already has
 - [pull.md](pull.md): Pulls and lazy reads on a large remote
 - [object-index.md](object-index.md): The remote object index
+- [index-growth.md](index-growth.md): Indexes with frequent hashes, up to 25 million pushes
+- [index-memory.md](index-memory.md): Indexing within the memory of a watcher
 - [watchers.md](watchers.md): From commit to saved in a busy watcher
 
 ### Transports
