@@ -40,6 +40,12 @@ func TestBranchesOfOnePushBothOwnTheirSharedCommits(t *testing.T) {
 
 // A push that is killed after its entry leaves no note, so a fetch of a glob omits it. lab/18 pulls it by name.
 func TestPushWithoutANoteKeepsItsOwner(t *testing.T) {
+	for _, branch := range []string{"lab/17", "lab/17-new"} {
+		t.Run(branch, func(t *testing.T) { checkPushWithoutANote(t, branch) })
+	}
+}
+
+func checkPushWithoutANote(t *testing.T, branch string) {
 	ctx, servers := t.Context(), StartLocal(t, 1)
 	analyst := servers.CloneFrom()
 	SaveNewCommit(t, analyst, "base")
@@ -52,14 +58,15 @@ func TestPushWithoutANoteKeepsItsOwner(t *testing.T) {
 	for _, path := range servers.GlobFiles(0, "store-*/feeds/?-*") {
 		sizes[path] = MustReturn(os.Stat(path)).Size()
 	}
+	MustSucceed(SwitchTo(ctx, lab17, branch))
 	SaveNewCommit(t, lab17, "bad")
 	for path, size := range sizes {
 		MustSucceed(os.Truncate(path, size))
 	}
-	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: branch}))
 	SaveNewCommit(t, lab18, "run")
 
-	_, err := analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
+	_, err := analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17*"}}})
 	expectRefusalThroughLab18(t, err)
 	MustReturn(analyst.Merge(ctx, []string{"origin/lab/18"}, bkv.MergeOptions{}))
 	expectInvalid(t, "the revert of lab/18", revertLab(t, analyst, "lab/18"))

@@ -15,7 +15,7 @@ type HistoryReader interface {
 	ListMoves(ctx context.Context, patterns Patterns, maxCount int) ([]Move, error)
 	// ListServerMoves returns what each of Config.URLs has recorded about all refs, for the search of the ref that had a commit first.
 	// It may omit the moves of a ref before the last for which isOldest, which may be nil, is true. After a loss, no move then has a
-	// LossCount of 0. The records of names are read even without a note, which a killed push lacks.
+	// LossCount of 0. The records of names, and those of new branches, are read even without a note, which a killed push lacks.
 	ListServerMoves(ctx context.Context, names []string, isOldest IsOldestFunc) ([]ServerMoves, error)
 	// FindHeadAtDate returns the head that the branch name had at date, or zero if it did not exist. If the servers' records leave
 	// that in doubt, it fails with failure.ErrInvalid and names the candidates.

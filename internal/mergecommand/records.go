@@ -20,7 +20,7 @@ type Remotes interface {
 	// ListNames returns the names of the remotes, and that of the default one, which may be empty.
 	ListNames() (names []string, defaultName string, err error)
 	// ReadRecords describes each server of remote, and returns nil if there is no remote of that name. If isOldest is nil, it
-	// contacts no server, and each ReadErr is set. Only the moves of branches are certain to include a push that was killed.
+	// contacts no server, and each ReadErr is set. Only the moves of branches, and of new branches, are certain to include a push that was killed.
 	ReadRecords(ctx context.Context, remote string, branches []string, isOldest IsOldestFunc) ([]ServerRecord, error)
 }
 

@@ -61,3 +61,9 @@ func TestTableTruncatedBetweenRowsConflicts(t *testing.T) {
 		"id,gain\n1,1.25\n2,1.02\n3,1.03\n", "id,gain\n1,1.25\n2,1.02\n")
 	knownissue.ExpectFailure(t, "KB7", "without a conflict", failure)
 }
+
+// First history: each side is a merge that has ordered the records differently. Second: each side has moved one line on purpose.
+func TestKnownIssueLogKeepsOneOfTwoMoves(t *testing.T) {
+	failure := expectCleanMerge(t, newLogRule(""), "a\nb\nc\nd\ne\nf\n", "b\na\nc\nd\ne\nf\n", "a\nb\nc\nd\nf\ne\n", "a\nb\nc\nd\nf\ne\n")
+	knownissue.ExpectFailure(t, "N18", "without a conflict", failure)
+}

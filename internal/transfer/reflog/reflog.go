@@ -280,6 +280,9 @@ func sortNewestFirst(moves []*move) []*move {
 func (r Reader) ListServerMoves(ctx context.Context, names []string, isOldest backend.IsOldestFunc) ([]backend.ServerMoves, error) {
 	var servers map[*replica.Member]refMoves
 	if err := r.session.RunOperation(ctx, func(ctx context.Context) error {
+		if err := r.session.Refresh(ctx, func(ctx context.Context, m *replica.Member) error { return m.FindUnknownBranches(ctx) }); err != nil {
+			return err
+		}
 		refs, err := r.readRefs(ctx, append(backend.Patterns{"*"}, names...))
 		if err != nil {
 			return err
