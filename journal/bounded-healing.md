@@ -33,6 +33,9 @@ The first column is that of the independent check. Six watchers with imports fil
 | 2.4 GB, 2,400 pushes; 12 MB in transit | none | 492 s | 5.2 MB/s | 33 MiB |
 | 2.0 GB, 2,000 pushes; 22 MB in transit | one server's connections killed every 25 s; the holder killed; the disk rolled back by 0.4 GB; 30 files and 3 records deleted | 811 s | about 6 MB/s between the faults | 41 MiB |
 
+With 1,200 copied pushes whose entries were deleted, a watcher at 280 ms returned the server in 129 s, and in 167 s after eight more pushes. It wrote no file twice. On 9dcd9345 the first took 77 s and the second
+never ended, so small windows make that state, which they no longer produce, slower to leave.
+
 The target is 6.25 MB/s, half of the link, so it is missed without faults in the first row, and unmeasured without them in the second. A killed holder costs one lock timeout.
 A step that also does the other work paused the copy for 50 s, which is why only one in eight does. No fill of 20 GB, and no fleet, has been run with these changes.
 
