@@ -139,6 +139,28 @@ func TestRevertOfConcurrentCommitsUndoesEach(t *testing.T) {
 	}
 }
 
+// One lab changes a key. Another changes and restores it on its own branch, in commits that the log lists first.
+func TestRevertUndoesAChangeBesideARestoredValue(t *testing.T) {
+	t.Parallel()
+	ctx, repository := t.Context(), listElementFormats()[0].initRepository(t)
+	commitKey(t, repository, "without-rule", "initial")
+	for lab, values := range map[string][]string{"lab0": {"changed"}, "lab1": {"", "temporary", "initial"}} {
+		mustReturn(repository.SwitchToNewBranch(ctx, lab, "main"))
+		repository.options.Author = lab
+		for _, text := range values {
+			if text == "" {
+				commitKey(t, repository, "other", "1")
+			} else {
+				commitKey(t, repository, "without-rule", text)
+			}
+		}
+	}
+	mustReturn(repository.Switch(ctx, "main"))
+	mustReturn(repository.Merge(ctx, []string{"lab0", "lab1"}, MergeOptions{}))
+	mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab[01]"}, PickOptions{}))
+	expectValue(t, repository, "HEAD", "without-rule", "initial")
+}
+
 func TestRevertTakesTheValueBeforeAllSelectedCommits(t *testing.T) {
 	t.Parallel()
 	format := listElementFormats()[0]

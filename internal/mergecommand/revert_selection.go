@@ -144,6 +144,10 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[st
 	}
 	bases, targets := map[string]storedValue{}, map[string]storedValue{}
 	for key, ofKey := range changes {
+		// Commits that end at their own first value have nothing to undo, and as the newest change would hide a concurrent one.
+		if ofKey = slices.DeleteFunc(ofKey, func(change valueChange) bool { return change.old.Ref == change.new.Ref }); len(ofKey) == 0 {
+			continue
+		}
 		inverse, err := inverter.InvertChanges(ctx, key, sliceutil.Map(ofKey, func(change valueChange) tree.Change {
 			return tree.Change{Old: change.old.Ref, New: change.new.Ref}
 		}))
