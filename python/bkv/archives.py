@@ -1,7 +1,8 @@
-"""Recognizes complete compressed files. DuckDB and fsspec's ZipFileSystem end such a file without closing it."""
+"""Recognizes the complete files that DuckDB and fsspec's ZipFileSystem end without closing them."""
 
 import gzip
 import io
+import re
 import zipfile
 import zlib
 from collections.abc import Callable
@@ -10,6 +11,8 @@ from typing import IO
 _READ_SIZE = 1 << 20
 _ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 _ZSTD_RUN_LENGTH_BLOCK = 1
+# DuckDB's EXPORT DATABASE writes each of these scripts by one call.
+_EXPORT_SCRIPT_PATTERN = re.compile(r"[:/](schema|load)\.sql$")
 
 
 def _is_complete_gzip(content: IO[bytes]) -> bool:
@@ -48,6 +51,9 @@ _CHECKS_BY_MAGIC: dict[bytes, Callable[[IO[bytes]], bool]] = {
 }
 
 
-def find_completeness_check(first_bytes: bytes) -> Callable[[IO[bytes]], bool] | None:
-    """Return the function that tells whether a file that starts with `first_bytes` is complete, if its format has an end."""
-    return next((check for magic, check in _CHECKS_BY_MAGIC.items() if first_bytes.startswith(magic)), None)
+def find_completeness_check(path: str, first_write: memoryview) -> Callable[[IO[bytes]], bool] | None:
+    """Return the function that tells whether the file `path` that starts with `first_write` is complete, if its end is known."""
+    if _EXPORT_SCRIPT_PATTERN.search(path):
+        size = len(first_write)
+        return lambda content: content.seek(0, io.SEEK_END) == size
+    return next((check for magic, check in _CHECKS_BY_MAGIC.items() if first_write[: len(magic)] == magic), None)

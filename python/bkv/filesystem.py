@@ -1,6 +1,5 @@
 """The fsspec file system `bkv://REV:KEY`. As in git, `:KEY` is the staged state, and only that can be written."""
 
-import contextlib
 import errno
 import functools
 import io
@@ -516,10 +515,17 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         callback.set_size(len(sources_by_target))
         if refusals:
             warnings.warn(f"bkv: {copies.describe_refusals(refusals)}", stacklevel=2)
-        if options or self._intrans:
-            with contextlib.nullcontext() if self._intrans else self.transaction:
+        if self._intrans:
+            for target, source in callback.wrap(sources_by_target.items()):
+                self.put_file(source, target, **options)
+        elif options:
+            # A transaction of this object would also take the files of other threads, and keep a descriptor for each file.
+            files = type(self)(**self.storage_options)
+            with files.transaction, self.repository.transaction(None) as transaction:
                 for target, source in callback.wrap(sources_by_target.items()):
-                    self.put_file(source, target, **options)
+                    files.put_file(source, target, **options)
+                    with files.transaction.files.pop().content as content:
+                        transaction.put(self._get_staged_key(target), content)
         else:
             paths_by_key = {self._get_staged_key(target): source for target, source in sources_by_target.items()}
             self.repository._stage_files(paths_by_key, callback.relative_update)

@@ -1,5 +1,6 @@
 """The repository, and the plain data types of its results."""
 
+import io
 import os
 import shutil
 import tempfile
@@ -7,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime
+from pathlib import Path
 from typing import IO, Any
 
 from .connection import Connection
@@ -176,10 +178,13 @@ class Repository:
     def _stage_files(self, paths_by_key: dict[str, str], report_file: Callable[[], object]) -> None:
         """Stage all of the files or none, without a temporary copy. `report_file` is called after each one."""
         sizes = {key: os.path.getsize(path) for key, path in paths_by_key.items()}
+        # A pipe or a file under /proc has the size 0, whatever its content.
+        contents = {key: Path(path).read_bytes() for key, path in paths_by_key.items() if sizes[key] == 0}
+        sizes.update({key: len(content) for key, content in contents.items()})
 
         def read_files() -> Iterator[bytes]:
             for key, path in paths_by_key.items():
-                with open(path, "rb") as file:
+                with io.BytesIO(contents[key]) if key in contents else open(path, "rb") as file:
                     while (remaining_size := sizes[key] - file.tell()) > 0:
                         if not (data := file.read(min(remaining_size, _COPY_SIZE))):
                             raise Error(f"the file {path} was truncated while it was read")

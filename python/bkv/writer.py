@@ -31,8 +31,9 @@ def _list_active_exceptions() -> list[BaseException]:
     return exceptions
 
 
-def _is_in_finalizer() -> bool:
-    return any(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
+def _count_finalizers() -> int:
+    """Return the number of finalizers that this thread is running."""
+    return sum(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
 def _is_in_python_compressor() -> bool:
@@ -52,8 +53,8 @@ class ValueWriter(AbstractBufferedFile):
     """Stages its value when it is closed, or when the fsspec transaction ends.
 
     Text wrappers, `fsspec.open`, pandas and pyarrow call `close` after a failure too, without passing the exception.
-    So `close` discards the value if it runs during an exception that is newer than the file, or from a finalizer.
-    The only unclosed file that is staged is a compressed one that its writer has ended before any failure.
+    So `close` discards the value if it runs during an exception or a finalizer that is newer than the file.
+    An unclosed file is staged only if `find_completeness_check` shows that its writer has ended it before any failure.
     """
 
     def __init__(self, filesystem: Any, path: str, autocommit: bool, compressor: Compressor | None) -> None:
@@ -61,6 +62,7 @@ class ValueWriter(AbstractBufferedFile):
         self.is_discarded = False
         self._compressor = compressor
         self._earlier_exceptions = _list_active_exceptions()
+        self._earlier_finalizer_count = _count_finalizers()
         self._write_error: BaseException | None = None
         self._is_complete: Callable[[IO[bytes]], bool] | None = None
         super().__init__(filesystem, path, "wb", autocommit=autocommit)
@@ -82,7 +84,7 @@ class ValueWriter(AbstractBufferedFile):
     def write(self, data: Any) -> int:
         is_start, size = self.loc == 0, int(super().write(data))
         if is_start and size and not self._compressor:
-            self._is_complete = find_completeness_check(memoryview(data).cast("B")[:4].tobytes())
+            self._is_complete = find_completeness_check(self.path, memoryview(data).cast("B"))
         # Python's compressors also end their stream in the finalizer of a text wrapper, which cannot be told from a `close`.
         if self._is_complete and (self._describe_failure() or _is_in_python_compressor()):
             self._is_complete = None
@@ -92,7 +94,7 @@ class ValueWriter(AbstractBufferedFile):
         exception = sys.exc_info()[1]
         if exception is not None and not any(exception is other for other in self._earlier_exceptions):
             return f"its file was closed during the exception {type(exception).__name__}"
-        return _UNCLOSED_REASON if _is_in_finalizer() else None
+        return _UNCLOSED_REASON if _count_finalizers() > self._earlier_finalizer_count else None
 
     def close(self) -> None:
         if self.is_discarded:
@@ -138,7 +140,9 @@ class ValueWriter(AbstractBufferedFile):
             self._discard_with_warning(_UNCLOSED_REASON)
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        if exception_type:
+        if exception_type and not self.closed:
+            self._discard_with_warning(f"its block has ended with the exception {exception_type.__name__}")
+        elif exception_type:
             self.discard()
         self.close()
 

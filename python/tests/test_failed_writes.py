@@ -4,6 +4,7 @@ import gzip
 import os
 import random
 import tempfile
+import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -189,6 +190,73 @@ def test_closed_zip_file_system_is_staged(files: BkvFileSystem) -> None:
         del archive
         gc.collect()
         assert files.exists(":b.zip") == is_closed
+
+
+def test_duckdb_export_has_its_scripts(files: BkvFileSystem) -> None:
+    source, destination = duckdb.connect(), duckdb.connect()
+    for database in (source, destination):
+        database.register_filesystem(files)
+    source.execute("create table gains as select 7 as gain; export database 'bkv://:export'")
+    assert destination.execute("import database 'bkv://:export'; select * from gains").fetchall() == [(7,)]
+
+
+def test_file_of_a_finalizer_is_staged_if_that_closes_it(files: BkvFileSystem) -> None:
+    class Report:
+        def __del__(self) -> None:
+            files.pipe(":closed", b"report")
+            files.open(":unclosed", "wb").write(b"part")
+
+    Report()
+    assert (files.cat(":closed"), files.exists(":unclosed")) == (b"report", False)
+
+
+def test_failed_put_keeps_the_write_of_another_thread(files: BkvFileSystem, tmp_path: Path) -> None:
+    def write_and_fail(increment: int = 1) -> None:
+        thread = threading.Thread(target=files.pipe, args=(":other", b"new"))
+        thread.start()
+        thread.join()
+        raise ZeroDivisionError
+
+    (tmp_path / "source").write_bytes(b"new")
+    callback = fsspec.Callback()
+    callback.relative_update = write_and_fail
+    with pytest.raises(ZeroDivisionError):
+        files.put(tmp_path / "source", ":a", callback=callback, mode="overwrite")
+    assert files.cat([":a", ":other"]) == {":a": b"complete", ":other": b"new"}
+
+
+def test_put_with_an_option_keeps_no_descriptor_for_each_file(files: BkvFileSystem, tmp_path: Path) -> None:
+    (tmp_path / "source").write_bytes(b"new")
+    keys, descriptor_counts = [f":{index}" for index in range(50)], []
+    callback = fsspec.Callback()
+    callback.relative_update = lambda increment=1: descriptor_counts.append(len(os.listdir("/dev/fd")))
+    files.put([tmp_path / "source"] * len(keys), keys, callback=callback, compression="gzip")
+    assert max(descriptor_counts) - min(descriptor_counts) < 10
+    assert [gzip.decompress(value) for value in files.cat(keys).values()] == [b"new"] * len(keys)
+
+
+@each_opener
+@each_mode
+def test_exit_within_a_block_warns(files: BkvFileSystem, opener: Opener, mode: str) -> None:
+    with pytest.warns(RuntimeWarning, match="not staged"), pytest.raises(SystemExit), opener(files, mode, None):
+        raise SystemExit(0)
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/version"), reason="needs the file system /proc")
+def test_put_reads_a_file_whose_size_is_unknown(files: BkvFileSystem) -> None:
+    files.put("/proc/version", ":a")
+    assert files.cat(":a") == Path("/proc/version").read_bytes()
+
+
+@pytest.mark.xfail(strict=True, reason="DuckDB completes the streams after its failure, and does not remove the files of partitions")
+def test_failed_partitioned_duckdb_copy_is_not_staged(files: BkvFileSystem) -> None:
+    database = duckdb.connect()
+    database.register_filesystem(files)
+    query = "select if(range < 1900000, range, error('failed')) as gain, range % 2 as lab from range(2000000)"
+    with pytest.raises(duckdb.Error, match="failed"):
+        database.execute(f"copy ({query}) to 'bkv://:runs' (format csv, compression gzip, partition_by lab)")
+    database.close()
+    expect_nothing_staged(files)
 
 
 @pytest.mark.xfail(strict=True, reason="the cache uploads its file by a call of put, which an exception handler may also make")
