@@ -119,11 +119,19 @@ func (s *salvage) cacheSlice(ctx context.Context, address slice.Address) (*damag
 			if _, _, entries := pack.FindTable(records); len(entries) > 0 {
 				err = cmp.Or(err, addEntries(records, entries, true))
 			} else {
-				err = cmp.Or(err, addEntries(records, slices.Collect(pack.ScanRecords(records)), false))
+				err = cmp.Or(err, addEntries(records, scanRemains(address, records), false))
 			}
 		}
 	}
 	return result, err
+}
+
+// scanRemains returns the records in a result of readRemains that has no table. The bytes of the damaged table can look like further
+// records. Only a commit among those would do harm, since the salvage reads the history of each.
+func scanRemains(address slice.Address, records []byte) []pack.Entry {
+	return slices.DeleteFunc(slices.Collect(pack.ScanRecords(records)), func(entry pack.Entry) bool {
+		return entry.Offset >= address.CommitLength && pack.GetRecordKind(records[entry.Offset:]) == object.KindCommit
+	})
 }
 
 // readRemains returns what each file of m has of the slice at address, from its first record on. The last result joins its fragments.
