@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
 	"time"
 )
 
@@ -159,6 +161,27 @@ func TestRevertUndoesAChangeBesideARestoredValue(t *testing.T) {
 	mustReturn(repository.Merge(ctx, []string{"lab0", "lab1"}, MergeOptions{}))
 	mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab[01]"}, PickOptions{}))
 	expectValue(t, repository, "HEAD", "without-rule", "initial")
+}
+
+// The log alternates between the two branches, so neither lab's changes of the key are consecutive.
+func TestKnownIssueRevertOfAlternatingCommitsConflicts(t *testing.T) {
+	t.Parallel()
+	ctx, repository := t.Context(), listElementFormats()[0].initRepository(t)
+	commitKey(t, repository, "without-rule", "initial")
+	for lab, edits := range map[string][][2]string{
+		"lab0": {{"other0", "1"}, {"without-rule", "changed"}},
+		"lab1": {{"without-rule", "temporary"}, {"other1", "1"}, {"without-rule", "initial"}},
+	} {
+		mustReturn(repository.SwitchToNewBranch(ctx, lab, "main"))
+		repository.options.Author = lab
+		for _, edit := range edits {
+			commitKey(t, repository, edit[0], edit[1])
+		}
+	}
+	mustReturn(repository.Switch(ctx, "main"))
+	mustReturn(repository.Merge(ctx, []string{"lab0", "lab1"}, MergeOptions{}))
+	_, err := repository.RevertSelection(ctx, CommitSelection{Author: "lab[01]"}, PickOptions{})
+	knownissue.ExpectFailure(t, "RA9", "between the selected commits", err)
 }
 
 func TestRevertTakesTheValueBeforeAllSelectedCommits(t *testing.T) {

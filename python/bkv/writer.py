@@ -128,7 +128,8 @@ class ValueWriter(AbstractBufferedFile):
 
     def _discard_with_warning(self, reason: str) -> None:
         self.discard()
-        warnings.warn(f"bkv: {self.path} is not staged, because {reason}", RuntimeWarning, stacklevel=3)
+        # This may be the only sign of the loss, so it bypasses the filters. Under the action "error", a finalizer would drop it too.
+        warnings.showwarning(RuntimeWarning(f"bkv: {self.path} is not staged, because {reason}"), RuntimeWarning, "bkv", 0)
 
     def flush(self, force: bool = False) -> None:
         if not self.is_discarded:  # A wrapper still flushes after a discard.

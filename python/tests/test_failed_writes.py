@@ -5,9 +5,10 @@ import os
 import random
 import tempfile
 import threading
+import warnings
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import bkv
 import duckdb
@@ -19,7 +20,7 @@ from bkv.filesystem import BkvFileSystem
 from conftest import commit_values
 from fsspec.implementations.zip import ZipFileSystem
 
-pytestmark = pytest.mark.filterwarnings("ignore:bkv. .* is not staged")
+pytestmark = pytest.mark.usefixtures("recwarn")  # No filter hides the warnings of discarded files.
 
 Opener = Callable[[BkvFileSystem, str, str | None], Any]
 
@@ -74,6 +75,23 @@ def test_unclosed_file_is_not_staged(files: BkvFileSystem, opener: Opener, mode:
         opener(files, mode, compression).__enter__().write(b"part" if mode == "wb" else "part")
         gc.collect()
     expect_nothing_staged(files)
+
+
+@pytest.mark.parametrize("action", ["ignore", "error", "default"])
+def test_no_filter_hides_a_discarded_file(files: BkvFileSystem, action: Literal["ignore", "error", "default"]) -> None:
+    with warnings.catch_warnings(record=True) as shown:
+        warnings.simplefilter(action)
+        for _ in range(2):
+            files.open(":a", "w").write("unclosed")
+    assert sum(":a is not staged" in str(warning.message) for warning in shown) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="the finalizer of a text wrapper ends a gzip stream as its method close does")
+def test_closed_compressor_stages_its_unclosed_file(files: BkvFileSystem) -> None:
+    with gzip.open(files.open(":b", "wb"), "wt") as stream:
+        stream.write("complete")
+    del stream
+    assert files.exists(":b")
 
 
 @each_opener

@@ -12,5 +12,7 @@
 `sys.exit(0)` within a binary `with` block discarded the file without a warning, also in 0.5. It now warns (`test_exit_within_a_block_warns`).
 It still counts as a failure, because a signal handler can raise it in the middle of a write.
 
-**Not solved.** A program that never closes its file exits 0 with only a warning, since the finalizer cannot see whether an exception has released the file.
+The filters `ignore` and `error` both hid the warning, and the default one hid its repetitions. It now bypasses them (`test_no_filter_hides_a_discarded_file`).
+
+**Not solved.** A program that never closes its file exits 0 with only a warning (RA7), since the finalizer cannot see whether an exception has released the file.
 A failed, partitioned and compressed `COPY` of DuckDB stages its partitions (RA6): DuckDB completes their streams, and removes none.
