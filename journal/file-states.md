@@ -25,7 +25,7 @@ in a rotation, and the test lost every other version. It now compares with the l
 ## Batches
 
 - The job decides, through `ReserveSpace`, and the import only asks. A file that equals its key needs no space.
-- A conflicting file is read in every scan, and would fill every batch. A path that the last batch admitted, and that returns unchanged, is therefore not counted again.
+- A conflicting file is read in every scan, and would fill every batch. Such files are therefore [retried in rounds, in a share of their own](bugs/0.5/RL1-failed-files-count-as-a-backlog.md).
 - A backlog of hours must not delay a rotating log, so files that change after its start have a share of their own.
 - The first batch is pushed before the second exists, so no push can add them up. Its message declares the stored size of the whole scan, extrapolated from its own compression. A `reset` of that commit makes the next batch declare the rest.
 - A deferred file leaves no entry in the listings, which would cost memory for each file in each batch. The last batch records the listing. An earlier one records only the foreign directories, whose markers it may replace.

@@ -190,6 +190,9 @@ func (x *Index) replaceMarkers(ctx context.Context, mapping Mapping, statuses []
 		// Otherwise a crash has no versions to lose, and the recorded directory may return. A first marker would look foreign after one.
 		if status.isValid || status.token != (filetree.Marker{}) || isFirstBinding {
 			pendingEdits[status.bindingKey] = encodeAsRef(status.binding)
+		} else if status.isRecreated {
+			pendingEdits[status.bindingKey+pendingBindingSuffix] = encodeAsRef(binding{Current: status.Marker, Pending: status.binding.Pending})
+			edits[status.bindingKey+pendingBindingSuffix] = value.Ref{}
 		}
 	}
 	if len(pendingEdits) > 0 {

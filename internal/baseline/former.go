@@ -12,26 +12,49 @@ import (
 )
 
 // A directory is recreated if it has replaced the recorded one, and shows that no other clone has used it: it accepts a marker and
-// has none, or it has the last marker from before such a directory, as a disk that is mounted late does. Its files have no base, since
-// they may be older copies. Record.Former still shows whether anybody else has changed their keys.
+// has none, or it has the last marker of some directory of this clone, as a renamed one or a disk that is mounted late does. Its files
+// have no base, since they may be older copies. Record.Former still shows whether anybody else has changed their keys.
 
-// formerBindingSuffix follows the key of a binding, for the one that it has replaced in a recreated directory.
-const formerBindingSuffix = "/former"
+const (
+	// formerBindingSuffix follows the key of a binding, for the one that it has replaced in a recreated directory.
+	formerBindingSuffix = "/former"
+	// pendingBindingSuffix follows that key while a recreated directory is marked, so that a crash leaves no foreign marker.
+	pendingBindingSuffix = "/pending"
+)
 
 // findRecreated sets isRecreated in each of statuses.
 func (x *Index) findRecreated(ctx context.Context, statuses []directoryStatus) error {
-	for index, status := range statuses {
-		if !status.exists || status.token != (filetree.Marker{}) || status.binding == (binding{}) || isLegacyEntry(status.entry) {
-			continue
-		}
-		former, _, err := tree.Get(ctx, x.Objects, x.Root, []byte(status.bindingKey+formerBindingSuffix))
-		if err != nil {
-			return err
-		}
-		isUnused := status.Marker == filetree.Marker{} || decodeFromRef[binding](former).isExpected(status.Marker)
-		statuses[index].isRecreated = isUnused && filetree.CanWriteMarker(status.path)
+	isReplaced := func(status directoryStatus) bool {
+		return status.exists && status.token == filetree.Marker{} && status.binding != binding{} && !isLegacyEntry(status.entry)
 	}
-	return nil
+	isForeign, err := x.selectForeignMarkers(ctx, statuses, isReplaced)
+	for index, status := range statuses {
+		statuses[index].isRecreated = isReplaced(status) && !isForeign[status.Marker] && filetree.CanWriteMarker(status.path)
+	}
+	return err
+}
+
+// selectForeignMarkers returns the markers that no binding expects, among those of the statuses for which isSelected is true. A
+// directory that was renamed has the marker that the current or former binding of its earlier path expects.
+func (x *Index) selectForeignMarkers(ctx context.Context, statuses []directoryStatus, isSelected func(directoryStatus) bool) (map[filetree.Marker]bool, error) {
+	isForeign := map[filetree.Marker]bool{}
+	for _, status := range statuses {
+		if status.Marker != (filetree.Marker{}) && isSelected(status) {
+			isForeign[status.Marker] = true
+		}
+	}
+	if len(isForeign) == 0 {
+		return isForeign, nil
+	}
+	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(bindingPrefix)) {
+		if err != nil {
+			return isForeign, err
+		}
+		own := decodeFromRef[binding](entry.Value)
+		delete(isForeign, own.Current)
+		delete(isForeign, own.Pending)
+	}
+	return isForeign, nil
 }
 
 // forgetRecreatedVersions is forgetVersions, and keeps in r.Former the imported version of each of files for which isRecreated is true.

@@ -72,29 +72,13 @@ func (x *Index) UnlistForeignDirectories(ctx context.Context, r *Record, l Listi
 	if err != nil {
 		return err
 	}
-	// A directory that was renamed has the marker that the binding of its earlier path expects.
-	namesByMarker := map[filetree.Marker][]string{}
+	isForeign, err := x.selectForeignMarkers(ctx, statuses, func(status directoryStatus) bool { return status.token == filetree.Marker{} })
 	for _, status := range statuses {
-		if status.token == (filetree.Marker{}) {
-			namesByMarker[status.Marker] = append(namesByMarker[status.Marker], status.name)
+		if status.token == (filetree.Marker{}) && (isForeign[status.Marker] || status.Marker == filetree.Marker{}) {
+			l.entries[status.name] = unlistedEntry
 		}
 	}
-	if len(namesByMarker) == 0 {
-		return nil
-	}
-	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(bindingPrefix)) {
-		if err != nil {
-			return err
-		}
-		own := decodeFromRef[binding](entry.Value)
-		maps.DeleteFunc(namesByMarker, func(marker filetree.Marker, _ []string) bool { return own.isExpected(marker) })
-	}
-	for _, foreign := range namesByMarker {
-		for _, name := range foreign {
-			l.entries[name] = unlistedEntry
-		}
-	}
-	return nil
+	return err
 }
 
 // RecordListing records that a command has seen every entry of the directory of mapping, except those of skippedKeys.

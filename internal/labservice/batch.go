@@ -11,8 +11,12 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-// fileOverhead covers the tree entries, the records and the index entries of one file.
-const fileOverhead = 512
+const (
+	// fileOverhead covers the tree entries, the records and the index entries of one file.
+	fileOverhead = 512
+	// maxRatioGrowth is the factor by which the stored size of a scan may exceed its estimate before a batch announces it again.
+	maxRatioGrowth = 2
+)
 
 var (
 	errNoSpace = errors.New("it does not fit on the disk of the clone, beside the room for a collection; free space there, or exclude it")
@@ -25,11 +29,32 @@ type backlog struct {
 	startTime time.Time
 	// batchTime is the end of the last batch that was not paused.
 	batchTime time.Time
-	// admitted holds the hashes of the paths of the last batch. One that returns unchanged has failed, and must not fill every batch.
-	admitted map[uint64]bool
-	// announcedBytes is the part of the deferred bytes that announcingCommit has declared to max-push-size.
-	announcedBytes   int64
-	announcingCommit bkv.Hash
+	// isProgressing is set if files are deferred, unless the next batch would only repeat failures.
+	isProgressing bool
+	// isRetried has the hash of the path of each file that was stored and then skipped, as a conflict is. Such files are retried in
+	// rounds, in a share of their own. The value is set once the current round has retried the file.
+	isRetried    map[uint64]bool
+	announcement scanAnnouncement
+}
+
+// scanAnnouncement is what the commits of a backlog have declared to max-push-size.
+type scanAnnouncement struct {
+	// commit is the last one of the backlog, and deferredBytes the part of the deferred bytes that it or an ancestor has declared.
+	commit        bkv.Hash
+	deferredBytes int64
+	// ratio is the stored size of one byte of a file that the declaration has assumed.
+	ratio float64
+	// committedBytes is the size of the committed files. measuredBytes of admitted files have taken storedBytes in the clone.
+	committedBytes, measuredBytes, storedBytes int64
+}
+
+// batchShare counts the bytes of one class of the files of a batch.
+type batchShare struct{ admittedBytes, skippedBytes, deferredBytes int64 }
+
+type admittedFile struct {
+	share     *batchShare
+	byteCount int64
+	isSkipped bool
 }
 
 // batch admits the files of one commit: up to a quarter of the size limit, or one larger file, and only what the disk has room for.
@@ -44,13 +69,44 @@ type batch struct {
 	// usage and collectionEvents are measured for the first file.
 	usage            *diskUsage
 	collectionEvents int64
-	admitted         map[uint64]bool
-	// backlogShare and newShare count the bytes of the files that changed before and after previous.startTime.
-	backlogShare, newShare       int64
-	admittedBytes, deferredBytes int64
-	hasDeferredNewFile           bool
+	admitted         map[uint64]admittedFile
+	// retryShare has the files of previous.isRetried. The others have those that changed before and after previous.startTime.
+	backlogShare, newShare, retryShare batchShare
+	// deferredRetries holds the deferred files of retryShare.
+	deferredRetries []uint64
+	// announcement is the result of announceScan, which applies if the pass commits.
+	announcement scanAnnouncement
 	// missingBytes is the least that a refused file lacks.
 	missingBytes int64
+}
+
+func (b *batch) listShares() []*batchShare {
+	return []*batchShare{&b.backlogShare, &b.newShare, &b.retryShare}
+}
+
+func (b *batch) sumShares() (total batchShare) {
+	for _, share := range b.listShares() {
+		total = batchShare{total.admittedBytes + share.admittedBytes, total.skippedBytes + share.skippedBytes, total.deferredBytes + share.deferredBytes}
+	}
+	return total
+}
+
+func (b *batch) getMaxShare() int64 {
+	if b.usage.sizeLimit > 0 {
+		return b.usage.sizeLimit / 4
+	}
+	return math.MaxInt64
+}
+
+// startPass forgets which files an earlier pass over the directory has deferred or skipped.
+func (b *batch) startPass() {
+	for _, share := range b.listShares() {
+		share.skippedBytes, share.deferredBytes = 0, 0
+	}
+	for pathHash, file := range b.admitted {
+		b.admitted[pathHash] = admittedFile{share: file.share, byteCount: file.byteCount}
+	}
+	b.deferredRetries = nil
 }
 
 // reserveSpace implements bkv.ImportOptions.ReserveSpace.
@@ -59,8 +115,8 @@ func (b *batch) reserveSpace(path string, byteCount int64, changeTime time.Time)
 	defer b.mutex.Unlock()
 	pathHash := maphash.String(pathSeed, path)
 	if b.usage == nil {
-		b.collectionEvents, b.usage, b.admitted = b.disk.collectionEvents.Load(), new(b.disk.measureUsage()), map[uint64]bool{}
-	} else if b.admitted[pathHash] {
+		b.collectionEvents, b.usage, b.admitted = b.disk.collectionEvents.Load(), new(b.disk.measureUsage()), map[uint64]admittedFile{}
+	} else if _, isAdmitted := b.admitted[pathHash]; isAdmitted {
 		return nil
 	}
 	byteCount += fileOverhead
@@ -71,58 +127,125 @@ func (b *batch) reserveSpace(path string, byteCount int64, changeTime time.Time)
 		}
 		return errNoSpace
 	}
-	maxShare, isNew := int64(math.MaxInt64), !changeTime.Before(b.previous.startTime)
-	if b.usage.sizeLimit > 0 {
-		maxShare = b.usage.sizeLimit / 4
-	}
 	share := &b.backlogShare
-	if isNew {
+	isRetried, hasFailed := b.previous.isRetried[pathHash]
+	if hasFailed {
+		share = &b.retryShare
+	} else if !changeTime.Before(b.previous.startTime) {
 		share = &b.newShare
-	} else if b.previous.admitted[pathHash] {
-		share = new(int64)
 	}
-	isFull := (*share > 0 && *share+byteCount > maxShare) || (b.isPaused && share == &b.backlogShare)
+	isFull := (share.admittedBytes > 0 && share.admittedBytes+byteCount > b.getMaxShare()) || (b.isPaused && share != &b.newShare) || isRetried
 	if reservedBytes := b.disk.reservedBytes.Add(byteCount); isFull || reservedBytes > room {
 		b.disk.reservedBytes.Add(-byteCount)
-		b.deferredBytes, b.hasDeferredNewFile = b.deferredBytes+byteCount, b.hasDeferredNewFile || isNew
+		if share.deferredBytes += byteCount; hasFailed {
+			b.deferredRetries = append(b.deferredRetries, pathHash)
+		}
 		return bkv.ErrBatchFull
 	}
-	*share, b.admittedBytes, b.admitted[pathHash] = *share+byteCount, b.admittedBytes+byteCount, true
+	share.admittedBytes += byteCount
+	b.admitted[pathHash] = admittedFile{share: share, byteCount: byteCount}
 	return nil
 }
 
-// announceScan adds to message the stored size of the files that this scan has found, if those exceed the batch. The push of the first
-// batch is then refused whenever that of one commit for the whole scan would be.
-func (b *batch) announceScan(message string) string {
-	foundBytes := b.admittedBytes + b.deferredBytes - b.previous.announcedBytes
-	if b.deferredBytes == 0 || foundBytes <= b.admittedBytes {
-		return message
+// addSkippedFile implements bkv.ImportOptions.ReportSkipped.
+func (b *batch) addSkippedFile(path string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	pathHash := maphash.String(pathSeed, path)
+	if file, isAdmitted := b.admitted[pathHash]; isAdmitted && !file.isSkipped {
+		file.share.skippedBytes += file.byteCount
+		file.isSkipped = true
+		b.admitted[pathHash] = file
 	}
-	storedBytes := b.disk.Repository.MeasureSize() - b.usage.cloneSize
-	if events := b.disk.collectionEvents.Load(); events == b.collectionEvents && events%2 == 0 && storedBytes > 0 && storedBytes < b.admittedBytes {
-		foundBytes = int64(float64(foundBytes) * float64(storedBytes) / float64(b.admittedBytes))
-	}
-	return object.AppendScanSize(message, foundBytes)
 }
 
-// finish releases the space of b, which has made commit unless that is zero.
-func (b *batch) finish(commit bkv.Hash) backlog {
-	b.disk.reservedBytes.Add(-b.admittedBytes)
+// isCommitting reports whether share has committed an eighth of a full one. Otherwise its deferred files may all fail, and a later batch
+// announces them.
+func (b *batch) isCommitting(share *batchShare) bool {
+	return b.usage != nil && share.admittedBytes-share.skippedBytes > max(min(b.getMaxShare(), b.usage.getImportRoom()), 0)/8
+}
+
+// announceScan adds to message the estimated stored size of the files that this scan has found, if those exceed the batch. The push of
+// the first batch is then refused whenever that of one commit for the whole scan would be.
+func (b *batch) announceScan(message string) string {
+	total, next := b.sumShares(), b.previous.announcement
+	defer func() { b.announcement = next }()
+	var expectedBytes int64
+	for _, share := range b.listShares() {
+		if b.isCommitting(share) {
+			expectedBytes += share.deferredBytes
+		}
+	}
+	if expectedBytes == 0 {
+		return message
+	}
+	committedBytes, ratio := total.admittedBytes-total.skippedBytes, 1.0
+	next.committedBytes += committedBytes
+	storedBytes := b.disk.Repository.MeasureSize() - b.usage.cloneSize
+	if events := b.disk.collectionEvents.Load(); events == b.collectionEvents && events%2 == 0 && storedBytes > 0 {
+		next.measuredBytes, next.storedBytes = next.measuredBytes+total.admittedBytes, next.storedBytes+min(storedBytes, total.admittedBytes)
+	}
+	if next.measuredBytes > 0 {
+		ratio = float64(next.storedBytes) / float64(next.measuredBytes)
+	}
+	foundBytes := committedBytes + expectedBytes - next.deferredBytes
+	next.deferredBytes = max(next.deferredBytes, expectedBytes)
+	if ratio > maxRatioGrowth*next.ratio { // this is the first batch, or the earlier ones were more compressible than the scan is
+		foundBytes, next.ratio = next.committedBytes+expectedBytes, ratio
+	} else if foundBytes <= committedBytes {
+		return message
+	}
+	return object.AppendScanSize(message, int64(float64(foundBytes)*ratio))
+}
+
+// recordCommit ends a pass, which has made commit unless that is zero.
+func (b *batch) recordCommit(commit bkv.Hash) {
+	if !commit.IsZero() {
+		b.previous.announcement = b.announcement
+		b.previous.announcement.commit = commit
+	}
+}
+
+// finish releases the space of b.
+func (b *batch) finish() backlog {
+	total := b.sumShares()
+	b.disk.reservedBytes.Add(-total.admittedBytes)
 	if b.missingBytes > 0 {
 		b.disk.missingBytes.Store(b.missingBytes)
 	}
-	if b.deferredBytes == 0 {
-		return backlog{}
+	if total.deferredBytes == 0 {
+		return backlog{isRetried: b.listFailedFiles()}
 	}
-	next := b.previous
-	if next.admitted, next.announcedBytes = b.admitted, min(next.announcedBytes, b.deferredBytes); !commit.IsZero() {
-		next.announcedBytes, next.announcingCommit = b.deferredBytes, commit
+	next, pendingBytes := b.previous, total.deferredBytes
+	if !b.isPaused && b.retryShare.admittedBytes == b.retryShare.skippedBytes {
+		pendingBytes -= b.retryShare.deferredBytes
+	}
+	next.isRetried, next.isProgressing = b.listFailedFiles(), pendingBytes > 0
+	if next.announcement.deferredBytes = min(next.announcement.deferredBytes, pendingBytes); pendingBytes == 0 {
+		next.announcement = scanAnnouncement{}
 	}
 	if !b.isPaused {
 		next.batchTime = time.Now()
 	}
-	if b.hasDeferredNewFile {
+	if b.newShare.deferredBytes > 0 || next.startTime.IsZero() {
 		next.startTime = b.startTime
 	}
 	return next
+}
+
+// listFailedFiles returns the next backlog.isRetried. A round ends once no file waits for its attempt.
+func (b *batch) listFailedFiles() map[uint64]bool {
+	isRetried, isRoundOpen := map[uint64]bool{}, false
+	for _, pathHash := range b.deferredRetries {
+		isRoundOpen = isRoundOpen || !b.previous.isRetried[pathHash]
+	}
+	for _, pathHash := range b.deferredRetries {
+		isRetried[pathHash] = isRoundOpen && b.previous.isRetried[pathHash]
+	}
+	for pathHash, file := range b.admitted {
+		if file.isSkipped {
+			isRetried[pathHash] = isRoundOpen
+		}
+	}
+	return isRetried
 }

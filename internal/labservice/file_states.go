@@ -66,7 +66,12 @@ func (t *fileTracker) recordScan(skipped []bkv.SkippedFile, isFullScan bool, max
 	}
 	for _, file := range skipped {
 		switch file.Cause {
-		case bkv.SkipExcluded, bkv.SkipRemoved, bkv.SkipStale, bkv.SkipDeferred:
+		case bkv.SkipExcluded, bkv.SkipRemoved, bkv.SkipStale:
+			continue
+		case bkv.SkipDeferred: // a failed file stays so until its next attempt
+			if previous, found := t.failures[file.Path]; found && previous.Cause != bkv.SkipNoSpace {
+				failures[file.Path] = previous
+			}
 			continue
 		case bkv.SkipNotRegular, bkv.SkipReserved:
 			file.Reason += "; add it to `exclude`, and give any data behind it an [[import]] of its own"

@@ -45,7 +45,7 @@ func (j *importJob) importFiles(ctx context.Context) runResult {
 	if isFullScan {
 		j.fullScanTime = startTime
 	}
-	if !j.backlog.startTime.IsZero() {
+	if j.backlog.isProgressing {
 		run.delay = min(run.delay, max(minBatchDelay, time.Since(startTime)))
 	}
 	for _, file := range j.files.recordScan(result.Skipped, isFullScan, 2*j.config.minAge+missedRunCount*j.Interval) {
@@ -72,26 +72,24 @@ func (j *importJob) scanDirectory(ctx context.Context, isFullScan bool) (result 
 	}
 	b := j.startBatch(ctx, head)
 	options := j.config.getOptions(j.Repository.Directory())
-	options.SkipRecent, options.ReserveSpace = !isFullScan, b.reserveSpace
+	options.SkipRecent, options.ReserveSpace, options.ReportSkipped = !isFullScan, b.reserveSpace, b.addSkippedFile
 	options.IsLostFileSent = func(path string) bool { return j.files.addLostFile(path, j.hasSyncedSince) }
 	options.PrepareCommit = func(branch, message string) (string, error) {
 		return b.announceScan(message), cmp.Or(j.checkConfig(), checkBranch(j.branch, branch))
 	}
 	importDirectory := func(ctx context.Context) (bkv.ImportResult, error) {
-		b.deferredBytes = 0
+		b.startPass()
 		result, err := j.Repository.ImportDirectory(ctx, j.config.Directory, options)
 		if errors.Is(err, bkv.ErrIncomplete) {
 			err = nil
 		}
+		b.recordCommit(result.Commit)
 		return result, err
 	}
 	// The first pass never waits for a server, so an outage delays only the files that need one.
 	result, err = importDirectory(lazy.WithoutDownloads(ctx))
 	isUnavailable := func(file bkv.SkippedFile) bool { return file.Cause == bkv.SkipUnavailable }
 	if (errors.Is(err, bkv.ErrUnreachable) || slices.ContainsFunc(result.Skipped, isUnavailable)) && j.isOnline(ctx) {
-		if !result.Commit.IsZero() { // it has announced the scan
-			b.previous.announcedBytes = b.deferredBytes
-		}
 		if second, secondErr := importDirectory(ctx); secondErr == nil {
 			second.Commit, second.Warnings = cmp.Or(second.Commit, result.Commit), append(result.Warnings, second.Warnings...)
 			second.AddedCount, second.ModifiedCount = second.AddedCount+result.AddedCount, second.ModifiedCount+result.ModifiedCount
@@ -100,7 +98,7 @@ func (j *importJob) scanDirectory(ctx context.Context, isFullScan bool) (result 
 			err = secondErr
 		}
 	}
-	if next := b.finish(result.Commit); err == nil {
+	if next := b.finish(); err == nil {
 		j.backlog = next
 	}
 	return result, err
@@ -129,9 +127,9 @@ func (j *importJob) startBatch(ctx context.Context, head bkv.Ref) *batch {
 	if j.backlog.startTime.IsZero() {
 		return b
 	}
-	if announcing := j.backlog.announcingCommit; !announcing.IsZero() && announcing != head.Commit {
+	if announcing := j.backlog.announcement.commit; !announcing.IsZero() && announcing != head.Commit {
 		if bases, _ := j.Repository.FindMergeBases(lazy.WithoutDownloads(ctx), announcing.String(), head.Commit.String()); !slices.Contains(bases, announcing) {
-			b.previous.announcedBytes = 0 // a reset has dropped it
+			b.previous.announcement = scanAnnouncement{} // a reset has dropped it
 		}
 	}
 	if j.disk.measureUsage().needsCollection() && !j.isSyncFailing() {

@@ -270,3 +270,26 @@ func TestSubdirectoryThatAnotherCloneImportedRestoresNoDeletedKey(t *testing.T) 
 	w.commitDeletion("day/a")
 	w.importFiles(ImportOptions{}, "day/a:conflict")
 }
+
+func TestCrashAfterTheMarkerOfARecreatedDirectoryLeavesItRecreated(t *testing.T) {
+	t.Parallel()
+	w, ctx, errCrash := &workingDirectory{t, mustInit(t), t.TempDir()}, t.Context(), errors.New("crash")
+	options := ImportOptions{AcceptRecreated: true, CommitMessage: "scan"}
+	w.writeFile("notes", "first run")
+	w.importFiles(options)
+	mustSucceed(errors.Join(os.RemoveAll(w.path), os.Mkdir(w.path, 0o777)))
+	w.writeFile("notes", "second run")
+	mapping := mustReturn(baseline.NewMapping(w.repository.Directory(), w.path, ""))
+	versions := mustReturn(tree.Apply(ctx, getWorktree(w.repository).Store, tree.EmptyRoot,
+		pipeline.IterateSlice([]tree.Entry{{Key: []byte("notes"), Value: baseline.Unknown}})))
+	for range 2 {
+		before := readMarker(w.path)
+		if err := getWorktree(w.repository).WriteBaseline(ctx, func(index *baseline.Index) error {
+			return errors.Join(index.AddClaims(ctx, mapping, versions), errCrash)
+		}); !errors.Is(err, errCrash) || readMarker(w.path) == before {
+			t.Fatalf("WriteBaseline = %v and left the marker %x, expected a crash after a new marker", err, before)
+		}
+	}
+	w.importFiles(options)
+	w.expectValue("notes", "second run")
+}

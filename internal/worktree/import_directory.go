@@ -110,10 +110,6 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 	if err != nil {
 		return err
 	}
-	message, err := d.prepareCommit()
-	if err != nil {
-		return err
-	}
 	// Another command may have changed the record while the files were read.
 	earlierFiles := d.record.Files
 	d.directoryBaseline, err = d.worktree.openBaseline(ctx, directory, d.options.Prefix, d.target.Root, baselineOptions{isExclusive: d.options.Exclusive})
@@ -144,6 +140,10 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 		return err
 	}
 	if err := d.stageSegments(ctx); err != nil {
+		return err
+	}
+	message, err := d.prepareCommit()
+	if err != nil {
 		return err
 	}
 	if d.options.CommitMessage != "" {

@@ -1,0 +1,130 @@
+package labservice
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// listScanSizes returns the nonzero sizes that the commits of the lab declare, newest first.
+func (l *testLab) listScanSizes() (sizes []int64) {
+	for _, commit := range CollectItems(l.repository.Log(l.t.Context(), "HEAD")) {
+		var size int64
+		if _, trailer, found := strings.Cut(commit.Message, "Scan-Size: "); found {
+			MustReturn(fmt.Sscan(trailer, &size))
+			sizes = append(sizes, size)
+		}
+	}
+	return sizes
+}
+
+// saveBatch returns the result of one scan, after which it syncs.
+func (l *testLab) saveBatch() error {
+	scanErr := l.scanFiles()
+	MustSucceed(l.syncBranch())
+	return scanErr
+}
+
+func TestConflictingFilesAreNoBacklog(t *testing.T) {
+	const fileCount = 6
+	for _, fileSize := range []int{300_000, 1_200_000} { // below and above a batch
+		runWithOldFiles(t, func(t *testing.T) {
+			l := newTestLab(t, newTestRemote(t, 1), "max-size = '4M'")
+			for index := range fileCount {
+				CommitKey(t, l.repository, fmt.Sprint(testPrefix, "run", index), "another value")
+				l.writeFile(fmt.Sprint("run", index), generateBytes(index, fileSize))
+			}
+			for index := range 4 * fileCount {
+				name := fmt.Sprint("small", index)
+				l.writeFile(name, "1")
+				if err := l.saveBatch(); err == nil && index > 0 {
+					t.Fatalf("scan %d reports no conflict", index)
+				} else if index > 2*fileCount {
+					l.expectValue(name, "1")
+				}
+			}
+			if sizes, logCount := l.listScanSizes(), strings.Count(l.log.String(), "msg=skipped"); len(sizes) > 0 || logCount != fileCount {
+				t.Errorf("small commits declare the sizes %v, and %d conflicts are logged %d times", sizes, fileCount, logCount)
+			}
+		})
+	}
+}
+
+func TestFilesThatHaveFailedAreAnnouncedAndCommittedInBatches(t *testing.T) {
+	const fileCount, fileSize = 12, 300_000
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 1), "max-size = '4M'")
+		CommitKey(t, l.repository, "first", "1")
+		for index := range fileCount {
+			l.writeFile(fmt.Sprint("run", index), "1")
+		}
+		l.saveFiles()
+		for index := range fileCount {
+			MustSucceed(l.repository.Put(t.Context(), fmt.Sprint(testPrefix, "run", index), strings.NewReader("staged")))
+			l.writeFile(fmt.Sprint("run", index), generateBytes(index, fileSize))
+		}
+		for range fileCount + 1 {
+			l.expectScanError("staged change")
+			MustSucceed(l.syncBranch())
+		}
+		MustSucceed(l.repository.Reset(t.Context()))
+		MustReturn(l.repository.CollectGarbage(t.Context(), bkv.GCOptions{}))
+		for range fileCount {
+			_ = l.saveBatch() // the deferred files are still failed
+		}
+		l.expectUnsaved()
+		if sizes := l.listScanSizes(); len(sizes) != 1 || sizes[0] < fileCount*fileSize*9/10 || strings.Count(l.log.String(), "modified_count=3") != fileCount/3 {
+			t.Errorf("the commits declare %v, expected %d bytes once, in batches of 3 files:\n%s", sizes, fileCount*fileSize, &l.log)
+		}
+	})
+}
+
+func TestScanIsAnnouncedAgainIfItsFirstBatchWasMoreCompressible(t *testing.T) {
+	const fileCount, fileSize = 12, 300_000
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 1), "max-size = '4M'")
+		CommitKey(t, l.repository, "first", "1")
+		for index := range fileCount {
+			l.writeFile(fmt.Sprint("run", index), strings.Repeat(string(rune('a'+index)), fileSize))
+		}
+		l.saveFiles()
+		unsaved := l.listUnsavedFiles().Files // the order of a listing is unknown, so the later files get their content now
+		for index, file := range unsaved {
+			l.writeFile(file.Path, generateBytes(index, fileSize))
+		}
+		for range fileCount {
+			l.saveFiles()
+		}
+		l.expectUnsaved()
+		if sizes, storedBytes := l.listScanSizes(), int64(len(unsaved)*fileSize); len(sizes) != 2 || sizes[0] < storedBytes/maxRatioGrowth {
+			t.Errorf("the commits declare %v, expected a second size for a scan of %d bytes", sizes, storedBytes)
+		}
+	})
+}
+
+func TestDirectoryThatIsRenamedOverAnotherIsImported(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 1), "")
+		startRun := func(index int) {
+			if MustSucceed(os.RemoveAll(l.getPath("previous"))); index > 0 {
+				l.renameFile("current", "previous")
+			}
+			l.writeFile("current/result", fmt.Sprintln(index))
+			l.writeFile("current/run.log", fmt.Sprintln(index))
+		}
+		for index := range 5 {
+			startRun(index)
+			l.saveFiles()
+		}
+		l.expectValue("previous/result", "3\n")
+		l.expectValue("previous/run.log", "3\n")
+		CommitKey(t, l.repository, testPrefix+"previous/result", "corrected")
+		startRun(5)
+		l.expectScanError("previous/result")
+		l.expectValue("previous/result", "corrected")
+	})
+}
