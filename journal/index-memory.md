@@ -29,13 +29,18 @@ Peak anonymous memory in MiB, on local paths, one run each. The figures before a
 | 240,000 files in one commit | about 400 | 54 | 210 |
 | 1,000 messages of 64 KB | about 400 | 53 | 166 |
 | a day of 3,000 labs | 127 | 42 | |
+| 480,000 commits in 50 pushes | | | 193, from about 2,000 |
+| 8 million keys in 120 pushes | | | 196 |
 
 ## What failed
 
 - The first queue walked from all heads at once. For 15 pushes of one branch, each frontier then repeated the walk of the last: 144,000 commits were not indexed after 20 s. It now halves the heads first, and they take 10 s.
 - A step with time for one segment makes a new plan each time. If its first heads were indexed already, it wrote the same segment for ever. The simulation found that. A segment now adds a commit, or advances the stored state.
+- With batches of 400,000 objects and four runs in memory, on both servers at once, `maintain` took 257 MiB for 8 million keys. They now have 250,000 and two. The other rows precede that change.
 - `moveQueue` first held a whole target for each entry: 20 MB for 3,000 labs.
 
 ## What remains
 
 The frontiers are not stored. A step that continues a long push therefore downloads and walks its commits again, and that takes time in proportion to the push.
+
+Each tree node of a large upload still costs a lookup. `maintain` sent 0.10 million requests for 4 million keys, and 0.48 million for 8 million, in 42 and 109 CPU s. 40 million were not run.

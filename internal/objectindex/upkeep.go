@@ -18,7 +18,7 @@ import (
 
 const (
 	// maxConcurrentRuns bounds the number of whole runs in memory.
-	maxConcurrentRuns = 4
+	maxConcurrentRuns = 2
 	// maxDeletesPerStep bounds the requests of MergeStep.
 	maxDeletesPerStep = 64
 	// fullMergeBatchSize is the number of steps after which MergeAll deletes superseded runs.

@@ -17,12 +17,12 @@ const (
 	// A batch has up to firstSliceLimit slices, and each further one of an update four times as many, up to maxSliceLimit.
 	firstSliceLimit = 64
 	maxSliceLimit   = 8 << 10
-	// entriesPerSlice, times that limit, bounds the objects of a batch. So does maxEntryCount, which takes about 50 MiB.
+	// entriesPerSlice, times that limit, bounds the objects of a batch. So does maxEntryCount, which takes about 50 MiB for each server.
 	entriesPerSlice = 256
-	maxEntryCount   = 400_000
+	maxEntryCount   = 250_000
 )
 
-func getMaxEntryCount() int { return pipeline.SelectBufferSize(maxEntryCount, maxEntryCount/16) }
+func getMaxEntryCount() int { return pipeline.SelectBufferSize(maxEntryCount, maxEntryCount/10) }
 
 func (u *update) raiseSliceLimit() {
 	u.sliceLimit = min(4*u.sliceLimit, pipeline.SelectBufferSize(maxSliceLimit, maxSliceLimit/8))
