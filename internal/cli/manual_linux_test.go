@@ -148,6 +148,8 @@ func TestManualSetsUpAPair(t *testing.T) {
 				s.Errorf("the settings lack %q:\n%s", expected, settings)
 			}
 		}
+		s.runOn("store1", `for config in sshd_config bkv_sshd_config; do
+test "$(sshd -T -C user=bkv -f /etc/ssh/$config | grep -cx -e 'clientaliveinterval 30' -e 'clientalivecountmax 3')" = 2; done`)
 		s.runOn("workstation", `sed -n 's/^store1/[store1]:2222/p' /mnt/known_hosts > port; cat port >> /mnt/known_hosts
 bkv clone sftp://bkv@store1:2222/srv/bkv/results check --mirror "$STORE2"; bkv -C check get calibration/gains.csv`)
 	})
@@ -230,6 +232,30 @@ func TestManualRestoresBothServers(t *testing.T) {
 			s.Errorf("the files outside the directory, its mode and the earlier record are %q, expected %q", output, expected)
 		}
 	})
+}
+
+// A push follows the first restore, so the second one replaces other content.
+func TestManualRestoresASingleServerTwiceAndKeepsEachEarlierContent(t *testing.T) {
+	s := newSandbox(t)
+	s.startServers("store1")
+	s.runOn("workstation", `bkv remote init "$STORE1"; bkv clone "$STORE1" lab`)
+	lab := &manualLab{sandbox: s}
+	lab.saveKey()
+	s.runOn("store1", s.readProcedure("backups.md", "Back up a server", "store1")[0].script+"chown -R root backup")
+	for round := range 2 {
+		lab.saveKey()
+		s.runOn("workstation", `rm -rf operator; bkv clone "$STORE1" operator`)
+		s.runOn("store1", fmt.Sprintf(`cp "$DIRECTORY"/store-*/heads/*/* record%d`, round))
+		for _, block := range s.readProcedure("backups.md", "Restore a backup", "store1", "store1", "workstation") {
+			s.runOn(block.host, block.script)
+		}
+		lab.expectKeys(lab.savedCount, "STORE1") // The operator's clone has restored what the backup lacks.
+	}
+	lab.saveKey()
+	output := s.runOn("store1", `for record in record?; do for path in "$DIRECTORY"/.old.*/store-*/heads/*/*; do ! cmp -s "$path" $record || echo $record; done; done`)
+	if expected := "record0\nrecord1\n"; output != expected {
+		t.Errorf("the kept records are %q, expected %q", output, expected)
+	}
 }
 
 func TestManualSeedsAServer(t *testing.T) {

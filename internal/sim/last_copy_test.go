@@ -68,9 +68,13 @@ func (w *world) checkLostRecordEnds(operator *client, seen disk) {
 	}
 	w.stopFaults()
 	w.waitForExit(w.startCommand(analyst, "ls-remote", listRemote)) // nothing else need show the loss to a pair
-	for _, next := range []step{runRepair(bkv.RepairOptions{AcceptLoss: w.drawBool(0.5)}), runCompleteUpkeep, repairRemote(true)} {
+	command, acceptsLoss := "repair or maintain", w.drawBool(0.5)
+	if acceptsLoss { // This name ends the auditor's checks of released marks.
+		command = "repair --accept-loss or maintain"
+	}
+	for _, next := range []step{runRepair(bkv.RepairOptions{AcceptLoss: acceptsLoss}), runCompleteUpkeep, repairRemote(true)} {
 		w.expireLocks()
-		w.waitForExit(w.startCommand(operator, "repair --accept-loss or maintain", next))
+		w.waitForExit(w.startCommand(operator, command, next))
 		w.checkSavedBytes(s, saved)
 	}
 	w.runCommand(analyst, "repair", repairRemote(false))

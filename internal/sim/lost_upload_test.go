@@ -90,10 +90,13 @@ func TestRepeatedPushSucceedsIfARepairOverlapsIt(t *testing.T) {
 		operator := w.addClone(false)
 		address := w.landKilledPush(w.startPush(lab, 1))
 		p := w.startCommand(lab, "push", pushBranch)
-		if held := hold(p); held != nil {
-			w.runWhilePaused(p, func() { w.runCommand(operator, "repair --admit", runRepair(bkv.RepairOptions{Admit: true})) })
-			w.deliverRequest(held, delivery{})
+		held := hold(p)
+		if held == nil { // No repair overlaps this push.
+			w.requireStatus(p, bkv.PushUpToDate)
+			return
 		}
+		w.runWhilePaused(p, func() { w.runCommand(operator, "repair --admit", runRepair(bkv.RepairOptions{Admit: true})) })
+		w.deliverRequest(held, delivery{})
 		w.waitForExit(p)
 		// A push that meets the new epoch sends its upload again, in a new move.
 		expected, entries := bkv.PushUpToDate, w.servers[0].auditor.getVisible().listEntries(sharedRef)

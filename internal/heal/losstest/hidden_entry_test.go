@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -72,6 +73,80 @@ func TestNoCommandDecidesOnARecordWhoseLastEntryIsUnreadable(t *testing.T) {
 				t.Errorf("origin/main has the keys %q, expected that of the hidden commit", slices.Collect(maps.Keys(values)))
 			}
 		})
+	}
+}
+
+// The second server is an admitted empty disk, or refuses the client, so no readable record has the last entry of a saved ref.
+func TestUnreadableRecordWithoutAUsablePeerLosesNoSavedRef(t *testing.T) {
+	for _, isPeerEmpty := range []bool{true, false} {
+		for _, command := range []string{"push", "fetch", "push of a tag"} {
+			t.Run(fmt.Sprint(command, " isPeerEmpty=", isPeerEmpty), func(t *testing.T) { runBesideUnreadableRecord(t, command, isPeerEmpty) })
+		}
+	}
+}
+
+func runBesideUnreadableRecord(t *testing.T, command string, isPeerEmpty bool) {
+	const sectorSize = 512
+	var start, end atomic.Int64
+	var hasFault atomic.Bool
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	author := servers.CloneFrom()
+	SaveNewCommit(t, author, "first")
+	operator := servers.CloneFrom() // It knows no later head, so its repair cannot restore one.
+	other := servers.WithTransport(0, func(server transport.Transport) transport.Transport {
+		return badRangeTransport{server, &start, &end}
+	}).WithRequestErrors(0, func(request transport.Request) error {
+		isFirstSector := request.Operation == transport.OperationRead && request.Offset < sectorSize
+		if hasFault.Load() && command == "push of a tag" && isFirstSector && strings.Contains(request.Path, "/tags/") {
+			return transport.ErrUnreadable
+		}
+		return nil
+	}).WithRequestErrors(1, func(transport.Request) error {
+		if hasFault.Load() && !isPeerEmpty {
+			return transport.ErrRejected
+		}
+		return nil
+	}).CloneFrom()
+	EditFile(servers.GetRecordPath(0, "heads/main"), func(record []byte) []byte {
+		return append(record, bytes.Repeat([]byte{' '}, 2*sectorSize-len(record))...)
+	})
+	saved := SaveNewCommit(t, author, "saved")
+	tagged := PushTag(t, author, "tagged", nil)
+	if isPeerEmpty {
+		servers.ReplaceDisk(1, "")
+		ExpectRepair(t, author, bkv.RepairOptions{Admit: true, Start: true}, nil)
+	}
+
+	CommitKey(t, other, "diverged", "1")
+	if hasFault.Store(true); command != "push of a tag" {
+		start.Store(2 * sectorSize)
+		end.Store((getRecordSize(servers, 0, "heads/main")/sectorSize + 1) * sectorSize)
+	}
+	var err error
+	switch command {
+	case "push":
+		_, err = other.Push(ctx, bkv.PushOptions{})
+	case "fetch":
+		_, err = other.Fetch(ctx, bkv.FetchOptions{})
+	default:
+		MustReturn(other.CreateTag(ctx, "v1", "HEAD"))
+		_, err = other.Push(ctx, bkv.PushOptions{Branches: []string{"v1"}})
+	}
+	if !errors.Is(err, bkv.ErrCorrupt) {
+		t.Errorf("the command has returned %v, expected ErrCorrupt", err)
+	}
+	hasFault.Store(false)
+	end.Store(0)
+
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	for index := range servers.URLs {
+		if heads := servers.ReadHeads(index); heads["heads/main"] != saved || heads["tags/v1"] != tagged {
+			t.Errorf("server %d has the heads %v, expected main at %s and v1 at %s", index, heads, saved, tagged)
+		}
+	}
+	if command == "fetch" {
+		MustReturn(other.Fetch(ctx, bkv.FetchOptions{}))
+		ExpectRevision(t, other, "origin/main", saved)
 	}
 }
 

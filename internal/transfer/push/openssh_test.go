@@ -48,7 +48,8 @@ func TestPushTakesThreeFsyncsAndFewRequestsOfEachOpenSSHServer(t *testing.T) {
 		log := string(MustReturn(os.ReadFile(logPath)))
 		requestCount := len(replyPattern.FindAllString(log, -1)) / len(roots)
 		for _, root := range roots {
-			if hasProbed := strings.Contains(log, "/.bkv-probe-"); hasProbed != (index == 0) {
+			probePattern := regexp.MustCompile(regexp.QuoteMeta(root) + `/store-[^/"]+/\.bkv-probe-`)
+			if hasProbed := probePattern.MatchString(log); hasProbed != (index == 0) {
 				t.Errorf("push %d has probed %s: %t, expected that only of the first", index, root, hasProbed)
 			}
 			if fsyncCount := strings.Count(log, `fsync "`+root); fsyncCount != push.fsyncCount || requestCount > push.maxRequestCount {

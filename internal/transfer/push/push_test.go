@@ -225,7 +225,7 @@ func TestSavedTagsNeedOneReadOfEachRecord(t *testing.T) {
 		writer.expectPush(backend.Saved, heads...)
 		f.expectHeads(heads[0], heads[50], heads[100])
 		expectEqual(t, "the slice of a tag", f.listMoves(0, "tags/7")[0].Slice, f.listMoves(0, mainRef)[0].Slice)
-		expectAtMost(t, "the number of requests", writer.expectPush(backend.UpToDate, heads...).RequestCount, 24+2*2*100) // a read and a stat on each server
+		expectAtMost(t, "the number of requests", writer.expectPush(backend.UpToDate, heads...).RequestCount, 24+2*100) // one for each tag on each server
 	})
 }
 

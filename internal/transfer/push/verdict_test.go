@@ -124,7 +124,9 @@ func TestServerThatFailsAfterShowingADivergedHeadRefusesThePush(t *testing.T) {
 			}
 			return apply(request)
 		})
-		writer.expectPush(backend.Refused, writer.commit("second"))
+		head := writer.commit("second")
+		writer.expectPush(backend.Refused, head)
+		writer.expectPush(backend.Refused, head) // The repetition starts with the stored state of the failed upload.
 	})
 }
 
