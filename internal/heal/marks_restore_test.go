@@ -1,0 +1,97 @@
+package heal_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/replica"
+)
+
+func TestRecoveredBranchContainsTheEarlierMarksOfItsRef(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		author := f.newLab("main")
+		author.save(1)
+		other, sizes := f.newLab("main"), []int64{f.sumSizes(0, "/heads/"), f.sumSizes(1, "/heads/")}
+		author.save(1)
+		author.pushWithout(1) // It has no mark, so the next push does not supersede the previous one.
+		author.save(1)
+		for index, size := range sizes {
+			MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
+		}
+		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+		other.save(1)
+		MustReturn(author.Repair(t.Context(), bkv.RepairOptions{}))
+		f.verify(false, nil)
+		f.removeRecords("recovered/main-" + MustReturn(author.Resolve(t.Context(), "HEAD")).String()[:8])
+		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+	})
+}
+
+func TestAcceptedLossOfARestoredCommitHidesNoLostRecord(t *testing.T) {
+	for _, directory := range []string{"/tags/", "/heads/"} {
+		t.Run(directory[1:len(directory)-1], func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				f.newLab("main").save(1)
+				author := f.newLab("main")
+				f.deletePack(author.getValue(author.save(1)))
+				f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+				MustReturn(author.Repair(t.Context(), bkv.RepairOptions{}))
+				MustReturn(author.Sync(t.Context(), bkv.SyncOptions{}))
+				MustReturn(author.CreateTag(t.Context(), "release", "HEAD"))
+				MustReturn(author.Push(t.Context(), bkv.PushOptions{Tags: true}))
+				f.verify(false, nil)
+				f.removeFiles(directory)
+				f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+				f.expectLostPush()
+			})
+		})
+	}
+}
+
+func TestRepeatedUpgradeMarksTheHeadsThatAnInterruptedOneHasLeft(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.removeMarkFeature()
+		f.pushTwoBranches()
+		MustSucceed(newOperator(f.Remote).UpgradeRemote(t.Context(), ""))
+		f.removeFiles("/" + replica.MarkPath) // The remote has the feature and no mark, as after a kill before the pass.
+		MustSucceed(newOperator(f.Remote).UpgradeRemote(t.Context(), ""))
+		f.removeRecords("older")
+		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+	})
+}
+
+func TestKnownIssueSecondLossOfARestoredHeadCountsAsAccepted(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		author := f.newLab("main")
+		f.deletePack(author.getValue(author.save(1)))
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		sizes := []int64{MustReturn(os.Stat(f.getRecordPath(0, "main"))).Size(), MustReturn(os.Stat(f.getRecordPath(1, "main"))).Size()}
+		MustReturn(author.Sync(t.Context(), bkv.SyncOptions{}))
+		for index, size := range sizes {
+			MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
+		}
+		var failure error
+		if _, err := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{}); err == nil {
+			failure = fmt.Errorf("Repair has succeeded, expected %w", bkv.ErrCorrupt)
+		}
+		knownissue.ExpectFailure(t, "RM2", "Repair has succeeded", failure)
+	})
+}
+
+func TestKnownIssueBackupRevivesTheMarkOfAnAcceptedLoss(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.pushTwoBranches()
+		f.removeRecords("older")
+		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+		backup := f.BackUp(0)
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		f.restore(0, backup)
+		_, err := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{Admit: true})
+		knownissue.ExpectFailure(t, "RM3", "no server has commit", err)
+	})
+}
