@@ -17,7 +17,11 @@ func TestRecoveredBranchContainsTheEarlierMarksOfItsRef(t *testing.T) {
 		author.save(1)
 		other, sizes := f.newLab("main"), []int64{f.sumSizes(0, "/heads/"), f.sumSizes(1, "/heads/")}
 		author.save(1)
-		author.pushWithout(1) // It has no mark, so the next push does not supersede the previous one.
+		witnessSize := f.sumSizes(0, "/witness-")
+		author.save(1)
+		for index := range f.Servers { // Without the mark of that push, the next one does not supersede the previous one.
+			MustSucceed(os.Truncate(f.listFiles(index, "/witness-")[0], witnessSize))
+		}
 		author.save(1)
 		for index, size := range sizes {
 			MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
