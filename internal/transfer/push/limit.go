@@ -17,6 +17,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -97,11 +98,38 @@ func (a *attempt) checkRoom(ctx context.Context, plan *upload.Plan, servers []*s
 	fullest := slices.MinFunc(servers, func(a, b *server) int { return cmp.Compare(a.room, b.room) })
 	if !a.mayExceed(fullest.room) {
 		return nil
-	} else if byteCount, err := a.uploader.MeasureBytes(ctx, plan, fullest.room); err != nil || byteCount <= fullest.room {
+	} else if byteCount, err := a.uploader.MeasureBytes(ctx, a.omitAcceptedCommits(ctx, plan), fullest.room); err != nil || byteCount <= fullest.room {
 		return err
 	}
 	return failure.Errorf(transport.ErrNoSpace, "%s: the push would leave less than the remote's %s for the small pushes of others; "+
 		"free space there, or lower that setting with `bkv remote config`", fullest.URL, MinFreeSetting)
+}
+
+// omitAcceptedCommits returns a plan for measuring, without the resent commits of plan that a server's head already contains. Those may be
+// many small pushes, which together would otherwise stop every later one. After a failure to read the history, a commit counts.
+func (a *attempt) omitAcceptedCommits(ctx context.Context, plan *upload.Plan) *upload.Plan {
+	var resent, heads []object.Hash
+	for _, r := range a.refs {
+		resent = append(resent, r.resent...)
+		for _, m := range a.session.Members {
+			heads = append(heads, m.GetSeenMove(r.Name).Head)
+		}
+		for _, s := range a.servers {
+			heads = append(heads, s.refs[r.index].record.GetMove().Head)
+		}
+	}
+	if len(resent) == 0 {
+		return plan
+	}
+	heads = slices.DeleteFunc(sliceutil.RemoveDuplicates(heads), func(head object.Hash) bool {
+		isStored, _ := a.local.Store.Has(head)
+		return !isStored
+	})
+	counted := slices.DeleteFunc(sliceutil.RemoveDuplicates(resent), func(commit object.Hash) bool {
+		isAccepted, _ := a.local.Graph.IsAncestorOfAny(ctx, commit, heads)
+		return isAccepted
+	})
+	return plan.SelectCommits(append(counted, plan.ListNewCommits()...))
 }
 
 // checkSize fails if plan exceeds MaxSizeSetting. A commit that is sent again has passed this check before, and does not count.

@@ -94,6 +94,35 @@ func TestSizeLimitDoesNotCountWhatIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestFreeSpaceLimitCountsOnlyTheResentCommitsThatNoServerHasAccepted(t *testing.T) {
+	for _, isAccepted := range []bool{true, false} {
+		t.Run(fmt.Sprint("isAccepted=", isAccepted), func(t *testing.T) {
+			runOnServers(t, 2, func(t *testing.T, f *fixture) {
+				f.reportSpace()
+				writer := f.newLab()
+				writer.save("first")
+				for index := range 3 {
+					if head := writer.commitValues(fmt.Sprint(index), 1, 500<<10); isAccepted {
+						writer.pushWithout(1, backend.Partial, head)
+					} else {
+						request := newRequest(head)
+						request.IsUploadOnly = true
+						_, _, err := writer.run(t.Context(), request)
+						MustSucceed(err)
+					}
+				}
+				f.updateSnapshot(func(next *commitlog.Snapshot) { next.CollectionCount++ })
+				if head := writer.commit("small"); isAccepted {
+					writer.expectPush(backend.Saved, head)
+					f.expectHeads(head)
+				} else if _, _, err := writer.run(t.Context(), newRequest(head)); !errors.Is(err, bkv.ErrNoSpace) {
+					t.Errorf("the push has returned %v, expected ErrNoSpace", err)
+				}
+			})
+		})
+	}
+}
+
 // startWithSizeLimit returns a pair whose max-push-size is 1 MiB, and a clone that has saved one commit.
 func startWithSizeLimit(t *testing.T) (*Remote, *bkv.Repository) {
 	servers := StartLocal(t, 2)

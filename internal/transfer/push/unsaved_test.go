@@ -83,3 +83,35 @@ func TestExpiredHeadThatItsBranchContainsIsSavedOnlyIfItIsReadable(t *testing.T)
 		})
 	}
 }
+
+func TestPushSendsTheRemainingCommitsOfAnUploadWhoseHeadIsFreed(t *testing.T) {
+	for _, isLazy := range []bool{false, true} {
+		for _, isExpired := range []bool{false, true} {
+			t.Run(fmt.Sprintf("isLazy=%t,isExpired=%t", isLazy, isExpired), func(t *testing.T) {
+				servers := StartLocal(t, 2)
+				other := servers.CloneFrom()
+				SaveNewCommit(t, other, "base")
+				lab := servers.OpenClone(isLazy)
+				SaveNewCommit(t, other, "other")
+				for _, key := range []string{"first", "second", "mistake"} {
+					CommitKey(t, lab, key, key)
+				}
+				ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
+				MustReturn(lab.ResetTo(t.Context(), "HEAD~1", bkv.ResetOptions{}))
+				MustReturn(lab.CollectGarbage(t.Context(), bkv.GCOptions{}))
+				if isExpired && MustReturn(other.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{})) == 0 {
+					t.Fatal("the collection has not freed the refused upload")
+				}
+				expectEqual(t, "the status", MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{})).Status, bkv.PushSaved)
+				expectEqual(t, "the saved head", MustReturn(servers.CloneFrom().GetCurrentBranch()), MustReturn(lab.GetCurrentBranch()))
+				// The upload has left the state, so another expiry sends nothing.
+				collector := servers.CloneFrom()
+				SaveNewCommit(t, lab, "later")
+				CommitKey(t, collector, "refused", "1")
+				ExpectPush(t, collector, bkv.PushRefused, bkv.ErrRefused)
+				MustReturn(collector.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{}))
+				ExpectPush(t, lab, bkv.PushUpToDate, nil)
+			})
+		}
+	}
+}
