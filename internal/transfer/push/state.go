@@ -53,20 +53,36 @@ const syncedSuffix = "-synced"
 
 // readState returns an empty state if both files are missing or corrupt.
 func readState(config backend.Config) *state {
-	newest := &state{}
 	if config.Files == nil || !config.IsExclusive {
-		return newest
+		return &state{}
 	}
-	for _, suffix := range []string{syncedSuffix, ""} {
-		s := &state{}
-		if data, _ := config.Files.ReadFile(getStateName(config) + suffix); json.Unmarshal(data, s) == nil && s.SyncCount >= newest.SyncCount {
-			if newest = s; suffix == "" {
-				s.stored = data
-			}
+	s, synced := readStateFile(config, ""), readStateFile(config, syncedSuffix)
+	if s.SyncCount < synced.SyncCount {
+		if s.SyncCount == 0 { // Release 0.5 drops the count, so s may be the newer one.
+			synced.addUploads(s)
 		}
+		s, synced.stored = synced, nil
 	}
-	newest.ConvertExpired()
-	return newest
+	s.ConvertExpired()
+	return s
+}
+
+func readStateFile(config backend.Config, suffix string) *state {
+	s := &state{}
+	if s.stored, _ = config.Files.ReadFile(getStateName(config) + suffix); json.Unmarshal(s.stored, s) != nil {
+		return &state{}
+	}
+	return s
+}
+
+// addUploads adds the unsaved uploads of other that s lacks.
+func (s *state) addUploads(other *state) {
+	if other.Scope != s.Scope {
+		other.Expire()
+	}
+	s.Unsaved = append(s.Unsaved, slices.DeleteFunc(other.Unsaved, func(added *upload.Upload) bool {
+		return slices.ContainsFunc(s.Unsaved, func(u *upload.Upload) bool { return u.Head == added.Head && u.UnixTime == added.UnixTime })
+	})...)
 }
 
 // ListSentHeads returns the last head of each branch that the clone has sent to the remote of config, also before a power loss.

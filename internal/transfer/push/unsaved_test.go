@@ -1,15 +1,20 @@
 package push_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // The pushed branch links to no lost slice, so only its append meets the loss.
@@ -84,6 +89,14 @@ func TestExpiredHeadThatItsBranchContainsIsSavedOnlyIfItIsReadable(t *testing.T)
 	}
 }
 
+// collectAndReopen runs `gc` in lab, and returns that clone without the caches that still have the freed objects.
+func collectAndReopen(t *testing.T, servers *Remote, lab *bkv.Repository) *bkv.Repository {
+	MustReturn(lab.CollectGarbage(t.Context(), bkv.GCOptions{}))
+	reopened := MustReturn(bkv.Open(lab.Directory(), servers.Options))
+	t.Cleanup(func() { MustSucceed(reopened.Close()) })
+	return reopened
+}
+
 func TestPushSendsTheRemainingCommitsOfAnUploadWhoseHeadIsFreed(t *testing.T) {
 	for _, isLazy := range []bool{false, true} {
 		for _, isExpired := range []bool{false, true} {
@@ -98,7 +111,7 @@ func TestPushSendsTheRemainingCommitsOfAnUploadWhoseHeadIsFreed(t *testing.T) {
 				}
 				ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
 				MustReturn(lab.ResetTo(t.Context(), "HEAD~1", bkv.ResetOptions{}))
-				MustReturn(lab.CollectGarbage(t.Context(), bkv.GCOptions{}))
+				lab = collectAndReopen(t, servers, lab)
 				if isExpired && MustReturn(other.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{})) == 0 {
 					t.Fatal("the collection has not freed the refused upload")
 				}
@@ -114,4 +127,67 @@ func TestPushSendsTheRemainingCommitsOfAnUploadWhoseHeadIsFreed(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPushSavesACommitOfAnUploadWithADeltaWhoseBranchIsFreed(t *testing.T) {
+	for _, isLazy := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLazy=", isLazy), func(t *testing.T) {
+			servers := StartLocal(t, 2)
+			other, table := servers.CloneFrom(), make([]byte, 100_000)
+			MustReturn(rand.NewChaCha8([32]byte{}).Read(table))
+			CommitKey(t, other, "table", string(table))
+			ExpectPush(t, other, bkv.PushSaved, nil)
+			lab := servers.OpenClone(isLazy)
+			MustReturn(other.SwitchToNewBranch(t.Context(), "trial", "main"))
+			SaveNewCommit(t, other, "other")
+			MustReturn(lab.Get(t.Context(), "HEAD", "table")) // a lazy clone needs the base of the delta
+			head := CommitKey(t, lab, "table", string(table)+"1")
+			MustReturn(lab.SwitchToNewBranch(t.Context(), "trial", "main"))
+			CommitKey(t, lab, "mistake", "1")
+			ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
+			MustReturn(lab.Switch(t.Context(), "main"))
+			MustReturn(lab.DeleteBranch(t.Context(), "trial", true))
+			lab = collectAndReopen(t, servers, lab)
+			ExpectPush(t, lab, bkv.PushSaved, nil)
+			for index := range 2 {
+				expectEqual(t, "the remote head", servers.ReadHeads(index)[mainRef], head)
+			}
+		})
+	}
+}
+
+// stateWithoutCount writes the state of the pushes as release 0.5 does: without a durable copy or its count.
+type stateWithoutCount struct{ backend.Files }
+
+func (f stateWithoutCount) WriteFile(name string, data []byte, isDurable bool) error {
+	if !strings.HasPrefix(name, "push-") {
+		return f.Files.WriteFile(name, data, isDurable)
+	} else if isDurable {
+		return nil
+	}
+	return f.Files.WriteFile(name, regexp.MustCompile(`"SyncCount":\d+,`).ReplaceAll(data, nil), false)
+}
+
+func TestPushReadsBackAnInterruptedOneThatTheEarlierReleaseMadeAfterADurableCopy(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		writer := f.newLab()
+		writer.save("first")
+		files := writer.config.Files
+		writer.config.Files = stateWithoutCount{files}
+		head := writer.commit("interrupted")
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		f.failOnce(1, isEntry, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			defer interrupt()
+			return loseReply(request, apply)
+		})
+		if result, _, _ := writer.run(ctx, newRequest(head)); result.Status == backend.Saved {
+			t.Fatal("the interrupted push has been saved")
+		}
+		writer.config.Files = files
+		f.corruptLastUpload(1)
+		_, _, err := writer.run(t.Context(), newRequest(head))
+		MustSucceed(err)
+		f.expectHeads(head)
+	})
 }

@@ -40,7 +40,10 @@ func (u *Uploader) Complete(ctx context.Context, index int, upload *Upload, need
 	}
 	err := group.Wait()
 	if err == nil && upload.HasDependents && !u.isVerified(getObjectsDigest([]object.Hash{upload.Head}), index) {
-		err = u.checkDependents(ctx, u.targets[index], upload)
+		// The clone may have dropped and freed a commit of upload. A new upload needs only those that are pushed.
+		if err = u.checkDependents(ctx, u.targets[index], upload); errors.Is(err, object.ErrMissing) {
+			err = failure.Errorf(ErrIncomplete, "%v: %v", ErrIncomplete, err)
+		}
 	}
 	if errors.Is(err, ErrIncomplete) {
 		u.mutex.Lock()
