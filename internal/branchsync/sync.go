@@ -67,6 +67,8 @@ type syncRun struct {
 	uncertainErr error
 	// partialErr is the error of the last push that has saved its commit on one server.
 	partialErr error
+	// pushedAncestor is the last commit of a backlog that a server has accepted before the head, or zero.
+	pushedAncestor object.Hash
 }
 
 // Run syncs a branch with the remote of tracker.
@@ -98,6 +100,8 @@ func (s *syncRun) reportEarlierPushes(err error) error {
 			return fmt.Errorf("%w; in the merge that followed, %w", s.partialErr, err)
 		}
 		return fmt.Errorf("%w; in the merge that followed, %s", s.partialErr, err.Error())
+	case !s.pushedAncestor.IsZero() && (isInvalid || isConflict) && !errors.Is(err, failure.ErrPartial):
+		return fmt.Errorf("the commits up to %.12s have been pushed, but %s", s.pushedAncestor, err.Error())
 	case s.uncertainErr != nil && isInvalid:
 		return failure.Errorf(failure.ErrUnreachable, "%s; %s", err.Error(), s.uncertainErr.Error())
 	case s.uncertainErr != nil && isConflict:
@@ -243,7 +247,9 @@ func (s *syncRun) pushBacklog(ctx context.Context, commit object.Hash, mayOffer 
 			return pushed, err
 		}
 		pushed, err = s.tracker.Push(ctx, backend.PushRequest{Heads: []backend.Head{{Name: s.Name, Commit: backlog.Ancestor}}, LimitsEachCommit: true})
-		if !pushed.Status.IsAccepted() && !pushed.WasRefused {
+		if pushed.Status.IsAccepted() {
+			s.pushedAncestor = backlog.Ancestor
+		} else if !pushed.WasRefused {
 			return pushed, err
 		}
 		// After a refusal the branch needs a merge first, and no ancestor of that merge is a fast-forward.

@@ -190,9 +190,10 @@ func TestSyncSavesOnlyTheCommitsBeforeAnOversizedCommitOrScan(t *testing.T) {
 			earlier := CommitKey(t, lab, "earlier", "1")
 			commit(t, lab)
 			CommitKey(t, lab, "later", "2")
-			for range 2 {
-				if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); !errors.Is(err, bkv.ErrInvalid) {
-					t.Fatalf("the sync has returned %v, expected ErrInvalid", err)
+			for _, isUnchanged := range []bool{false, true} { // ErrInvalid means that nothing has changed
+				_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
+				if err == nil || errors.Is(err, bkv.ErrInvalid) != isUnchanged || !strings.Contains(err.Error(), push.MaxSizeSetting) {
+					t.Fatalf("the sync has returned %v, expected the size limit's error, with ErrInvalid %t", err, isUnchanged)
 				}
 				expectEqual(t, "the remote head", servers.ReadHeads(1)[mainRef], earlier)
 			}
