@@ -1,0 +1,82 @@
+# Review of the tests that changed after release 0.5
+
+A second reader, who wrote none of the changes, compared each test, fixture and checker of 9dcd9345 with its version at d055cf70.
+"Right" means that a fix needs the change, and that the test is as strict as the new behaviour permits. Tests that only gained cases are left out.
+A verdict without a figure comes from reading. No restored check has shown a bug.
+
+## Limits
+
+| test | change | reason | verdict |
+|---|---|---|---|
+| `TestWarmPushTakesThreeRoundTrips` | 3,100 bytes instead of 3,000 | A push writes a [mark](marks.md). | Right. A pair takes 3,036 to 3,044. The round trips and fsyncs are the same. |
+| `TestVerifyNeedsNoWriteAccessAndToleratesDerivedDamage` | 24 KiB instead of 16 | A quick verification reads the marks, and the end of each marked record. | Right, but the cost has tripled: 22,415 bytes against 6,816. A trace shows 1.3 to 3 KB more for each ref and server. |
+| `TestSavedTagsNeedNoRequest`, now `TestSavedTagsNeedOneReadOfEachRecord` | 424 requests instead of 24 | Reading nothing was the cause of N2. | **Weaker than needed:** the push sends 212. The limit is now 224. |
+| `TestNoTypeHasOver100MethodsWithItsEmbeddedOnes` | Removed | The cap is withdrawn. | Right. It tested no behaviour. |
+
+No limit of `keyindex`, `ancestry` or `indexer` has changed.
+
+## Pushes and fetches
+
+| test | change | reason | verdict |
+|---|---|---|---|
+| `TestPushTakesThreeFsyncsAndFewRequestsOfEachOpenSSHServer` | Searched the log for any probe | The probe has moved into the store directory. | **Weaker without need:** one server's probe satisfied both checks. It requires each server's again. |
+| `TestFullDiskIsRolledBack` | Without room for the seal, a step rolls back instead of the push | No push may spend the reserve (CO2). | Right. The old assertions stay in both cases, and the reserve must remain. |
+| sim `TestRepeatedPushSucceedsIfARepairOverlapsIt` | Expects `saved` if the last move names a new slice | An upload from before a new epoch is sent again (N1). | **Weaker than needed:** a push that always uploads again passed. Without a repair, it must be up to date again. |
+| `TestDependentOfADiscardedUploadIsDiscardedAfterItsExpiry` | Replaced by `TestExpiryDiscardsAndExcludesEveryCompleteUpload` and `TestOnlyADependentOfAnExcludedSliceIsDiscarded` | Keeping an expired upload was N1. | Right. The second has the old assertions. |
+| `TestSavedHeadsThatBothServersHaveLostAreReported`, `TestProvisionalHeadOfASingleServerWasNotDurable` | No `WasSaved` | The field is gone: only a durable head is reported as lost. | Right. `WasDurable` has the same values. |
+| `TestLazyCloneSavesItsCommitAfterTheUploadOfItsFetchedHeadIsCollected` | Permits no failed sync instead of two | N50 | Stricter. A new expected failure has the case that remains. |
+| `TestSyncSavesOnlyTheCommitsBeforeAnOversizedCommitOrScan`, new since 0.5 | The first sync must not return `ErrInvalid` | That class means that nothing has changed. | Right. It now checks the message too. |
+
+## Repairs and maintenance
+
+| test | change | reason | verdict |
+|---|---|---|---|
+| `TestRollbacksKeepThePushesWhoseEntriesAreLost`, `TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush`, `TestCollectionKeepsTheUploadOfALostRecord` | One repair each returns `ErrCorrupt` | It leaves a saved push lost, which must be reported. | Right. The checks of the heads and values after it are the same. |
+| `TestCloneReportsTheLossThatItsScrubHasFound` | Maintenance returns `ErrCorrupt` | The data has no intact copy. | Right. |
+| Four repair helpers, sim `runRepair`, the history recorder, `runGeneratedRaces` | Pass `RolledBack` with `Admit` | A repeated `--admit` must change nothing. | The same. `Repair` reads `RolledBack` exactly where it read `Admit`. The two differ only if no directory is new, which the manual's tests run with a plain `--admit`. |
+| `TestAdmissionNeedsNoSnapshot`, `TestAdmissionOfOneURLWithoutASnapshotCanBeUndone` | Pass `SingleServer` | One URL without a snapshot may be half of a pair. | Right. The second also requires the refusal without it. |
+| `TestStoppedCopyIsContinuedByAnotherClient` | A stop appends every copied move, instead of none | FL1 | Right. The list is exact. |
+| `TestStatusShowsTheProgressAndTheTimeLeftOfAFill` | Counts the moves of the window, instead of 256 | Windows follow the link. | Right. The percentage is still exact, and the fill must be incomplete. |
+| `TestCopyRefusesOnlyTheDatesAroundASplit`, `TestLabsContinueOnAPairThatIsRebuiltFromACopy`, `TestCopyOfAnUnrelatedRemoteIsRefusedAndItsClonesAcceptNoSuccessor` | Send a heartbeat before the copy | A copy trusts no clock beyond the source's newest file (TO5). | Weaker, with need. The copy of an idle source refuses dates that 0.5 answered. backups.md says so. |
+| Seven expected failures in `heal`, `recovery`, `branchsync` and `sim` | Ordinary tests now | They are fixed. | Stricter. Each keeps its scenario. |
+
+## Lab service and the manual
+
+| test | change | reason | verdict |
+|---|---|---|---|
+| `TestWrongSegmentIsAnErrorUntilTheNextImport`, `BenchmarkAppendToManySegments`, `listStagedKeys` | Use the internal batch and tree | No command stages or lists a segment (GU2). | Right. Both kinds of damage stay, and the other key must now be exported. |
+| `TestDocumentedRestoreWorksForTheConfinedAccount`, `TestRepeatedDocumentedRestoreKeepsEachEarlierContent` | Moved into `TestManualRestoresBothServers` | They ran `chown -R` on the real file system. | **Weaker without need.** The owner, mode, symbolic link and `sync` are still checked. Nothing restored a single server, or restored twice with a push between. `TestManualRestoresASingleServerTwiceAndKeepsEachEarlierContent` does. |
+| `TestGuideSeedsAServerByRsync` | Moved into `TestManualSeedsAServer` | The same | Right. It has one lab instead of two, so it expects one copied push. |
+| `TestGuideMovesToNewServers` | Runs a third block | The procedure now retires the source. | Right. |
+| Python `test_failed_writes.py`, new since 0.5 | Records warnings instead of filtering them | No filter may hide them. | Right. |
+
+## Simulation
+
+| check | change | reason | verdict |
+|---|---|---|---|
+| `drawThresholds` | Three quarters of the seeds may lower thresholds, and a quarter use a remote of 0.5 | No seed reached the code of a large remote. | Right. It has its own random numbers, and no test names a single seed. |
+| `waitForDuePasses` | Waits a week before each of four steps, with two of the low thresholds | A large remote's scrub keeps to its intervals, as in 0.5. | Weaker, with need. Without the wait, 1 of 500 seeds with losses fails (7000000000484). The other seeds wait as before. |
+| `hasIdleDay` | Always set if `EveryPassRefCount` is low | A large remote's sweep skips a pack that was idle at the previous one, as in 0.5. | Accepted by reading `sweepLocks`, although 800 seeds pass without it. Half of the seeds now require that no lock remains after two days, and no longer that the first `maintain` rolls back a torn slice. |
+| `checkFreedObjects` | Dates a loss from the first running `gc` of that clone | It blamed one `gc` for what another had freed. | Right. The list of processes has only running ones. |
+| `hasUntrackedLoss` | Set only for bit rot and changes in place | It exempted every directed restore. | Stricter. The callers of `restoreServer` pass a copy or a new disk. |
+| `isListedAbsent`, `isAppendOnly`, `maxRequestCount` | Need a space before the marker, cover `marks`, bound the requests | | Stricter. |
+| `adjustWorkload` | Half of the collections keep retained packs | The auditor then checks the retention. | Right. The other half are as before. |
+| `drawDelivery` | Finds the probe's files in the store directory | They have moved. | The same. |
+| Four mutations | New files or anchors | The code has moved. | The same changes and expected violations. |
+| `auditor_marks_test.go` | New. It exempts a run once a command's name has `--accept-loss` | An accepted loss releases marks. | **Too wide:** `checkLostRecordEnds` used that name also when it accepted nothing. It no longer does, and 60 of its seeds pass. |
+| `failure_causes_test.go` | New. It exempts commands that report losses, tags, and three inherited partial results | | It only adds checks. The exemption goes by the command's name, so it also covers the sync in `sync, status`, and a local `gc`. |
+
+Other changes only follow a signature: in `ancestry`, `backend`, `catchup`, `commitlog`, `filetree`, `replica`, `recovery` and `dial`.
+
+## Scripts of the independent check
+
+These scripts were reported as unable to pass after a right fix. Only the one for GU1 was run for this review.
+
+| script | why its setup fails | test in the repository | verdict |
+|---|---|---|---|
+| A fill never ends (FL1) | A step no longer copies every slice before its first entry. | `TestShortStepsOfManyClientsFillAServerWhileEveryLabPushes`, `TestSideFileBehindARangeFileIsFound` | As strict. No file is written twice, each step appends a move, and ten steps suffice. |
+| Connections accumulate (FL3, FL4) | It has a copy of the old sshd settings. | `TestManualSetsUpAPair`, `TestBackgroundConnectionIsClosedBeforeTheIdleTimeout` | The first checked one setting of one sshd, and now checks both of both. They are those of the script's control. No test cuts the network. |
+| A branch push fails as a new tag (HI6) | The limit on free space refuses its large push first. | `TestServerThatFailsAfterShowingADivergedHeadRefusesThePush` | Stricter about the result. It now repeats the push, as the script does. |
+| `remote gc` and the scrub never free an upload (LG10) | The same | `TestCollectionFreesEveryCopyOfAPackWhoseOldestCopyIsOldEnough` | **Weaker:** it ran no scrub. `TestNightlyCollectionFreesAnUnsavedUploadThatTheScrubCopies` does, for both sizes of remote, and fails at 9dcd9345. |
+| A long push exhausts a watcher (GU1) | It does not: the script passes unchanged, with 32 MiB for 50,000 commits. | `TestShortStepsIndexALongPushInBoundedSegments`, and the others of [GU1](bugs/0.5/GU1-large-push-exhausts-another-watcher.md) | No replacement is needed. The tests bound each structure, and none measures a whole watcher beside such a push. |
+| Three with an unreadable sector or page (TC1, TC4) | They wait for repairs to lengthen a record, which now gets one fence. | `TestNoCommandDecidesOnARecordWhoseLastEntryIsUnreadable` | **Weaker:** it had only a partial push beside a usable server. `TestUnreadableRecordWithoutAUsablePeerLosesNoSavedRef` adds a saved commit and a tag, beside an empty or refusing server. Its six cases fail at 9dcd9345. |
