@@ -40,6 +40,7 @@ After a server is replaced, emptied or restored from a backup, the repair needs 
 	command.Flags().BoolVar(&options.Admit, "admit", false, "put a replaced or restored server in service, and retire the one that it replaces")
 	command.Flags().BoolVar(&options.RolledBack, "rolled-back", false, "admit servers that were all restored under their old directory names, and record a loss")
 	command.Flags().BoolVar(&options.SingleServer, "single-server", false, "admit the only server of a remote, if it has lost its file \"state\"")
+	command.MarkFlagsMutuallyExclusive("start", "rolled-back")
 	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = true }
 	command.RunE = a.withTransfer("Repairing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		options.Remote = getArgument(args, 0, "")

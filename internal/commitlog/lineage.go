@@ -72,8 +72,8 @@ func (s Snapshot) CompareLineage(source Snapshot) (isRelated, hasPredecessor boo
 }
 
 // MarkAsCopy records that s has every push of source up to unixTime, and so those of each repository that source copies or replaces.
-// A unixTime of 0 keeps the earlier times, and any other replaces them, since a fast clock may have given those. It also stores the
-// other settings of source.
+// A time of 0, which an unfinished source also has, keeps the earlier one. Any other replaces it, since a fast clock may have given
+// that. It also stores the other settings of source.
 func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
 	times, settings := map[string]int64{source.Repository.String(): unixTime}, map[string]string{}
 	for name, value := range source.Settings {
@@ -95,7 +95,7 @@ func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
 	}
 	delete(times, s.Repository.String())
 	for id, copyTime := range times {
-		if unixTime == 0 {
+		if copyTime == 0 {
 			copyTime = parseTime(s.Settings[copyPrefix+id])
 		}
 		s.Settings[copyPrefix+id] = formatTime(copyTime)

@@ -29,8 +29,8 @@ func (c *remoteCopy) checkDirection() error {
 	case c.mode == modeBeforeMove && source.Replaces(destination.Repository):
 		return failure.Errorf(failure.ErrInvalid, "the source has replaced the destination; check both arguments, or create the destination with `bkv remote init`")
 	case c.mode == modeCopy && !isDestinationCopy && (source.IsCopyOf(destination.Repository) || destination.Replaces(source.Repository)):
-		return failure.Errorf(failure.ErrInvalid, "the destination is in use, and the source is its copy or its predecessor; swap the arguments, "+
-			"or add --replace to return what the destination has lost")
+		return failure.Errorf(failure.ErrInvalid, "the destination is in use, and the source is its copy or its predecessor; check both arguments, "+
+			"and add --replace to return what the destination has lost, or create another destination with `bkv remote init`")
 	}
 	return nil
 }

@@ -1,0 +1,112 @@
+package heal_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+func TestLabRefusesARemoteThatIsCreatedDuringItsCommand(t *testing.T) {
+	for _, serverCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
+			runOnRemote(t, serverCount, func(t *testing.T, f *fixture) {
+				const newDirectory = replica.StorePrefix + "new"
+				// The lab's discovery finds the new store directories without a snapshot, and its next read finds one in each.
+				hooked, initRemote := f.Remote, sync.OnceFunc(func() { MustSucceed(bkv.InitRemote(t.Context(), f.URLs, f.Options.Remote)) })
+				for index := range serverCount {
+					var readCount atomic.Int64
+					hooked = hooked.WithRequestHook(index, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+						if request.Operation == transport.OperationRead && strings.HasPrefix(request.Path, newDirectory) &&
+							strings.HasSuffix(request.Path, replica.StatePath) && readCount.Add(1) > 1 {
+							initRemote()
+						}
+						return send(request)
+					})
+				}
+				main, offsite := f.newLabOn(hooked, "main"), f.newDestination(1)
+				main.save(1)
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				for index, root := range f.Roots {
+					f.ReplaceDisk(index, "")
+					MustSucceed(os.Mkdir(filepath.Join(root, fmt.Sprint(newDirectory, index)), 0o700))
+				}
+				for range 2 {
+					if _, err := main.Fetch(t.Context(), bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+						t.Fatalf("a fetch from the unrelated remote returned %v, expected ErrCorrupt", err)
+					}
+				}
+				offsite.copyTo(f, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+				main.save(1)
+				f.expectHealed()
+			})
+		})
+	}
+}
+
+func TestCopyFromAnUnfinishedRebuildKeepsTheDatesOfTheOffsiteCopy(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		heads, offsite, successor := f.newLab("main").saveHourly(2), f.newDestination(1), f.newDestination(2)
+		f.sendHeartbeat()
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		time.Sleep(time.Hour)
+		ctx, kill := context.WithCancel(t.Context())
+		defer kill()
+		killed := successor.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+			if request.Operation == transport.OperationAppend && strings.Contains(request.Path, "/heads/") {
+				kill()
+				return transport.ErrNoConnection
+			}
+			return send(request)
+		})
+		_, err := bkv.CopyRemote(ctx, offsite.URLs, successor.URLs, bkv.CopyOptions{Replace: true}, getJointOptions(offsite.Remote, killed))
+		expectError(t, "the killed rebuild", err, context.Canceled)
+
+		successor.copyTo(offsite, bkv.CopyOptions{}, bkv.PushUpToDate, nil)
+		offsite.expectDates(heads, false)
+		offsite.copyTo(successor, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		successor.expectDates(heads, false)
+	})
+}
+
+func TestKnownIssueUnusedSuccessorTakesNoCopy(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		offsite := f.newDestination(1)
+		f.copyTo(offsite, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		_, err := bkv.CopyRemote(t.Context(), f.URLs, offsite.URLs, bkv.CopyOptions{}, getJointOptions(f.Remote, offsite.Remote))
+		knownissue.ExpectFailure(t, "RO3", "create another destination", err)
+	})
+}
+
+func TestKnownIssueUnrenamedCopyPassesItsPushesToARealServer(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		spare := f.newDestination(2)
+		f.Options.Remote = getJointOptions(f.Remote, spare.Remote)
+		for index := range spare.Servers {
+			spare.ReplaceDisk(index, f.BackUp(index))
+		}
+		spare.newLab("test").save(1)
+		operator := newOperator(f.Remote)
+		MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs[0], spare.URLs[1]))
+		_, _ = operator.Repair(t.Context(), bkv.RepairOptions{}) // A refusal would be correct.
+		var failure error
+		if len(f.ReadHeads(0)) > 1 {
+			failure = errors.New("the real server has the branch of the spare")
+		}
+		knownissue.ExpectFailure(t, "N25", "the branch of the spare", failure)
+	})
+}
