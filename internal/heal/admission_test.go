@@ -61,6 +61,27 @@ func TestAdmissionKeepsTheSettingsAndLossesOfBackupsThatAreNewerThanItsClone(t *
 	}
 }
 
+func TestKnownIssueAdmissionPrefersAnAbandonedGeneration(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		operator, backups := f.OpenClone(true), []string{f.BackUp(0), f.BackUp(1)}
+		for index := range f.Servers {
+			f.ReplaceDisk(index, "")
+			f.admit(operator, nil)
+		}
+		f.restoreBackups(backups...)
+		f.admit(newOperator(f.Remote), nil)
+		f.configure("max-push-size", "50G")
+		f.restoreBackups(f.BackUp(0), f.BackUp(1))
+		f.admit(operator, nil)
+		var failure error
+		if f.configure("max-push-size", "") != "50G" {
+			failure = errors.New("max-push-size has its earlier value")
+		}
+		knownissue.ExpectFailure(t, "RO5", "its earlier value", failure)
+	})
+}
+
 func TestAdmissionKeepsTheRepositoryOfASuccessorThatItsCloneHasNotUsed(t *testing.T) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
 		t.Run(map[int]string{1: "from one server", 2: "from a pair"}[serverCount], func(t *testing.T) {
