@@ -39,7 +39,7 @@ var errSlowLink = errors.New("the link is too slow for the scrub")
 type hashPass struct {
 	HashStart time.Time
 	IsHashing bool
-	// RepairID is the snapshot under which a repair has begun the pass, or zero.
+	// RepairID is the getRepairID of the repair that has begun the pass, or zero.
 	RepairID codec.ID
 	// The pass continues with Pending, from its end, and then with the moves of Ref up to Sequence and those of the later refs.
 	// Sequence is 0 after the last ref.
@@ -69,13 +69,22 @@ func newHashPass(now time.Time) hashPass {
 	return hashPass{HashStart: now, IsHashing: true, Sequence: math.MaxInt64}
 }
 
+// getRepairID identifies the repair of m under snapshot. In service it depends only on the repair count, so that a pass of several days
+// outlasts the snapshots of `remote gc`. A new epoch ends every pass.
+func getRepairID(snapshot commitlog.Snapshot, m *replica.Member) codec.ID {
+	if isStale(m) {
+		return snapshot.ID
+	}
+	return codec.ComputeDigest(codec.AppendInt(nil, snapshot.RepairCount))
+}
+
 // retryLost makes p visit its lost slices again, which another client may be able to restore.
 func (p *hashPass) retryLost() {
 	p.IsHashing = p.IsHashing || len(p.Lost) > 0
 	p.Pending, p.Lost, p.LostCount = append(p.Pending, p.Lost...), nil, p.LostCount-len(p.Lost)
 }
 
-// discardCleanPass makes the next repair hash m again, unless its pass has found a lost slice. m lacks one, so it has lost files since.
+// discardCleanPass makes the next repair hash m again, unless its pass has found a lost slice.
 func discardCleanPass(ctx context.Context, m *replica.Member) error {
 	progress, err := readScrubProgress(ctx, m)
 	if err != nil || progress.IsHashing || progress.LostCount > 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/heal"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
@@ -332,6 +333,43 @@ func TestResumedRepairHashesOnlyWhatTheInterruptedOneHasLeft(t *testing.T) {
 		if hashed := f.repair(bkv.RepairOptions{Resume: true}, nil).Servers[0].CheckedBytes; hashed != size {
 			t.Errorf("a repair with nothing to resume has hashed %d of %d bytes", hashed, size)
 		}
+	})
+}
+
+func (f *fixture) changeSnapshot(value string) {
+	MustReturn(newOperator(f.Remote).ConfigureRemote(f.T.Context(), "", heal.ScrubLimitSetting, value))
+}
+
+// Each `remote gc` that frees something writes a snapshot, as a setting does.
+func TestResumedRepairKeepsItsPassAfterAnUnrelatedSnapshot(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.commit(80, 100<<10)
+		main.push(nil)
+		f.interruptRepair(t, 4)
+		f.changeSnapshot("1G")
+		size := f.sumSizes(0, ".data")
+		if hashed := f.repair(bkv.RepairOptions{Resume: true}, nil).Servers[0].CheckedBytes; hashed == 0 || hashed > size/2 {
+			t.Errorf("the resumed repair has hashed %d bytes, expected between 1 and %d", hashed, size/2)
+		}
+	})
+}
+
+// Such a repair cannot raise the repair count at its end.
+func TestRepairThatOverlapsASnapshotLeavesNothingToResume(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		value := main.getValue(main.save(1))
+		var change sync.Once
+		MustReturn(newOperator(f.withWriteHook(func(_ int, path string, _ []byte) error {
+			if strings.HasSuffix(path, "/scrub") {
+				change.Do(func() { f.changeSnapshot("1G") })
+			}
+			return nil
+		})).Repair(t.Context(), bkv.RepairOptions{}))
+		f.corruptValue(0, value)
+		MustReturn(main.Repair(t.Context(), bkv.RepairOptions{Resume: true}))
+		f.expectHealed()
 	})
 }
 
