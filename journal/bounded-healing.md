@@ -14,7 +14,7 @@ A step's only progress was files, which the next client had to find again, and i
 | How is the planning bounded? | one ref after the other; a stored plan; a time limit | A time limit from a random ref on. A move that links to an unplanned ref waits, since a walk would copy that history at one slice per round trip. |
 | When has a moving ref been caught up? | at the source's last move; at any head since the snapshot | At any such head, which has every saved move. `buckets/caught-up` stores the goals and the finished refs. It is only a hint, so the last step reads those records again. |
 | Who logs in? | everyone; whoever reads a free lease; whoever reserves it | A command reads the lease, and a watcher also reserves it. Reservations for commands too would keep the labs in containers from counting their unserved requests. |
-| When is the lease released? | after each step; after the series | It stays while a copy lasts, and for up to 30 s of a yield. Otherwise busy watchers took it in turn, and each began with the shortest overlap. |
+| When is the lease released? | after each step; after the series | It stays while a copy lasts, and for the first 8 s of a transfer ([30 s let a slow watcher block the others](bugs/0.5/RH2-yielding-watcher-keeps-the-lease.md)). Otherwise busy watchers took it in turn, and each began with the shortest overlap. |
 
 ## Figures
 

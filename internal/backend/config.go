@@ -162,7 +162,7 @@ type Sizes struct {
 	WindowMoveCount int
 	// FirstWindow is the slices that a bounded catch-up copies before it appends their moves, until it has measured the link.
 	FirstWindow int64
-	// PreparedRefCount is the number of refs that a bounded step fences and checks together in a return to service.
+	// PreparedRefCount is the most refs that a bounded step fences and checks together in a return to service.
 	PreparedRefCount int
 	// ScannedMoveCount is the difference in sequences up to which two heads are compared by their records.
 	ScannedMoveCount int64

@@ -34,6 +34,9 @@ type returnProgress struct {
 // returnFileName is outside the derived files, since the file decides what is checked before a member returns.
 const returnFileName = "../return"
 
+// The batches of prepareStale double from their limit divided by firstBatchDivisor, so that a slow link completes one.
+const firstBatchDivisor = 8
+
 // The values of returnProgress.HashReason.
 const (
 	reasonSeeded      = "the directory was seeded by a file copy"
@@ -132,12 +135,13 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 	case !isPeerTrusted || t.isRestoredInPlace:
 		progress.HashReason = reasonNoPeer
 	}
-	isExpired, batchSize := t.startReturnTimer(), len(refs)
+	isExpired, batchSize, maxBatchSize := t.startReturnTimer(), len(refs), len(refs)
 	if t.duration > 0 {
-		c.ShouldStop, batchSize = isExpired, cmp.Or(t.session.GetSizes().PreparedRefCount, replica.MaxParallelCount)
+		maxBatchSize = cmp.Or(t.session.GetSizes().PreparedRefCount, replica.MaxParallelCount)
+		c.ShouldStop, batchSize = isExpired, min(max(maxBatchSize/firstBatchDivisor, 2), maxBatchSize)
 		defer func() { c.ShouldStop = nil }()
 	}
-	for {
+	for ; ; batchSize = min(2*batchSize, maxBatchSize) {
 		batch := refs[:min(batchSize, len(refs))]
 		found, err := t.prepareRecords(ctx, m, c, batch, origin, progress)
 		if err != nil {

@@ -154,6 +154,26 @@ func TestShortStepPreparesOneBatchOfRefs(t *testing.T) {
 	})
 }
 
+// A whole batch reads up to 8 MB of records, which takes longer than a slow watcher stays idle.
+func TestFirstBatchOfAStepPreparesFewRefs(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.adjustSizes(func(sizes *backend.Sizes) { sizes.PreparedRefCount = 16 })
+		f.saveBranches(16, valueSize)
+		f.loseFirstPack()
+		var fenceCount atomic.Int64
+		MustReturn(runSingleStep(t.Context(), f.withRequestDelay(func(index int, request transport.Request) {
+			if index == 1 && strings.Contains(request.Path, "/heads/") && len(request.Data) > 100 {
+				fenceCount.Add(1)
+			}
+		}), time.Nanosecond))
+		if count := fenceCount.Load(); count != 2 {
+			t.Errorf("the step has fenced %d records, expected 2", count)
+		}
+		f.runSteps()
+		f.expectHealed()
+	})
+}
+
 // Each step is cancelled after a number of requests that suffices for one batch, and not for the preparation or the hash.
 func TestStepsThatAllYieldReturnAServerToService(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {

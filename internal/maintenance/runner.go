@@ -25,8 +25,6 @@ const (
 	minOverlap           = 500 * time.Millisecond
 	maxOverlap           = 8 * time.Second
 	transferPollInterval = 100 * time.Millisecond
-	// maxKeptDuration is how long a series that waits for a transfer keeps the remote's lease.
-	maxKeptDuration = 30 * time.Second
 )
 
 var errYielded = errors.New("maintenance has yielded the link to a transfer")
@@ -130,8 +128,8 @@ func (r *Runner) repeatStep(ctx context.Context, step stepFunc) (hasMore bool, e
 	for {
 		hasMore, err = r.runYielding(ctx, overlap, step)
 		if errors.Is(err, errYielded) {
+			hasMore, err = true, r.waitUntilIdle(ctx, deadline, maxOverlap-overlap)
 			overlap = min(2*overlap, maxOverlap)
-			hasMore, err = true, r.waitUntilIdle(ctx, deadline)
 		}
 		if !hasMore || ctx.Err() != nil || !time.Now().Before(deadline) {
 			return hasMore, err
@@ -161,10 +159,11 @@ func (r *Runner) runYielding(ctx context.Context, overlap time.Duration, step st
 	return hasMore, err
 }
 
-// waitUntilIdle returns once no transfer is running, or at deadline.
-func (r *Runner) waitUntilIdle(ctx context.Context, deadline time.Time) error {
+// waitUntilIdle returns once no transfer is running, or at deadline. It releases the remote's lease after keptDuration: a transfer that
+// outlasts maxOverlap cancels every step, so a client with an idle link does the work sooner.
+func (r *Runner) waitUntilIdle(ctx context.Context, deadline time.Time, keptDuration time.Duration) error {
 	for start := time.Now(); r.isTransferRunning() && time.Now().Before(deadline); {
-		if time.Since(start) >= maxKeptDuration {
+		if time.Since(start) >= keptDuration {
 			r.lease.Release()
 		}
 		if err := reliable.Sleep(ctx, transferPollInterval); err != nil {

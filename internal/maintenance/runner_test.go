@@ -66,6 +66,32 @@ func TestFrequentTransfersDoNotStarveAStep(t *testing.T) {
 	})
 }
 
+// On a slow link, such a series may store nothing, and other clients can do the work only without its lease.
+func TestSeriesKeepsTheLeaseOnlyAcrossShortTransfers(t *testing.T) {
+	for transferDuration, isReleaseExpected := range map[time.Duration]bool{maxOverlap / 2: false, maxOverlap + time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &transferStore{}
+			go func() {
+				for reliable.Sleep(t.Context(), 5*time.Second) == nil {
+					store.runTransfer(t.Context(), transferDuration)
+				}
+			}()
+			runner, releaseCount, yieldCount := &Runner{Store: store}, 0, 0
+			_, _ = runner.repeatStep(t.Context(), func(ctx context.Context) (bool, error) {
+				runner.lease.Keep("server", func() { releaseCount++ })
+				err := reliable.Sleep(ctx, 20*time.Second)
+				if err != nil {
+					yieldCount++
+				}
+				return false, err
+			})
+			if yieldCount == 0 || (releaseCount >= yieldCount-1) != isReleaseExpected || (releaseCount > 0) != isReleaseExpected {
+				t.Errorf("%d of %d yields to transfers of %s have released the lease", releaseCount, yieldCount, transferDuration)
+			}
+		})
+	}
+}
+
 func TestStepsRepeatForABoundedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
