@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -55,4 +56,14 @@ func TestGCFreesNoValueOfAProvisionalEntryThatItCannotSync(t *testing.T) {
 	if result := MustReturn(reader.CollectGarbage(t.Context(), bkv.GCOptions{MaxSize: 1})); result.EvictedCount == 0 {
 		t.Error("gc has evicted nothing, although it can sync the entry")
 	}
+}
+
+func TestKnownIssueGCReportsAnEntryThatItCannotSyncAsARefusedPush(t *testing.T) {
+	reader, isReadOnly, _ := startWithProvisionalHead(t)
+	isReadOnly.Store(true)
+	_, err := reader.CollectGarbage(t.Context(), bkv.GCOptions{MaxSize: 1})
+	if !errors.Is(err, bkv.ErrRefused) {
+		err = nil
+	}
+	knownissue.ExpectFailure(t, "RP6", "is not known to be durable", err)
 }
