@@ -39,9 +39,11 @@ func (c *remoteCopy) listUncopiedMarks(ctx context.Context, u *markUpdate, sourc
 	} else if err := u.open(ctx); err != nil {
 		return nil, err
 	}
+	c.sourceMarks = markSet{}
+	maps.Copy(c.sourceMarks, source[0])
+	maps.Copy(c.sourceMarks, source[1])
 	marks := maps.Clone(u.marks)
-	maps.Copy(marks, source[0])
-	maps.Copy(marks, source[1])
+	maps.Copy(marks, c.sourceMarks)
 	if c.checksEveryMark = replaces || pass.isDue(c.session.Config.Environment.Now()); !c.checksEveryMark {
 		maps.DeleteFunc(marks, func(key markKey, mark commitlog.Mark) bool { return u.marks[key] == mark && u.lost[key] != mark })
 	}
@@ -63,25 +65,30 @@ func (c *remoteCopy) listFinalTags(ctx context.Context, first, m *replica.Member
 }
 
 // checkMarks marks the heads of the destination, and adds a problem for each of c.missingMarks that the copy has neither saved nor refused.
-func (c *remoteCopy) checkMarks(ctx context.Context) error {
+// A replacement returns those that only the destination has instead: a push that is newer than the source must not leave it marked as a copy.
+func (c *remoteCopy) checkMarks(ctx context.Context) (destinationMarks []MissingMark, err error) {
 	u := c.newMarkUpdate(nil)
-	var err error
 	if u == nil || (len(c.refs) == 0 && !c.checksEveryMark) {
-		return nil
+		return nil, nil
 	} else if c.checksEveryMark {
 		err = u.runPass(ctx, markPass{})
 	} else if err = u.open(ctx); err == nil {
 		err = u.updateRefs(ctx, c.refs)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	missing, _, err := u.listMissing(ctx, c.missingMarks)
 	for _, mark := range missing {
-		if m := mark.Members[0]; c.failures[mark.Ref] == nil && c.source.IsEveryServerCompared() {
+		_, isOfSource := c.sourceMarks[getMarkKey(mark.Mark)]
+		switch m := mark.Members[0]; {
+		case c.failures[mark.Ref] != nil || !c.source.IsEveryServerCompared():
+		case c.mode.replaces() && !isOfSource:
+			destinationMarks = append(destinationMarks, mark)
+		default:
 			c.addProblem(m, m.Files.GetRecordPath(mark.Ref), mark.Head, "neither remote has the saved commit %.12s of %s; run `bkv repair` on the one that has lost it",
 				mark.Head, mark.Name)
 		}
 	}
-	return err
+	return destinationMarks, err
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
@@ -97,5 +98,22 @@ func TestKnownIssueBackupRevivesTheMarkOfAnAcceptedLoss(t *testing.T) {
 		f.restore(0, backup)
 		_, err := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{Admit: true})
 		knownissue.ExpectFailure(t, "RM3", "no server has commit", err)
+	})
+}
+
+func TestCopyBackLeavesNoCopyIfANewerPushStaysLost(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		author := f.newLab("main")
+		author.save(1)
+		offsite := f.newDestination(1)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		author.save(1)
+		f.removeRecords("main")
+		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+		offsite.copyTo(f, bkv.CopyOptions{Replace: true}, bkv.PushUnknown, bkv.ErrCorrupt)
+		f.expectLostPush()
+		MustReturn(author.Sync(t.Context(), bkv.SyncOptions{}))
+		MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{}))
+		f.expectHealed()
 	})
 }
