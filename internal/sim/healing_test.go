@@ -137,7 +137,8 @@ func (w *world) runHealing(healers []*client) bool {
 		}
 		for _, c := range healers {
 			w.waitForExit(w.startCommand(c, "sync", syncBranch))
-			w.runUntil("background maintenance", func() bool { return w.isIdle(c) })
+			// With short steps, another clone's series can hold the lease for longer than all the steps of c last.
+			w.runUntil("background maintenance", func() bool { return w.isIdle(c) && (w.sizes.MaxStepDuration == 0 || len(w.processes) == 0) })
 			for range 1 << round {
 				w.waitForExit(w.startCommand(c, "maintenance step", runUpkeepStep))
 			}
