@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -73,7 +74,10 @@ func (a *attempt) run(ctx context.Context) error {
 		return err
 	}
 	slog.Debug("push planned")
-	if err := a.session.RefreshForPush(ctx, a.bypassStalls(a.servers, a.beginOn, bypassesStall), a.early != nil); err != nil {
+	if err := a.session.RefreshForPush(ctx, func(members []*replica.Member) replica.Step {
+		servers := slices.DeleteFunc(slices.Clone(a.servers), func(s *server) bool { return !slices.Contains(members, s.Member) })
+		return a.bypassStalls(servers, a.beginOn, bypassesStall)
+	}, a.early != nil); err != nil {
 		return err
 	}
 	slog.Debug("records read")
