@@ -18,6 +18,17 @@ DuckDB also completes the stream after a failure, but first removes the file if 
 Python's own compressors get no such exception: the finalizer of a text wrapper completes their stream, and looks like a `close`.
 fsspec's `open(compression=...)` has the same reliance on the garbage collector, so the writer compresses by itself.
 
+**Wrong guess: a warning is enough.** Successful programs that never close their file lost it, and exited 0 (RA7). Now every discard is an error.
+
+| option | result |
+|---|---|
+| Stage an unclosed file at a clean exit | Not built. A program that catches its failure also exits cleanly, and a commit before the exit would lack the file. |
+| Stage a gzip stream that Python has ended | The finalizer of a text wrapper ends it too, without a Python frame, so a truncated value would be staged. |
+| `close` always raises an error of its own | Not built. `fsspec.open` and pandas call `close` from `__exit__`, so it would replace the program's exception, even `KeyboardInterrupt`. |
+| `close` raises the active exception again | Chosen. A wrapper propagates what it would have propagated, and an `except` clause cannot end as a success. `sys.exit(0)` and the ends of generators and loops get `DiscardedWriteError`. |
+| A finalizer records its discard, and the next request raises it | Chosen. So the process cannot commit without the file. It raises once, so that a program can handle it. |
+| `os._exit(1)` in a callback of `atexit` | Only outside POSIX. It skips the later callbacks and loses the buffers of other files. On POSIX, the C library calls `_exit(1)` after Python's shutdown, which replaces any other status too. |
+
 **Cost.** 500,000 writes of 10 bytes take 0.48 to 0.57 s, against 0.41 to 0.43 s. One `put` of 200 MiB takes 0.5 to 0.6 s against 1.1 to 1.3 s, as it makes no temporary copy. Each is the range of three alternating runs.
 
 **Not solved.** A layer that stores or removes its file by an ordinary call after its failure, such as `simplecache::`. The list is in docs/known-issues.md.

@@ -3,7 +3,7 @@
 The fsspec protocol `bkv://REV:KEY` is in `bkv.filesystem`, and is registered when the package is installed.
 """
 
-from .errors import ConflictError, CorruptError, Error, InvalidError, NotFoundError, PartialError, UnreachableError
+from .errors import ConflictError, CorruptError, DiscardedWriteError, Error, InvalidError, NotFoundError, PartialError, UnreachableError
 from .repository import STAGED, Change, Entry, MergeResult, Repository, Transaction, Version
 
 __all__ = [
@@ -11,6 +11,7 @@ __all__ = [
     "Change",
     "ConflictError",
     "CorruptError",
+    "DiscardedWriteError",
     "Entry",
     "Error",
     "InvalidError",

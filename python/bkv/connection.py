@@ -13,6 +13,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import IO, Any, cast
 
+from .discards import raise_recorded_discards
 from .errors import Error, InvalidError, create_error
 
 _EXIT_TIMEOUT_SECONDS = 5
@@ -112,6 +113,7 @@ class Connection:
 
     def send_request(self, operation: str, payload: Iterable[bytes] = (), *, raises_error: bool = True, **fields: Any) -> Reply:
         """Return the whole reply. `payload` must have `fields["payload_size"]` bytes."""
+        raise_recorded_discards(self._directory)
         try:
             request_line = (json.dumps({"operation": operation, **fields}, ensure_ascii=False) + "\n").encode()
         except UnicodeEncodeError as error:

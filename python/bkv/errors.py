@@ -33,6 +33,10 @@ class CorruptError(Error):
     """Data is corrupt, or a server has lost saved data."""
 
 
+class DiscardedWriteError(Error):
+    """A file is not staged, because the package cannot tell whether its content is complete. It has no exit code."""
+
+
 _CLASSES_BY_EXIT_CODE: dict[int, type[Error]] = {
     2: InvalidError,
     4: ConflictError,

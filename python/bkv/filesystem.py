@@ -21,7 +21,7 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate, isfilelike, tokenize
 
 from . import copies
-from .errors import Error, InvalidError, NotFoundError
+from .errors import DiscardedWriteError, Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
 from .writer import ValueWriter, WriterTransaction
 
@@ -115,6 +115,8 @@ class _Prefetcher:
                         self._values_by_hash = {entry.hash: value for entry, value in zip(batch, values, strict=True)}
                     else:
                         self._repository.prefetch_values(batch)
+                except DiscardedWriteError:
+                    raise
                 except Error:
                     # The cause may be another value. The read of `first` reports its own failure.
                     self._pending_indexes.clear()

@@ -14,11 +14,12 @@ from fsspec.spec import AbstractBufferedFile
 from fsspec.transaction import Transaction
 
 from .archives import find_completeness_check
-from .errors import InvalidError
+from .discards import count_finalizers, record_discard, writers_by_id
+from .errors import DiscardedWriteError, InvalidError
 
 Compressor = Callable[..., IO[bytes]]
 
-_UNCLOSED_REASON = "its file was garbage-collected without a call of close()"
+_UNCLOSED_REASON = "its file was not closed before its garbage collection or the exit"
 
 
 def _list_active_exceptions() -> list[BaseException]:
@@ -31,9 +32,11 @@ def _list_active_exceptions() -> list[BaseException]:
     return exceptions
 
 
-def _count_finalizers() -> int:
-    """Return the number of finalizers that this thread is running."""
-    return sum(frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe()))
+def _is_normal_termination(exception: BaseException) -> bool:
+    """Return whether `exception` ends a program, generator or loop without reporting a failure."""
+    if isinstance(exception, SystemExit):
+        return exception.code in (None, 0)
+    return isinstance(exception, GeneratorExit | StopIteration | StopAsyncIteration)
 
 
 def _is_in_python_compressor() -> bool:
@@ -55,6 +58,7 @@ class ValueWriter(AbstractBufferedFile):
     Text wrappers, `fsspec.open`, pandas and pyarrow call `close` after a failure too, without passing the exception.
     So `close` discards the value if it runs during an exception or a finalizer that is newer than the file.
     An unclosed file is staged only if `find_completeness_check` shows that its writer has ended it before any failure.
+    No discard lets the program continue as after a success: `close` raises, and a finalizer calls `record_discard`.
     """
 
     def __init__(self, filesystem: Any, path: str, autocommit: bool, compressor: Compressor | None) -> None:
@@ -62,10 +66,12 @@ class ValueWriter(AbstractBufferedFile):
         self.is_discarded = False
         self._compressor = compressor
         self._earlier_exceptions = _list_active_exceptions()
-        self._earlier_finalizer_count = _count_finalizers()
+        self._earlier_finalizer_count = count_finalizers()
         self._write_error: BaseException | None = None
         self._is_complete: Callable[[IO[bytes]], bool] | None = None
         super().__init__(filesystem, path, "wb", autocommit=autocommit)
+        self._owner_pid = os.getpid()
+        writers_by_id[id(self)] = self
 
     def _initiate_upload(self) -> None:
         self.content = tempfile.TemporaryFile()
@@ -86,34 +92,52 @@ class ValueWriter(AbstractBufferedFile):
         if is_start and size and not self._compressor:
             self._is_complete = find_completeness_check(self.path, memoryview(data).cast("B"))
         # Python's compressors also end their stream in the finalizer of a text wrapper, which cannot be told from a `close`.
-        if self._is_complete and (self._describe_failure() or _is_in_python_compressor()):
+        if self._is_complete and (self._find_new_exception() is not None or self._is_in_finalizer() or _is_in_python_compressor()):
             self._is_complete = None
         return size
 
-    def _describe_failure(self) -> str | None:
+    def _find_new_exception(self) -> BaseException | None:
         exception = sys.exc_info()[1]
-        if exception is not None and not any(exception is other for other in self._earlier_exceptions):
-            return f"its file was closed during the exception {type(exception).__name__}"
-        return _UNCLOSED_REASON if _count_finalizers() > self._earlier_finalizer_count else None
+        return None if any(exception is other for other in self._earlier_exceptions) else exception
+
+    def _is_in_finalizer(self) -> bool:
+        return count_finalizers() > self._earlier_finalizer_count
 
     def close(self) -> None:
         if self.is_discarded:
             self.discard()
         if self.closed:
             return
-        failure = self._describe_failure()
-        if failure and not (failure == _UNCLOSED_REASON and self._is_complete):
-            self._discard_with_warning(failure)
-            return
+        exception = self._find_new_exception()
+        if self._is_in_finalizer():
+            self._close_in_finalizer(self._is_complete if exception is None else None)
+        elif exception is not None:
+            self._discard_during_exception(exception)
+            # A wrapper's `__exit__` thus propagates its own exception, and an `except` clause cannot end as a success.
+            raise exception
+        else:
+            self._stage_if_complete(lambda content: True)
+
+    def _close_in_finalizer(self, is_complete: Callable[[IO[bytes]], bool] | None) -> None:
+        try:
+            if is_complete and self._stage_if_complete(is_complete):
+                return
+            reason = _UNCLOSED_REASON
+        except Exception as error:
+            reason = f"its finalizer has failed: {error}"
+        self._discard_and_record(reason)
+
+    def _stage_if_complete(self, is_complete: Callable[[IO[bytes]], bool]) -> bool:
         try:
             if self._write_error:
                 raise OSError(f"{self.path} is not staged, because a write to its temporary file has failed") from self._write_error
             super().close()
             self.content.seek(0)
-            if failure and self._is_complete and not self._is_complete(self.content):
-                self._discard_with_warning(failure)
-            elif self.autocommit:
+            if not is_complete(self.content):
+                return False
+            if self.autocommit:
                 self.commit()
+            return True
         except BaseException:
             self.discard()
             raise
@@ -126,10 +150,27 @@ class ValueWriter(AbstractBufferedFile):
         self.closed = self.is_discarded = True
         self.content.close()
 
-    def _discard_with_warning(self, reason: str) -> None:
+    def _discard_with_warning(self, reason: str) -> str:
+        """Return the message of the warning."""
         self.discard()
-        # This may be the only sign of the loss, so it bypasses the filters. Under the action "error", a finalizer would drop it too.
-        warnings.showwarning(RuntimeWarning(f"bkv: {self.path} is not staged, because {reason}"), RuntimeWarning, "bkv", 0)
+        message = f"{self.path} is not staged, because {reason}"
+        # This bypasses the filters. Under the action "error", a finalizer would drop the warning.
+        warnings.showwarning(RuntimeWarning(f"bkv: {message}"), RuntimeWarning, "bkv", 0)
+        return message
+
+    def _discard_and_record(self, reason: str) -> str:
+        message = self._discard_with_warning(reason)
+        if os.getpid() == self._owner_pid:
+            record_discard(self.fs.repository.path, message)
+        return message
+
+    def _discard_during_exception(self, exception: BaseException) -> None:
+        """Raise DiscardedWriteError if `exception` itself reports no failure."""
+        reason = f"its file was closed during the exception {type(exception).__name__}"
+        if _is_normal_termination(exception):
+            # The finalizer of a generator ignores the error, and so does the end of a thread.
+            raise DiscardedWriteError(self._discard_and_record(reason)) from exception
+        self._discard_with_warning(reason)
 
     def flush(self, force: bool = False) -> None:
         if not self.is_discarded:  # A wrapper still flushes after a discard.
@@ -137,12 +178,12 @@ class ValueWriter(AbstractBufferedFile):
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizers of io.TextIOWrapper and io.BufferedWriter, which have no Python frame, call this before `close`."""
-        if not self.closed:
-            self._discard_with_warning(_UNCLOSED_REASON)
+        if not self.closed and not self.is_discarded:
+            self._discard_and_record(_UNCLOSED_REASON)
 
-    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        if exception_type and not self.closed:
-            self._discard_with_warning(f"its block has ended with the exception {exception_type.__name__}")
+    def __exit__(self, exception_type: type[BaseException] | None, exception: BaseException | None, *details: object) -> None:
+        if exception is not None and not self.closed and not self.is_discarded:
+            self._discard_during_exception(exception)
         elif exception_type:
             self.discard()
         self.close()

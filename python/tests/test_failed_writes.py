@@ -52,6 +52,12 @@ def expect_nothing_staged(files: BkvFileSystem) -> None:
     assert files.repository.diff("HEAD", bkv.STAGED) == []
 
 
+def expect_reported_discard(files: BkvFileSystem, path: str) -> None:
+    gc.collect()
+    with pytest.raises(bkv.DiscardedWriteError, match=f"{path} is not staged"):
+        files.exists(path)
+
+
 @each_opener
 @each_mode
 @each_compression
@@ -74,6 +80,7 @@ def test_unclosed_file_is_not_staged(files: BkvFileSystem, opener: Opener, mode:
     with pytest.warns(RuntimeWarning, match="not staged"):
         opener(files, mode, compression).__enter__().write(b"part" if mode == "wb" else "part")
         gc.collect()
+    expect_reported_discard(files, ":a")
     expect_nothing_staged(files)
 
 
@@ -84,6 +91,7 @@ def test_no_filter_hides_a_discarded_file(files: BkvFileSystem, action: Literal[
         for _ in range(2):
             files.open(":a", "w").write("unclosed")
     assert sum(":a is not staged" in str(warning.message) for warning in shown) == 2
+    expect_reported_discard(files, ":a")
 
 
 @pytest.mark.xfail(strict=True, reason="the finalizer of a text wrapper ends a gzip stream as its method close does")
@@ -121,6 +129,7 @@ def test_failed_parquet_write_is_not_staged(files: BkvFileSystem) -> None:
         pandas.DataFrame({"gain": [{}]}).to_parquet("bkv://:a", storage_options=files.storage_options)
     table = pyarrow.table({"gain": [1]})
     pyarrow.parquet.ParquetWriter(":a", table.schema, filesystem=files).write_table(table)
+    expect_reported_discard(files, ":a")
     expect_nothing_staged(files)
     table.to_pandas().to_parquet("bkv://:a", storage_options=files.storage_options)
     assert pyarrow.parquet.read_table(":a", filesystem=files)["gain"].to_pylist() == [1]
@@ -193,6 +202,7 @@ def test_unclosed_compressed_file_is_staged_only_if_it_is_complete(files: BkvFil
         content = pyarrow.compress(generator.randbytes(size) + bytes(size), codec, asbytes=True)
         for length in {4, 5, len(content) - 1, *(generator.randrange(len(content)) for _ in range(20))}:
             files.open(":b", "wb").write(content[:length])
+        expect_reported_discard(files, ":b")
         expect_nothing_staged(files)
         files.open(":b", "wb").write(content)
         assert files.cat(":b") == content
@@ -207,6 +217,8 @@ def test_closed_zip_file_system_is_staged(files: BkvFileSystem) -> None:
             archive.close()
         del archive
         gc.collect()
+        if not is_closed:
+            expect_reported_discard(files, ":b.zip")
         assert files.exists(":b.zip") == is_closed
 
 
@@ -225,6 +237,7 @@ def test_file_of_a_finalizer_is_staged_if_that_closes_it(files: BkvFileSystem) -
             files.open(":unclosed", "wb").write(b"part")
 
     Report()
+    expect_reported_discard(files, ":unclosed")
     assert (files.cat(":closed"), files.exists(":unclosed")) == (b"report", False)
 
 
@@ -256,8 +269,10 @@ def test_put_with_an_option_keeps_no_descriptor_for_each_file(files: BkvFileSyst
 @each_opener
 @each_mode
 def test_exit_within_a_block_warns(files: BkvFileSystem, opener: Opener, mode: str) -> None:
-    with pytest.warns(RuntimeWarning, match="not staged"), pytest.raises(SystemExit), opener(files, mode, None):
+    with pytest.warns(RuntimeWarning, match="not staged"), pytest.raises(bkv.DiscardedWriteError), opener(files, mode, None):
         raise SystemExit(0)
+    expect_reported_discard(files, ":a")
+    expect_nothing_staged(files)
 
 
 @pytest.mark.skipif(not os.path.exists("/proc/version"), reason="needs the file system /proc")

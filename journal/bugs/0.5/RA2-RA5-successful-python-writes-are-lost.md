@@ -13,6 +13,6 @@
 It still counts as a failure, because a signal handler can raise it in the middle of a write.
 
 The filters `ignore` and `error` both hid the warning, and the default one hid its repetitions. It now bypasses them (`test_no_filter_hides_a_discarded_file`).
+A discard later [became an error](RA7-discarded-python-write-exits-0.md).
 
-**Not solved.** A program that never closes its file exits 0 with only a warning (RA7), since the finalizer cannot see whether an exception has released the file.
-A failed, partitioned and compressed `COPY` of DuckDB stages its partitions (RA6): DuckDB completes their streams, and removes none.
+**Not solved.** A failed, partitioned and compressed `COPY` of DuckDB stages its partitions (RA6): DuckDB completes their streams, and removes none.

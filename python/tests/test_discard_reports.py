@@ -1,0 +1,68 @@
+"""No program continues or exits as after a success once its write is discarded."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import bkv
+import pytest
+
+PRELUDE = "import atexit, bkv, fsspec, gzip, multiprocessing, os, sys, threading, time\nfiles = fsspec.filesystem('bkv')\n"
+GENERATOR = "def write_value():\n with files.open(':a', 'w') as file: yield file.write('x')\ngenerator = write_value(); next(generator)\n"
+
+DISCARDING_PROGRAMS = {
+    "unclosed": "files.open(':a', 'wb').write(b'x')",
+    "unclosed text": "files.open(':a', 'w').write('x')",
+    "open at exit": "file = files.open(':a', 'w'); file.write('x')",
+    "daemon thread": "threading.Thread(target=lambda file: time.sleep(600), args=[files.open(':a', 'wb')], daemon=True).start()",
+    "compressor": "with gzip.open(files.open(':a', 'wb'), 'wt') as stream: stream.write('x')",
+    "except": "file = files.open(':a', 'wb')\ntry: raise EOFError\nexcept EOFError: file.close()",
+    "end of loop": "file = files.open(':a', 'w')\ntry: next(iter([]))\nexcept StopIteration: file.close()",
+    "exit in block": "with files.open(':a', 'wb'): sys.exit(0)",
+    "exit in wrapper": "with fsspec.open('bkv://:a', 'w'): sys.exit()",
+    "exit in thread": "def write_value():\n with files.open(':a', 'w'): sys.exit()\nthreading.Thread(target=write_value).start()",
+    "closed generator": GENERATOR + "generator.close()",
+    "collected generator": GENERATOR + "del generator",
+    "exit callback": "atexit.register(lambda: files.open(':a', 'wb').write(b'x'))",
+    "failed finalizer": "files.open(':' + 'k' * 100_000, 'wb').write(gzip.compress(b'x'))",
+    "commit": "files.open(':a', 'w').write('x')\nwith bkv.Repository().transaction('Add b') as transaction: transaction.put('b', 'x')",
+}
+
+SUCCESSFUL_PROGRAMS = {
+    "retry": "files.open(':a', 'wb').write(b'part')\ntry: files.exists(':a')\nexcept bkv.DiscardedWriteError: files.pipe(':a', b'x')",
+    "handled failure": "try:\n with fsspec.open('bkv://:a', 'w'): raise EOFError\nexcept EOFError: files.pipe(':a', b'x')",
+    "exit callback": "file = files.open(':a', 'wb'); file.write(b'x')",
+    "fork": "file = files.open(':a', 'wb'); file.write(b'x')\nif os.fork() == 0: sys.exit(0)\nassert os.wait()[1] == 0",
+}
+
+
+def run_program(repository: bkv.Repository, code: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([sys.executable, "-c", code], cwd=repository.path, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("code", DISCARDING_PROGRAMS.values(), ids=DISCARDING_PROGRAMS.keys())
+def test_program_with_a_discarded_file_fails(repository: bkv.Repository, code: str) -> None:
+    result = run_program(repository, PRELUDE + code)
+    assert (result.returncode, "is not staged" in result.stderr) == (1, True), result.stderr
+    assert repository.list_entries() == []
+
+
+@pytest.mark.parametrize("code", SUCCESSFUL_PROGRAMS.values(), ids=SUCCESSFUL_PROGRAMS.keys())
+def test_program_without_an_unreported_discard_succeeds(repository: bkv.Repository, code: str) -> None:
+    # This callback is registered before the package's, so it runs after that.
+    callback = "import atexit, os; file, pid = None, os.getpid(); atexit.register(lambda: file and os.getpid() == pid and file.close())\n"
+    result = run_program(repository, callback + PRELUDE + code)
+    assert result.returncode == 0, result.stderr
+    assert repository.read("a") == b"x"
+
+
+def test_exit_status_keeps_the_other_output(repository: bkv.Repository) -> None:
+    code = "import atexit; atexit.register(print, 'callback')\n" + PRELUDE + "log = open('log', 'w'); log.write('buffered')\n"
+    result = run_program(repository, code + DISCARDING_PROGRAMS["unclosed"])
+    assert (result.returncode, result.stdout, Path(repository.path, "log").read_text()) == (1, "callback\n", "buffered")
+
+
+@pytest.mark.xfail(strict=True, reason="a forked worker ends by os._exit, which skips the exit callbacks")
+def test_forked_worker_with_a_discarded_file_fails(repository: bkv.Repository) -> None:
+    code = "worker = multiprocessing.get_context('fork').Process(target=lambda: files.open(':a', 'w').write('x'))\n"
+    assert run_program(repository, PRELUDE + code + "worker.start(); worker.join(); sys.exit(worker.exitcode)").returncode == 1
