@@ -11,3 +11,5 @@ its position. The series kept the lease across each yield, so no other client ra
 **Fix.** A series releases the lease once a transfer has lasted 8 s, since such a transfer cancels every step. The batches double from 16 refs.
 
 **Tests.** `TestSeriesKeepsTheLeaseOnlyAcrossShortTransfers`, `TestFirstBatchOfAStepPreparesFewRefs`.
+
+**Cost.** The inline steps now hold a push for at most 12 s on that link, and prepare 128 refs in 212 s instead of 120 s.
