@@ -12,8 +12,12 @@ A verdict without a figure comes from reading. No restored check has shown a bug
 | `TestVerifyNeedsNoWriteAccessAndToleratesDerivedDamage` | 24 KiB instead of 16 | A quick verification reads the marks, and the end of each marked record. | Right, but the cost has tripled: 22,415 bytes against 6,816. A trace shows 1.3 to 3 KB more for each ref and server. |
 | `TestSavedTagsNeedNoRequest`, now `TestSavedTagsNeedOneReadOfEachRecord` | 424 requests instead of 24 | Reading nothing was the cause of N2. | **Weaker than needed:** the push sends 212. The limit is now 224. |
 | `TestNoTypeHasOver100MethodsWithItsEmbeddedOnes` | Removed | The cap is withdrawn. | Right. It tested no behaviour. |
+| `TestGrowthWithFrequentHashes`, new since 0.5 | 10 writes of an entry instead of 9 | "One key a commit" takes 9.7 at 25 million commits. | It hides no fault, but was **weaker than needed:** the default run takes at most 7.0, and its limit is now 7.5. |
 
 No limit of `keyindex`, `ancestry` or `indexer` has changed.
+
+The 9.7 writes are levels of merges, and no repeated rewrite. That case takes 7.0, 8.2, 9.1, 9.7 and 10.1 at 2.5, 5, 10, 25 and 50 million commits. At 25 million, two other seeds take 8.7 and 9.8,
+and as many entries without a frequent hash take 9.0. The model adds 4,096 commits at a time. With 128, the fewest pushes of an update, 2.5 million commits take 11.7 writes, and 12.1 without a frequent hash.
 
 ## Pushes and fetches
 

@@ -13,11 +13,13 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-var growthCommitCount = flag.Int64("growth-commits", 2_500_000, "number of commits of TestGrowthWithFrequentHashes")
+var growthCommitCount = flag.Int64("growth-commits", defaultGrowthCommitCount, "number of commits of TestGrowthWithFrequentHashes")
 
 const (
 	commitsPerDay    = 600 * 24
 	commitsPerUpdate = 4096
+
+	defaultGrowthCommitCount = 2_500_000
 )
 
 // frequentHash is in the given share of all commits.
@@ -115,6 +117,11 @@ func (m *growthModel) getDailyMean(day int) (mean float64) {
 // The figures of journal/index-growth.md are those of -growth-commits 25000000.
 func TestGrowthWithFrequentHashes(t *testing.T) {
 	t.Parallel()
+	// An entry is written once for each level of merges. The levels increase with the size of the index, until maxFileCount ends that.
+	maxWritesPerEntry := 7.5
+	if *growthCommitCount > defaultGrowthCommitCount {
+		maxWritesPerEntry = 10
+	}
 	for name, m := range map[string]*growthModel{
 		"uniform hashes":   newGrowthModel(1, 38, 0, 0),
 		"one directory":    newGrowthModel(2, 37, 1, 0),
@@ -140,7 +147,7 @@ func TestGrowthWithFrequentHashes(t *testing.T) {
 			lastDay := min(400, len(m.writtenCounts)-1)
 			t.Logf("%d files, the largest with %d entries; the largest merge had %.0f million; each entry was written %.1f times; a lookup reads %.1f runs, and at most %d; day %d writes %.1f times as much as day 10",
 				len(m.current.runs), m.maxRunSize, maxMergeCount/1e6, writtenCount/entryCount, meanRunCount, maxRunCount, lastDay, m.getDailyMean(lastDay)/m.getDailyMean(10))
-			if m.maxRunSize > 450_000 || float64(len(m.current.runs)) > 100+entryCount/40_000 || writtenCount > 10*entryCount || maxMergeCount > 50e6 ||
+			if m.maxRunSize > 450_000 || float64(len(m.current.runs)) > 100+entryCount/40_000 || writtenCount > maxWritesPerEntry*entryCount || maxMergeCount > 50e6 ||
 				maxRunCount > 20+int(*growthCommitCount/100_000) {
 				t.Error("one of those figures exceeds its limit")
 			}
