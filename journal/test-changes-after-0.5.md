@@ -84,3 +84,9 @@ These scripts were reported as unable to pass after a right fix. Only the one fo
 | `remote gc` and the scrub never free an upload (LG10) | The same | `TestCollectionFreesEveryCopyOfAPackWhoseOldestCopyIsOldEnough` | **Weaker:** it ran no scrub. `TestNightlyCollectionFreesAnUnsavedUploadThatTheScrubCopies` does, for both sizes of remote, and fails at 9dcd9345. |
 | A long push exhausts a watcher (GU1) | It does not: the script passes unchanged, with 32 MiB for 50,000 commits. | `TestShortStepsIndexALongPushInBoundedSegments`, and the others of [GU1](bugs/0.5/GU1-large-push-exhausts-another-watcher.md) | No replacement is needed. The tests bound each structure, and none measures a whole watcher beside such a push. |
 | Three with an unreadable sector or page (TC1, TC4) | They wait for repairs to lengthen a record, which now gets one fence. | `TestNoCommandDecidesOnARecordWhoseLastEntryIsUnreadable` | **Weaker:** it had only a partial push beside a usable server. `TestUnreadableRecordWithoutAUsablePeerLosesNoSavedRef` adds a saved commit and a tag, beside an empty or refusing server. Its six cases fail at 9dcd9345. |
+
+## A later change of the simulation
+
+| check | change | reason | verdict |
+|---|---|---|---|
+| `runHealing` (d8f0975f) | With a lowered `MaxStepDuration`, it waits for the background maintenance of every clone, and not only of the healer | Another clone's series of short steps held the lease, so each of the healer's steps ended at once. | Right. Seed 9700000000043 of cf5a4fc3 fails without the change, and passes with it. The wait fails after one simulated hour, or 150,000 requests of a process. The rounds and `findDefect` are the same, and so is every other seed. In those seeds, another clone's series can now finish the healing, but `checkMaintenanceAlone` is unchanged. |

@@ -8,6 +8,7 @@
 
 **Fix.** A timeout of an append fails that server. A receipt, which only narrows a date, gets a quarter of the timeout.
 This is no shared deadline. Over SFTP a large upload was measured at 2.0 timeouts. Without a pipeline, as over HTTP, an entry still gets five attempts of half the timeout: 2.8 timeouts in all, in simulated time.
+If both servers become silent at the first entry, the push takes 4.5 timeouts (`TestKnownIssueEntryToSilentServersOutlastsTheRetryTimeout`).
 
 **Cost.** None.
 
