@@ -1,0 +1,14 @@
+# Seed 9000104000189: the finding of an unreached slice outlives a sync
+
+**Found by** the simulation, with `RollbackReplay` lowered to 1 byte.
+
+**How it showed.** After a successful sync, `status` said "Not saved", and listed a server in `lost_servers`. That is a false alarm: no move reached the corrupt slice that the clone had read there.
+
+**Cause.** `CheckCorruptions` drops such a finding only if `findReached` decides that no move reaches the slice. With records above `RollbackReplay`, 1 MiB by default, a bounded call returns nil in two cases:
+
+- The stored inventory lacks more than that many bytes of records. The seed's sync ends with its read of the inventory, which fits this case. That is a diagnosis from the trace, and no rerun.
+- A reached slice follows the corrupt one in its pack. The inventory has only the last slice of each pack, so a bounded step does not end that finding either.
+
+**Fix.** None yet. Both cases need a walk beyond the bound of a transfer, and dropping an undecided finding could hide the corruption of saved data. `repair` or `maintain` in the clone that has the finding ends it.
+
+**Tests.** `TestKnownIssueFindingOfAnUnreachedSliceOutlivesASyncOnALargeRemote`, `TestRepairAndFullMaintenanceEndTheFindingOfAnUnreachedSlice`, `TestSyncEndsTheFindingOfAnUnreachedSlice`. They get the unreached slice from a killed push and the finding from `verify`, where the seed has a restore and a sync.
