@@ -67,3 +67,10 @@ func TestKnownIssueLogKeepsOneOfTwoMoves(t *testing.T) {
 	failure := expectCleanMerge(t, newLogRule(""), "a\nb\nc\nd\ne\nf\n", "b\na\nc\nd\ne\nf\n", "a\nb\nc\nd\nf\ne\n", "a\nb\nc\nd\nf\ne\n")
 	knownissue.ExpectFailure(t, "N18", "without a conflict", failure)
 }
+
+// First history: each side sets one setting. Second: each side appends an entry for one date.
+func TestKnownIssueUndeclaredLogEntriesOfOneDateConflict(t *testing.T) {
+	const base = "2026-01-02: ok\n"
+	_, err := (&Rule{Strategy: Union}).Merge([]byte(base), []byte(base+"2026-01-03: cleaned\n"), []byte(base+"2026-01-03: filled\n"))
+	knownissue.ExpectFailure(t, "N57", errUndeclared.Error(), err)
+}

@@ -1,0 +1,76 @@
+package merge
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// dailyEdits has the numbers of labs that also set "date" each day, and that never pull.
+type dailyEdits struct{ dateWriterCount, isolatedCount int }
+
+func replaceNumber(text, name string, number int) string {
+	return regexp.MustCompile(`(`+name+`\D+)\d+`).ReplaceAllString(text, fmt.Sprint("${1}", number))
+}
+
+// countReads returns the number of values that an analyst's merge reads on each day. Each day, every lab pulls one of three
+// analysts and sets its own field. Each analyst then merges most labs.
+func (d dailyEdits) countReads(t *testing.T, dayCount int) (blobCounts []int) {
+	const labCount, key = 6, "shared"
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	root := f.addCommit(contents{RulesKey: "rule = [{pattern = 'shared', merge = 'json'}]", key: `{"L0":0,"L1":0,"L2":0,"L3":0,"L4":0,"L5":0,"date":0}`})
+	labs, analysts := slices.Repeat([]object.Hash{root}, labCount), slices.Repeat([]object.Hash{root}, 3)
+	for day := 1; day <= dayCount; day++ {
+		for lab := range labs {
+			head := labs[lab]
+			if lab >= d.isolatedCount {
+				head = f.mustMerge(Options{}, head, analysts[random.IntN(len(analysts))])
+			}
+			text := replaceNumber(f.contents[head][key], fmt.Sprint("L", lab), day*labCount+lab)
+			if lab < d.dateWriterCount {
+				text = replaceNumber(text, "date", day)
+			}
+			labs[lab] = f.addCommit(contents{key: text}, head)
+		}
+		previous := slices.Clone(analysts)
+		for analyst := range analysts {
+			heads := slices.Clone(previous)
+			for _, lab := range random.Perm(labCount)[:labCount*2/3] {
+				heads = append(heads, labs[lab])
+			}
+			if analyst == 0 {
+				_, store := f.runRecordedMerge(Options{DryRun: true}, analysts[analyst], heads)
+				blobCounts = append(blobCounts, store.blobCount)
+			}
+			analysts[analyst] = f.mustMerge(Options{}, analysts[analyst], heads...)
+		}
+	}
+	return blobCounts
+}
+
+// checkReadGrowth returns an error if the merge of day 10 reads over twice as many values as that of day 4.
+func (d dailyEdits) checkReadGrowth(t *testing.T) error {
+	counts := d.countReads(t, 10)
+	if counts[9] > 2*counts[3] {
+		return fmt.Errorf("the number of read values grows with the history: %v", counts)
+	}
+	return nil
+}
+
+func TestKnownIssueEqualDailyWritesMakeAMergeReadTheWholeHistory(t *testing.T) {
+	t.Parallel()
+	if err := (dailyEdits{dateWriterCount: 1}).checkReadGrowth(t); err != nil {
+		t.Errorf("with one writer of the date, %v", err)
+	}
+	knownissue.ExpectFailure(t, "ME9", "grows with the history", dailyEdits{dateWriterCount: 6}.checkReadGrowth(t))
+}
+
+func TestKnownIssueLabThatNeverPullsMakesAMergeReadTheWholeHistory(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "N39", "grows with the history", dailyEdits{isolatedCount: 2}.checkReadGrowth(t))
+}
