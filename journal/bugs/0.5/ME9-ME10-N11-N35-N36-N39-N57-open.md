@@ -1,0 +1,15 @@
+# ME9, ME10, N11, N35, N36, N39, N57: open, without an attempt at a fix
+
+The independent check of 9dcd9345 found ME9 and ME10 (also as US15), and listed the others. [The known issues](../../../docs/known-issues.md) give each trigger, effect and test.
+
+| id | cause | what its test shows |
+|---|---|---|
+| ME10 | `reportConflicts` describes the stored value, and does not resolve a manifest. | Files of 2, 6 and 4 bytes are each reported with 111. |
+| N11 | A lazy log traces only the writers and the merges of concurrent writes, and assumes the three-way rule for the others. | The lazy log has 1 of 2 commits. |
+| N35 | Neither the offsite copy nor the lab has the freed values, so the lab cannot push its history back. | The second sync is still refused. Without the eviction it succeeds. |
+| N36 | The search for a merge base does not use the record's pushes. | The sync says that the merge base is unknown. |
+| N57 | `union` merges no undeclared text. | Two appended entries conflict. |
+| ME9 | By reading, `replayChains` fails on concurrent equal edits, so `foldKey` recurses through every earlier level. | With 6 labs, a merge reads 31 values on day 4 and 78 on day 10, against 26 and 24 with one writer of the date. |
+| N39 | A contended key reads the commits that some base lacks. | If 2 of 6 labs never pull, a merge reads 31 values on day 4 and 80 on day 10. |
+
+N39 also named a table without a key. With `rows = "position"` and edits in place, the reads did not double between days 5 and 15. A daily conflict was not measured.
