@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/cuvela/bkv/internal/knownissue"
 	"time"
 )
 
@@ -164,7 +162,7 @@ func TestRevertUndoesAChangeBesideARestoredValue(t *testing.T) {
 }
 
 // The log alternates between the two branches, so neither lab's changes of the key are consecutive.
-func TestKnownIssueRevertOfAlternatingCommitsConflicts(t *testing.T) {
+func TestRevertUndoesAlternatingCommits(t *testing.T) {
 	t.Parallel()
 	ctx, repository := t.Context(), listElementFormats()[0].initRepository(t)
 	commitKey(t, repository, "without-rule", "initial")
@@ -180,8 +178,8 @@ func TestKnownIssueRevertOfAlternatingCommitsConflicts(t *testing.T) {
 	}
 	mustReturn(repository.Switch(ctx, "main"))
 	mustReturn(repository.Merge(ctx, []string{"lab0", "lab1"}, MergeOptions{}))
-	_, err := repository.RevertSelection(ctx, CommitSelection{Author: "lab[01]"}, PickOptions{})
-	knownissue.ExpectFailure(t, "RA9", "between the selected commits", err)
+	mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab[01]"}, PickOptions{}))
+	expectValue(t, repository, "HEAD", "without-rule", "initial")
 }
 
 func TestRevertTakesTheValueBeforeAllSelectedCommits(t *testing.T) {

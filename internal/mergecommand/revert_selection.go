@@ -101,14 +101,11 @@ type storedValue struct {
 	root Hash
 }
 
-// valueChange is a change of one key.
-type valueChange struct{ old, new storedValue }
-
-// combineChanges returns the changes that commits, which lists children first, make to each key under prefix, newest first. Consecutive
-// changes of a key are combined, so a key has several only if another commit has changed it in between. changing has the commits with a change.
+// combineChanges returns the changes that commits, which lists children first, make to each key under prefix, newest first and combined
+// by changeCombiner. changing has the commits with a change.
 func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, prefix string) (changes map[string][]valueChange, changing []repo.Commit, _ error) {
 	changes = map[string][]valueChange{}
-	for _, commit := range commits {
+	for index, commit := range commits {
 		parentTree, err := m.ReadTree(ctx, cmp.Or(commit.Parents...))
 		if err != nil {
 			return nil, nil, err
@@ -120,16 +117,19 @@ func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, pref
 			} else if segment.IsKey(change.Key) {
 				continue
 			}
-			key, old := string(change.Key), storedValue{change.Old, parentTree}
-			if later := changes[key]; len(later) > 0 && later[len(later)-1].old.Ref == change.New {
-				later[len(later)-1].old = old
-			} else {
-				changes[key] = append(later, valueChange{old, storedValue{change.New, commit.Tree}})
-			}
+			key := string(change.Key)
+			changes[key] = append(changes[key], valueChange{storedValue{change.Old, parentTree}, storedValue{change.New, commit.Tree}, index, index})
 			hasChange = true
 		}
 		if hasChange {
 			changing = append(changing, commit)
+		}
+	}
+	combiner := newChangeCombiner(m.Graph, commits)
+	for key, ofKey := range changes {
+		combined, err := combiner.combineChanges(ctx, ofKey)
+		if changes[key] = combined; err != nil {
+			return nil, nil, err
 		}
 	}
 	return changes, changing, nil

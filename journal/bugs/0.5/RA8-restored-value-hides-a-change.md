@@ -5,4 +5,4 @@
 - **Cause.** The second lab's commits combine to a change from a value to itself. As the newest change it gave the base, which was then equal to the target.
 - **Fix.** Such a change is dropped before the inverse is computed.
 - **Test.** `TestRevertUndoesAChangeBesideARestoredValue`.
-- **Not solved (RA9).** Changes combine only if they are consecutive in the log. Of 1,500 random histories, 13 that 0.5 reverted gave a conflict, some of them rightly. All were among the histories whose values repeat.
+- **Left for [RA9](RA9-revert-of-concurrent-branches.md).** Changes combined only if they were consecutive in the log. Of 1,500 random histories, 13 that 0.5 reverted gave a conflict, some of them rightly. All were among the histories whose values repeat.

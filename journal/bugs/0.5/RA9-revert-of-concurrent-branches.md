@@ -1,0 +1,21 @@
+# RA9: `revert --author` conflicted, or brought a reverted value back, when concurrent branches repeated a value
+
+- **Found by** the review of the fix of ME1 (the conflict, a regression). The model test for its fix found the wrong result, which release 0.5 has too.
+- **How it showed.** One lab changed and restored a key while another changed it, and the revert of both conflicted.
+  If two labs each restored a cell after one had pulled the other's edit, the revert exited 0 and set the cell to that edit.
+- **Cause.** Changes were combined if they were consecutive in the log and their values matched. The log alternates between branches, so one branch's changes stayed apart.
+  And a combined change hid the intermediate value from which another branch had started.
+- **Fix.** Changes are combined, in the order of the log or else by branch, only if the results all start from one value. They are also combined on one line of history. Otherwise each commit is inverted by itself.
+- **Tests.** `TestRevertUndoesAlternatingCommits`, and `TestRevertOfRepeatedValuesOnBranchesAgreesWithModel` with 1,000 of these seeds:
+
+| option | seeds | clean reverts | wrong among them |
+|---|---|---|---|
+| Release 0.5 | 4,000 | 1,351 | 3 |
+| Always combine by branch | 4,000 | 1,914 | 12 |
+| Before this fix | 12,000 | 3,630 | 6 |
+| Combine by branch if all results start from one value | 12,000 | 5,547 | 6 |
+| The same, and do not combine other concurrent changes (chosen) | 12,000 | 5,456 | 0 |
+
+- **Cost.** The last step turns 85 right results of the fourth row into conflicts. A key that other commits changed in between takes up to one ancestry query for each combined change, which a lazy clone may send to its remote.
+  Each change stays in memory until all are read. Neither was timed.
+- **Not solved.** 70 of the 12,000 histories still conflict without a merge or another author. A restored value around other authors' changes is handled as before.

@@ -1,0 +1,83 @@
+package bkv
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
+)
+
+// Labs and an analyst write three contents on three branches, to a key without a rule or to the elements of one with a rule. A clean
+// revert of the labs restores each element that only they have edited, and keeps each that they have not. It should conflict only if the
+// history has the analyst's commits, or merges between the branches.
+func TestRevertOfRepeatedValuesOnBranchesAgreesWithModel(t *testing.T) {
+	t.Parallel()
+	cleanCount := 0
+	var needlessConflict error
+	for seed := range uint64(1000) {
+		ctx, random := t.Context(), rand.New(rand.NewPCG(seed, 0))
+		format, hasRule, hasAnalyst, hasMerges := listElementFormats()[seed%3], seed/3%2 == 0, seed/6%2 == 0, seed/12%2 == 0
+		repository, key, elementCount := format.initRepository(t), "k", 3
+		if !hasRule {
+			key, elementCount = "without-rule", 1
+			commitKey(t, repository, key, format.formatElements([3]int{}))
+		}
+		readElements := func() (elements [3]int) {
+			mustReturn(fmt.Sscanf(readAllValues(t, repository, "HEAD")[key], format.format, &elements[0], &elements[1], &elements[2]))
+			return elements
+		}
+		for branch := range 3 {
+			mustReturn(repository.SwitchToNewBranch(ctx, fmt.Sprint("lab/", branch), "main"))
+		}
+		var isEditedByLab, isEditedByAnalyst [3]bool
+		var trace []string
+		for step := range 3 + random.IntN(7) {
+			branch, index := random.IntN(3), random.IntN(elementCount)
+			mustReturn(repository.Switch(ctx, fmt.Sprint("lab/", branch)))
+			if other := fmt.Sprint("lab/", random.IntN(3)); hasMerges && random.IntN(3) == 0 {
+				if _, err := repository.Merge(ctx, []string{other}, MergeOptions{}); err != nil && !errors.Is(err, ErrConflict) {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+				trace = append(trace, fmt.Sprint(branch, " merges ", other))
+			}
+			isEdited := &isEditedByLab
+			if repository.options.Author = "lab"; hasAnalyst && step > 0 && random.IntN(4) == 0 {
+				repository.options.Author, isEdited = "analyst", &isEditedByAnalyst
+			}
+			if step == 0 || random.IntN(4) == 0 {
+				commitKey(t, repository, fmt.Sprint("other", step), "1")
+			}
+			elements := readElements()
+			elements[index], isEdited[index] = (elements[index]+1+random.IntN(2))%3, true
+			commitKey(t, repository, key, format.formatElements(elements))
+			trace = append(trace, fmt.Sprint(branch, " ", repository.options.Author, elements))
+		}
+		mustReturn(repository.Switch(ctx, "main"))
+		if _, err := repository.Merge(ctx, []string{"lab/*"}, MergeOptions{}); errors.Is(err, ErrConflict) {
+			continue
+		} else if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		merged := readElements()
+		if _, err := repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{}); err != nil {
+			if !errors.Is(err, ErrConflict) {
+				t.Errorf("seed %d: the revert of %q fails: %v", seed, trace, err)
+			} else if !hasAnalyst && !hasMerges {
+				needlessConflict = fmt.Errorf("seed %d: the revert of %q fails: %w", seed, trace, err)
+			}
+			continue
+		}
+		cleanCount++
+		for index, actual := range readElements() {
+			if !isEditedByLab[index] && actual != merged[index] || !isEditedByAnalyst[index] && actual != 0 {
+				t.Errorf("seed %d: the revert of %q from %v gives %d in element %d", seed, trace, merged, actual, index)
+			}
+		}
+	}
+	if cleanCount < 400 {
+		t.Errorf("%d clean reverts, expected at least 400", cleanCount)
+	}
+	knownissue.ExpectFailure(t, "RA9", "between the selected commits", needlessConflict)
+}
