@@ -26,10 +26,13 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [provisional-entries.md](provisional-entries.md): One predicate for durable entries
 - [marks.md](marks.md): Evidence of a saved push that outlives its epoch, and what it costs
 - [format-3-salvage.md](format-3-salvage.md): Losses on every server in format 3
+- [substitutes.md](substitutes.md): Every member must reach the substitute of a replaced slice
 - [format-3-dates.md](format-3-dates.md): Dates, the reflog and exclusions on format 3
 - [format-3-upgrade.md](format-3-upgrade.md): The upgrade to format 3 converts the data
 - [format-3-simulation.md](format-3-simulation.md): The simulation of format 3: what is ported, and the bugs that it has found
 - [format-3-seeds.md](format-3-seeds.md): Failing seeds of format 3, and a review of the changed checks
+- [large-remote-simulation.md](large-remote-simulation.md): Thresholds that each seed draws, stricter checks, and what they found
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): The main job before and after the fixes that followed release 0.5
 - [final-run-errors.md](final-run-errors.md): The unexpected errors of the last simulation run, and their causes
 - [remote-copy.md](remote-copy.md): Copies of a remote
 - [operator-procedures.md](operator-procedures.md): Testing the manual, retiring the source of a move, and copying to a damaged destination
@@ -101,6 +104,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 
 ### Merging
 
+- [revert-as-one-merge.md](revert-as-one-merge.md): A revert of an author is one merge
 - [merge.md](merge.md): Merging many heads, deterministically
 - [ancestry-index.md](ancestry-index.md): Merges without the whole history
 - [nested-bases.md](nested-bases.md): Version 2 of the merge algorithm, for nested bases
@@ -118,6 +122,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 
 ### Import and export
 
+- [file-states.md](file-states.md): One state for each file of the lab service
 - [staging.md](staging.md): Staging and import
 - [import-export.md](import-export.md): Import and export on a directory that is in use
 - [file-versions.md](file-versions.md): A base version for each file
@@ -128,6 +133,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 
 ### The code and its interfaces
 
+- [python-failed-writes.md](python-failed-writes.md): How the Python package tells a failed write from a complete one
 - [packages.md](packages.md): The package layout
 - [backend-interface.md](backend-interface.md): One interface for a whole remote
 - [one-protocol.md](one-protocol.md): One push protocol
@@ -454,3 +460,7 @@ The 606 bugs found up to release 0.4 are model-labelled, from their titles, with
 
 [FP1](bugs/bug-FP1-status-misses-short-parts.md), [FP2](bugs/bug-FP2-highest-snapshot-version.md), [MV1](bugs/bug-MV1-unmarked-copy-gets-no-admission.md),
 [RA1](bugs/bug-RA1-repeated-change-is-lost.md), [ZS1](bugs/bug-ZS1-corrupt-list-of-accepted-losses.md), [ZS2](bugs/bug-ZS2-discarded-commit-of-an-unsaved-upload.md)
+
+### Found after release 0.5
+
+[bugs/0.5/](bugs/0.5/) has these. Their ids are a series of their own, so some repeat those above.

@@ -1,0 +1,31 @@
+# What the fixes after release 0.5 cost a push
+
+## The question
+
+The fixes add a mark to each push's witness, and two fsyncs on the lab's own disk (TC5, TC6). They add no request to an ordinary push on an upgraded remote.
+[marks.md](marks.md) has the counts for `remote status`, `verify` and `maintain`. Does the time until a push is saved under faults change?
+
+## The measurement
+
+One otherwise idle virtual machine of 32 cores (AMD EPYC) ran 9dcd9345 and cf5a4fc3 in turn, three times each:
+
+    bkv-bench storm --packet-link standard --warm --connection-fault-rate 0.05 --packet-faults busiest --rounds 1 FLAGS
+
+Each figure is one run's p99 in seconds. Every run that ended had no failed push, no false `partial` and no lost value.
+
+| case | 9dcd9345 | cf5a4fc3 |
+|---|---|---|
+| 300 standard pushes | 1.61, 1.41, 1.21 | 1.09, 1.00, 1.32 |
+| the floor beside them | 0.73, 0.72, 0.73 | 0.71, 0.72, 0.74 |
+| their first pushes, without faults | 1.55, 1.72, 1.56 | 1.60, 1.76, 1.70 |
+| `--pushers 1000 --small --link-rate 200` | none, none, 1.16 | 1.65, none, 1.71 |
+| their first pushes, without faults | none, none, 3.44 | 4.29, none, 4.57 |
+| the clients' CPU time for each of those 1,000 pushes | 22 ms | 32, 31 ms |
+
+"None" is my mistake: both cases shared a timeout of 200 s, and together they take 183 to 200 s.
+
+## The result
+
+The standard pushes are no slower. The small ones may be: both runs of the new code are 0.5 s above the one run of the old. That is not established, since
+the independent check of 9dcd9345 measured 1.39, 1.48 and 1.71 s, and 25 to 33 ms of CPU, with the same command on another machine. If the difference is real, the two local fsyncs are the
+first thing to measure, since 1,000 clients share one file system here, and the user's labs do not.
