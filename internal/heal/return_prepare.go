@@ -116,6 +116,9 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 		var names []string
 		names, err = m.Files.GetPacks().ListDirectoryNames(ctx)
 		progress.returnComparison, progress.returnHash = returnComparison{}, returnHash{HadPacks: len(names) > 0}
+		if err == nil {
+			err = m.CancelLostNotes(ctx)
+		}
 	}
 	reasons := m.GetMembership().StaleReasons
 	if err == nil && peer != nil && reasons&commitlog.StaleAdmission != 0 {
@@ -171,9 +174,6 @@ func (t *task) prepareRecords(ctx context.Context, m *replica.Member, c *catchup
 		}
 	}
 	records, err := readRecords(ctx, m, refs)
-	if err == nil {
-		err = replica.RunParallel(ctx, refs, m.AcceptInvalidTail)
-	}
 	for _, record := range records {
 		progress.NewestOrder = max(progress.NewestOrder, record.GetMove().Order)
 		// Without the record "state", only an entry with the other member's epoch shows a file copy.

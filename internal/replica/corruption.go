@@ -87,23 +87,6 @@ func (s *Session) UpdateCorruptions(found, repaired []Corruption) {
 	}
 }
 
-// AcceptInvalidTail is part of the return of a single server to service. If the record of ref ends with invalid bytes, it appends an acknowledged note
-// with the base offset 0. The earlier notes then no longer show the loss of an entry there.
-func (m *Member) AcceptInvalidTail(ctx context.Context, ref commitlog.RefID) error {
-	if len(m.session.GetSnapshot().Members) > 1 {
-		return nil
-	}
-	record, err := m.ReadRecord(ctx, ref)
-	var tail commitlog.Extent
-	if err == nil {
-		tail, err = m.Files.ReadExtent(ctx, m.Files.GetRecordPath(ref), record.view.entry.End, maxScanSize)
-	}
-	if err != nil || tail.CountInvalidBytes(tail.Offset) < commitlog.WindowSize {
-		return err
-	}
-	return m.AppendNote(ctx, ref.GetFeed(), commitlog.Note{Ref: ref, IsAcknowledged: true})
-}
-
 // checkWitnessedTail reports a loss if a recent witness of ref ends in the invalid bytes after its last entry. The notes of a pair do not
 // show that an entry was acknowledged.
 func (m *Member) checkWitnessedTail(ctx context.Context, ref commitlog.RefID, view logView) error {

@@ -157,12 +157,48 @@ func (m *ServerFiles) findLastNote(ctx context.Context, ref commitlog.RefID) (la
 		var extent commitlog.Extent
 		extent, err = m.ReadExtent(ctx, feedPath, max(0, end-size), min(end, size)+commitlog.NoteSize)
 		for _, note := range commitlog.IterateNotes(extent.Data) {
-			if note.Ref == ref && note.IsAcknowledged && (note.BaseOffset > last.BaseOffset || note.BaseOffset == 0) { // 0 is from AcceptInvalidTail
+			if note.Ref == ref && supersedesNote(note, last) {
 				last = note
 			}
 		}
 	}
 	return last, err
+}
+
+// supersedesNote reports whether note replaces previous, an earlier one of its ref, as the evidence of that ref's last acknowledged entry.
+func supersedesNote(note, previous commitlog.Note) bool {
+	return note.IsAcknowledged && (note.BaseOffset > previous.BaseOffset || note.BaseOffset == 0) // 0 is from CancelLostNotes
+}
+
+// CancelLostNotes is part of the return of a single server to service. For each ref with an acknowledged note of an entry that its record
+// lacks, it appends an acknowledged note with the base offset 0. A torn append to that record then does not pass for the lost entry.
+func (m *Member) CancelLostNotes(ctx context.Context) error {
+	if len(m.session.GetSnapshot().Members) > 1 {
+		return nil
+	}
+	for feed := range commitlog.FeedCount {
+		extent, err := m.Files.readToEnd(ctx, m.Files.GetFeedPath(feed), 0, maxScanSize)
+		if err != nil {
+			return err
+		}
+		lastNotes := map[commitlog.RefID]commitlog.Note{}
+		for _, note := range commitlog.IterateNotes(extent.Data) {
+			if supersedesNote(note, lastNotes[note.Ref]) {
+				lastNotes[note.Ref] = note
+			}
+		}
+		refs := slices.SortedFunc(maps.Keys(lastNotes), commitlog.RefID.Compare)
+		if err := RunParallel(ctx, refs, func(ctx context.Context, ref commitlog.RefID) error {
+			record, err := m.ReadRecord(ctx, ref)
+			if err != nil || lastNotes[ref].BaseOffset <= record.view.entry.Start {
+				return err
+			}
+			return m.AppendNote(ctx, feed, commitlog.Note{Ref: ref, IsAcknowledged: true})
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListRecords returns the size and modification time of the record of each branch, or of each tag. A record may have no accepted entry.
