@@ -1,0 +1,48 @@
+# The simulation of a large remote
+
+## The problem
+
+Release 0.5 passed its simulation, and stalled on the user's data. A large remote runs other code: a step ends before its work does, a check reads a sample or a stored digest, and a copy needs a lease.
+The thresholds were constants, and no schedule made enough pushes to exceed one.
+
+## Options
+
+| option | result |
+|---|---|
+| Schedules with thousands of pushes | Not tried. The thresholds reach tens of thousands of moves and gigabytes, and the rare faults need tens of thousands of schedules. |
+| One fixed set of low thresholds | It never runs the defaults, or a mixture such as a sampled status beside a complete step. |
+| **Each seed draws each field of `backend.Sizes`** | Chosen. [docs/simulation.md](../docs/simulation.md#a-schedule) has the shares. A test fails for a field without low values, so a new threshold cannot stay out. |
+
+The checks also had gaps that hid stalls. A command could fail with any error after any fault, and a `verify` during the recovery showed the steps what to heal. A command's failure now needs a cause,
+one new clone's steps must heal half of the pairs unaided, and no process may send over 150,000 requests. The new kind 9900000000000 loses a push whose author stays offline. It fails on the code before the [marks](marks.md).
+
+## Wrong guesses
+
+- **The thresholds are not independent.** With steps of 100 ms and the real pause of the scrub, the next pass was always due, and a series of steps never ended. The scrub's rate had to become a threshold too.
+- **50,000 requests were too few** for a correct return to service in windows of one move.
+- **Short steps make time matter.** The recovery's 255 steps can all find the lease taken, and end within 8 simulated seconds, while another clone's series is healing. That failed one seed of CI,
+  and seed 9000105000565. The recovery now waits for that series.
+- **The first check of failures was too strict.** A tag needs both servers, a split refuses a push, and two overlapping collections free the same objects. Each is documented behaviour, and each is now an exemption.
+
+## The runs
+
+`internal/sim/run_all_kinds.sh` ran each on a busy shared machine, while the fixes were landing. Every run has new seeds, since a seed replays only at one commit.
+
+| commit | offset | schedules | failed |
+|---|---|---|---|
+| b831b48d | 102000000 | 5,000 | 3 |
+| 89610422 | 103000000 | 5,000 | 8 |
+| 5ca71be6 | 104000000 | 5,000 | 3 |
+| 266d8c6a | 105000000 | 8,000 | 2 |
+
+None of the failures lost a saved commit. The product's bugs among them have files `seed-*.md` in [bugs/0.5/](bugs/0.5/).
+
+## What remains
+
+- **Seed 9000103000352** is the rest of N50: a lazy clone has committed on a provisional head whose upload is collected.
+- **Seed 1066** exceeds the limit of requests. Two clones' series repeat passes of the scrub and of the marks on a remote that is already healed. It has steps of 100 ms. I suspect that
+  the clones' clocks make each other's pass look overdue, and have not shown it.
+- **Seed 9000104000189** ends with a `status` that is not saved after a successful sync. Both servers were restored, and one keeps a corrupt slice that the object index still names. By the trace,
+  the sync reads that slice, finds the stored inventory too old to show that no move reaches it, and so keeps its finding.
+- The model of a failed fsync is not that of Linux, which marks the pages clean. No check requires that a refused push had a reason (P20). The snapshot check still skips one audit of repairs, whose
+  main case the lost-push kind covers.
