@@ -42,7 +42,6 @@ None of the failures lost a saved commit. The product's bugs among them have fil
 - **Seed 9000103000352** is the rest of N50: a lazy clone has committed on a provisional head whose upload is collected.
 - **Seed 1066** exceeds the limit of requests. Two clones' series repeat passes of the scrub and of the marks on a remote that is already healed. It has steps of 100 ms. I suspect that
   the clones' clocks make each other's pass look overdue, and have not shown it.
-- **Seed 9000104000189** ends with a `status` that is not saved after a successful sync. Both servers were restored, and one keeps a corrupt slice that the object index still names. By the trace,
-  the sync reads that slice, finds the stored inventory too old to show that no move reaches it, and so keeps its finding.
+- **Seed 9000104000189** ends with a `status` that is not saved after a successful sync. That is [a finding of an unreached slice](bugs/0.5/seed-9000104000189-finding-of-an-unreached-slice.md).
 - The model of a failed fsync is not that of Linux, which marks the pages clean. No check requires that a refused push had a reason (P20). The snapshot check still skips one audit of repairs, whose
   main case the lost-push kind covers.
