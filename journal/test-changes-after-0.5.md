@@ -90,3 +90,12 @@ These scripts were reported as unable to pass after a right fix. Only the one fo
 | check | change | reason | verdict |
 |---|---|---|---|
 | `runHealing` (d8f0975f) | With a lowered `MaxStepDuration`, it waits for the background maintenance of every clone, and not only of the healer | Another clone's series of short steps held the lease, so each of the healer's steps ended at once. | Right. Seed 9700000000043 of cf5a4fc3 fails without the change, and passes with it. The wait fails after one simulated hour, or 150,000 requests of a process. The rounds and `findDefect` are the same, and so is every other seed. In those seeds, another clone's series can now finish the healing, but `checkMaintenanceAlone` is unchanged. |
+
+## Later changes of the Python and revert tests
+
+| check | change | verdict |
+|---|---|---|
+| Six tests of unclosed files in `test_failed_writes.py` (64e0ab3e) | They require `DiscardedWriteError` before their assertions. | Stricter. Their inputs, seed and assertions are the same. |
+| `test_exit_within_a_block_warns` (64e0ab3e) | It requires `DiscardedWriteError` in place of `SystemExit(0)`. | Stricter. It still requires the warning, and now also that nothing is staged. |
+| The five expected failures in `test_failed_writes.py` (64e0ab3e) | None, but their last call can now raise `DiscardedWriteError`. | **Weaker:** they accepted any exception, so a fix that discards the partial value would have gone unnoticed. Each now names its exception in `raises`. |
+| `TestRevertUndoesAlternatingCommits` (ff2400ba) | The expected failure became a regular test. | Stricter. The history is the same, and the revert must succeed and restore the value. |

@@ -10,6 +10,7 @@ import warnings
 from collections.abc import Callable
 from typing import IO, Any
 
+from fsspec.core import OpenFiles
 from fsspec.spec import AbstractBufferedFile
 from fsspec.transaction import Transaction
 
@@ -41,6 +42,14 @@ def _is_normal_termination(exception: BaseException) -> bool:
 
 def _is_in_python_compressor() -> bool:
     return any(frame.f_globals.get("__name__") in ("gzip", "fsspec.compression") for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _is_propagated_by_open_files(exception: BaseException) -> bool:
+    """Return whether `exception` is leaving a block of `fsspec.open_files`, which closes no further file once a `close` raises."""
+    return any(
+        frame.f_code is OpenFiles.__exit__.__code__ and any(argument is exception for argument in frame.f_locals.get("args", ()))
+        for frame, _ in traceback.walk_stack(sys._getframe())
+    )
 
 
 def _compress_file(content: IO[bytes], compressor: Compressor) -> IO[bytes]:
@@ -114,7 +123,8 @@ class ValueWriter(AbstractBufferedFile):
         elif exception is not None:
             self._discard_during_exception(exception)
             # A wrapper's `__exit__` thus propagates its own exception, and an `except` clause cannot end as a success.
-            raise exception
+            if not _is_propagated_by_open_files(exception):
+                raise exception
         else:
             self._stage_if_complete(lambda content: True)
 

@@ -20,6 +20,9 @@ DISCARDING_PROGRAMS = {
     "end of loop": "file = files.open(':a', 'w')\ntry: next(iter([]))\nexcept StopIteration: file.close()",
     "exit in block": "with files.open(':a', 'wb'): sys.exit(0)",
     "exit in wrapper": "with fsspec.open('bkv://:a', 'w'): sys.exit()",
+    "exit with several files": "with fsspec.open_files(['bkv://:a', 'bkv://:b'], 'w'): sys.exit()",
+    "except with several files": "group = fsspec.open_files(['bkv://:a', 'bkv://:b'], 'w'); group.__enter__()\n"
+    "try: raise EOFError\nexcept EOFError: group.__exit__(None, None, None)",
     "exit in thread": "def write_value():\n with files.open(':a', 'w'): sys.exit()\nthreading.Thread(target=write_value).start()",
     "closed generator": GENERATOR + "generator.close()",
     "collected generator": GENERATOR + "del generator",
@@ -31,6 +34,8 @@ DISCARDING_PROGRAMS = {
 SUCCESSFUL_PROGRAMS = {
     "retry": "files.open(':a', 'wb').write(b'part')\ntry: files.exists(':a')\nexcept bkv.DiscardedWriteError: files.pipe(':a', b'x')",
     "handled failure": "try:\n with fsspec.open('bkv://:a', 'w'): raise EOFError\nexcept EOFError: files.pipe(':a', b'x')",
+    "handled failure of several files": "try:\n with fsspec.open_files(['bkv://:a', 'bkv://:b'], 'w'): raise EOFError\n"
+    "except EOFError: files.pipe(':a', b'x')",
     "exit callback": "file = files.open(':a', 'wb'); file.write(b'x')",
     "fork": "file = files.open(':a', 'wb'); file.write(b'x')\nif os.fork() == 0: sys.exit(0)\nassert os.wait()[1] == 0",
 }
@@ -66,3 +71,17 @@ def test_exit_status_keeps_the_other_output(repository: bkv.Repository) -> None:
 def test_forked_worker_with_a_discarded_file_fails(repository: bkv.Repository) -> None:
     code = "worker = multiprocessing.get_context('fork').Process(target=lambda: files.open(':a', 'w').write('x'))\n"
     assert run_program(repository, PRELUDE + code + "worker.start(); worker.join(); sys.exit(worker.exitcode)").returncode == 1
+
+
+ABANDONING_CALLS = {
+    "encoding": "files.open(':b', 'w', encoding='unknown')",
+    "parquet": "import pyarrow.parquet as parquet, pyarrow; parquet.write_table(pyarrow.table({'gain': [1]}), ':b', compression='unknown', "
+    "filesystem=files)",
+}
+
+
+@pytest.mark.xfail(strict=True, reason="the failed call leaves its file to the garbage collector, as a program that omits close does")
+@pytest.mark.parametrize("call", ABANDONING_CALLS.values(), ids=ABANDONING_CALLS.keys())
+def test_handled_failure_that_leaves_a_file_unclosed_succeeds(repository: bkv.Repository, call: str) -> None:
+    result = run_program(repository, PRELUDE + f"try: {call}\nexcept Exception: pass\nfiles.pipe(':a', b'x')")
+    assert result.returncode == 0, result.stderr

@@ -94,7 +94,9 @@ def test_no_filter_hides_a_discarded_file(files: BkvFileSystem, action: Literal[
     expect_reported_discard(files, ":a")
 
 
-@pytest.mark.xfail(strict=True, reason="the finalizer of a text wrapper ends a gzip stream as its method close does")
+@pytest.mark.xfail(
+    strict=True, raises=bkv.DiscardedWriteError, reason="the finalizer of a text wrapper ends a gzip stream as its method close does"
+)
 def test_closed_compressor_stages_its_unclosed_file(files: BkvFileSystem) -> None:
     with gzip.open(files.open(":b", "wb"), "wt") as stream:
         stream.write("complete")
@@ -281,7 +283,9 @@ def test_put_reads_a_file_whose_size_is_unknown(files: BkvFileSystem) -> None:
     assert files.cat(":a") == Path("/proc/version").read_bytes()
 
 
-@pytest.mark.xfail(strict=True, reason="DuckDB completes the streams after its failure, and does not remove the files of partitions")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="DuckDB completes the streams after its failure, and does not remove the files of partitions"
+)
 def test_failed_partitioned_duckdb_copy_is_not_staged(files: BkvFileSystem) -> None:
     database = duckdb.connect()
     database.register_filesystem(files)
@@ -292,7 +296,9 @@ def test_failed_partitioned_duckdb_copy_is_not_staged(files: BkvFileSystem) -> N
     expect_nothing_staged(files)
 
 
-@pytest.mark.xfail(strict=True, reason="the cache uploads its file by a call of put, which an exception handler may also make")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the cache uploads its file by a call of put, which an exception handler may also make"
+)
 def test_failed_write_through_a_cache_is_not_staged(files: BkvFileSystem) -> None:
     with pytest.raises(ZeroDivisionError), fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file:
         file.write(b"part")
@@ -300,16 +306,38 @@ def test_failed_write_through_a_cache_is_not_staged(files: BkvFileSystem) -> Non
     expect_nothing_staged(files)
 
 
-@pytest.mark.xfail(strict=True, reason="the destructor of pyarrow's compressor calls close, and has no Python frame")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the destructor of pyarrow's compressor calls close, and has no Python frame")
 def test_unclosed_pyarrow_compressor_is_not_staged(files: BkvFileSystem) -> None:
     pyarrow.CompressedOutputStream(pyarrow.PythonFile(files.open(":a", "wb"), mode="w"), "gzip").write(b"part")
     expect_nothing_staged(files)
 
 
-@pytest.mark.xfail(strict=True, reason="DuckDB removes the destination by a call of rm")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB removes the destination by a call of rm")
 def test_failed_duckdb_copy_without_a_temporary_file_keeps_the_key(files: BkvFileSystem) -> None:
     database = duckdb.connect()
     database.register_filesystem(files)
     with pytest.raises(duckdb.Error, match="failed"):
         database.execute("copy (select if(range < 9000, range, error('failed')) from range(9999)) to 'bkv://:d/a' (use_tmp_file false)")
     expect_nothing_staged(files)
+
+
+@pytest.mark.parametrize("protocol", ["file", "bkv"])
+def test_removed_open_file_stays_absent(files: BkvFileSystem, tmp_path: Path, protocol: str) -> None:
+    filesystem, path = (files, ":b") if protocol == "bkv" else (fsspec.filesystem("file"), str(tmp_path / "b"))
+    with filesystem.open(path, "wb") as file:
+        file.write(b"new")
+        assert filesystem.isfile(path)
+        filesystem.rm(path)
+    assert not filesystem.exists(path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec never closes the cache's file below the compressor")
+@pytest.mark.parametrize("protocol", ["file", "bkv"])
+def test_compressed_write_through_a_cache_is_stored(files: BkvFileSystem, tmp_path: Path, protocol: str) -> None:
+    filesystem, path = (files, ":b") if protocol == "bkv" else (fsspec.filesystem("file"), str(tmp_path / "b"))
+    cache = fsspec.filesystem("simplecache", fs=filesystem, cache_storage=str(tmp_path / "cache"))
+    with cache.open(path, "wb", compression="gzip") as file:
+        file.write(b"new")
+    del file
+    gc.collect()
+    assert filesystem.exists(path)
