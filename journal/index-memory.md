@@ -7,7 +7,7 @@ Any watcher may get the lease and build the indexes, so another lab's push decid
 ## Options
 
 - **Leave a large push to `maintain`.** Both indexes are sequential, so one such push would stop them until an operator acts, and `maintain` needed a bound as well. Not built.
-- **Mark a commit with many terms as unlisted.** Each lab's first import would be a candidate of every query. The entries of a commit would also differ between releases, whose runs a lookup can combine. So only a commit with more than 2^23 terms is marked.
+- **Mark a commit with many terms as unlisted.** Each lab's first import would be a candidate of every query. The entries of a commit would also differ between releases, whose runs a lookup can combine. A limit of 2^23 terms had that effect too, and was removed ([RI1](bugs/0.5/RI1-repaired-key-index-omits-a-commit.md)).
 - **Bound every structure, and use temporary files for the rest.** This won, and a watcher can index any push.
 
 ## The parts

@@ -252,3 +252,19 @@ func TestKnownIssueWrongEntryOfTheKeyIndexOmitsACommit(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "N16", "omits the commit", omission)
 }
+
+// Release 0.5 lists such a commit. A repair that marked it as unlisted would leave neither its terms nor the mark in the runs that a lookup reads.
+func TestNumberOfTermsMakesNoCommitUnlisted(t *testing.T) {
+	t.Parallel()
+	const keyCount, termsPerKey = 1 << 14, 513
+	keys := make([]string, keyCount)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%04x%sf", index, strings.Repeat("/", termsPerKey-1))
+	}
+	h := createHistory(t, [][]string{keys})
+	var terms termList
+	defer terms.clear()
+	if isListed, err := terms.addCommit(t.Context(), h.source, h.heads[0], largeLimits); !isListed || terms.getCount() != keyCount*termsPerKey+1 {
+		t.Errorf("addCommit = %v, %v, and has %d terms; expected %d", isListed, err, terms.getCount(), keyCount*termsPerKey+1)
+	}
+}

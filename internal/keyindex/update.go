@@ -3,6 +3,7 @@ package keyindex
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -23,8 +24,9 @@ const (
 	maxEntryCount = 512 << 10
 )
 
-// A commit beyond smallLimits is compared alone, and one beyond largeLimits is unlisted.
-var smallLimits, largeLimits = commitLimits{nodeCount: 256, termCount: 8 << 10}, commitLimits{nodeCount: largeNodeLimit, termCount: 8 << 20}
+// A commit beyond smallLimits is compared alone, and one beyond largeLimits is unlisted. largeLimits are part of the format, since a lookup
+// combines the runs of all releases.
+var smallLimits, largeLimits = commitLimits{nodeCount: 256, termCount: 8 << 10}, commitLimits{nodeCount: largeNodeLimit, termCount: math.MaxInt}
 
 const largeNodeLimit = 16 << 10
 
