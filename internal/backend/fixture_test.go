@@ -83,7 +83,9 @@ func (c *client) commit(prefix string) backend.Head {
 
 func (c *client) expectPush(expectedStatus backend.PushStatus, expectedErr error, heads ...backend.Head) backend.PushResult {
 	c.t.Helper()
-	result, err := c.openSession(true).Push(c.t.Context(), backend.PushRequest{Heads: heads})
+	session := c.openSession(true)
+	result, err := session.Push(c.t.Context(), backend.PushRequest{Heads: heads})
+	session.Close() // A mark that is still in transit would land after the caller's restore of a backup.
 	if result.Status != expectedStatus || !errors.Is(err, expectedErr) {
 		c.t.Fatalf("Push(%v) = %q, %v; expected %q, %v", heads, result.Status, err, expectedStatus, expectedErr)
 	}
