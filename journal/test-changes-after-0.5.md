@@ -99,3 +99,9 @@ These scripts were reported as unable to pass after a right fix. Only the one fo
 | `test_exit_within_a_block_warns` (64e0ab3e) | It requires `DiscardedWriteError` in place of `SystemExit(0)`. | Stricter. It still requires the warning, and now also that nothing is staged. |
 | The five expected failures in `test_failed_writes.py` (64e0ab3e) | None, but their last call can now raise `DiscardedWriteError`. | **Weaker:** they accepted any exception, so a fix that discards the partial value would have gone unnoticed. Each now names its exception in `raises`. |
 | `TestRevertUndoesAlternatingCommits` (ff2400ba) | The expected failure became a regular test. | Stricter. The history is the same, and the revert must succeed and restore the value. |
+
+## A later change of the backend's fixture
+
+`expectPush` (a93a620a) now closes its session before it returns, and the tests are as strict: the status and error that it checks are taken before `Close`, and no assertion, limit or workload has changed.
+`Close` waits for background appends, such as that of a mark, and closes the connections, as `runInSession` does after a command, so a restore can no longer precede them.
+The tests of `internal/backend` pass with the change.
