@@ -29,9 +29,14 @@ func (m *ServerFiles) newNoteAppend(feed int, note commitlog.Note, mayCreate boo
 }
 
 // AppendNote durably appends note, with a new nonce, to the feed at index. It is for an entry whose writer has left no note.
-func (m *Member) AppendNote(ctx context.Context, feed int, note commitlog.Note) error {
+// laterNotes follow it in the same append.
+func (m *Member) AppendNote(ctx context.Context, feed int, note commitlog.Note, laterNotes ...commitlog.Note) error {
 	for retry := m.StartRetry(); ; {
-		_, err := m.runWriteBatch(ctx, retry.failureCount, m.Files.newNoteAppend(feed, note, true))
+		request := m.Files.newNoteAppend(feed, note, true)
+		for _, later := range laterNotes {
+			request.Data = append(request.Data, m.Files.newNoteAppend(feed, later, true).Data...)
+		}
+		_, err := m.runWriteBatch(ctx, retry.failureCount, request)
 		if err == nil {
 			return nil
 		} else if err := retry.WaitAfterFailure(ctx, err); err != nil {
@@ -170,22 +175,38 @@ func supersedesNote(note, previous commitlog.Note) bool {
 	return note.IsAcknowledged && (note.BaseOffset > previous.BaseOffset || note.BaseOffset == 0) // 0 is from CancelLostNotes
 }
 
+// listLastNotes returns the last acknowledged note of each ref in a feed. It skips the unreadable parts, whose notes no reader finds.
+func (m *ServerFiles) listLastNotes(ctx context.Context, feed int) (map[commitlog.RefID]commitlog.Note, error) {
+	replies, err := m.RunBatch(ctx, 0, newOptionalStat(m.GetFeedPath(feed)))
+	if err != nil {
+		return nil, err
+	}
+	lastNotes := map[commitlog.RefID]commitlog.Note{}
+	for offset := int64(0); offset < replies[0].Info.Size; offset += maxScanSize {
+		extent, err := m.ReadExtent(ctx, m.GetFeedPath(feed), offset, maxScanSize+commitlog.NoteSize-1)
+		if err != nil && !errors.Is(err, transport.ErrUnreadable) {
+			return nil, err
+		}
+		for _, note := range commitlog.IterateNotes(extent.Data) {
+			if supersedesNote(note, lastNotes[note.Ref]) {
+				lastNotes[note.Ref] = note
+			}
+		}
+	}
+	return lastNotes, nil
+}
+
 // CancelLostNotes is part of the return of a single server to service. For each ref with an acknowledged note of an entry that its record
-// lacks, it appends an acknowledged note with the base offset 0. A torn append to that record then does not pass for the lost entry.
+// lacks, it appends an acknowledged note with the base offset 0, and then one of the record's last entry. A torn append to that record
+// then does not pass for the lost entry.
 func (m *Member) CancelLostNotes(ctx context.Context) error {
 	if len(m.session.GetSnapshot().Members) > 1 {
 		return nil
 	}
 	for feed := range commitlog.FeedCount {
-		extent, err := m.Files.readToEnd(ctx, m.Files.GetFeedPath(feed), 0, maxScanSize)
+		lastNotes, err := m.Files.listLastNotes(ctx, feed)
 		if err != nil {
 			return err
-		}
-		lastNotes := map[commitlog.RefID]commitlog.Note{}
-		for _, note := range commitlog.IterateNotes(extent.Data) {
-			if supersedesNote(note, lastNotes[note.Ref]) {
-				lastNotes[note.Ref] = note
-			}
 		}
 		refs := slices.SortedFunc(maps.Keys(lastNotes), commitlog.RefID.Compare)
 		if err := RunParallel(ctx, refs, func(ctx context.Context, ref commitlog.RefID) error {
@@ -193,7 +214,8 @@ func (m *Member) CancelLostNotes(ctx context.Context) error {
 			if err != nil || lastNotes[ref].BaseOffset <= record.view.entry.Start {
 				return err
 			}
-			return m.AppendNote(ctx, feed, commitlog.Note{Ref: ref, IsAcknowledged: true})
+			return m.AppendNote(ctx, feed, commitlog.Note{Ref: ref, IsAcknowledged: true},
+				commitlog.Note{Ref: ref, BaseOffset: record.GetEntryBase(), IsAcknowledged: true})
 		}); err != nil {
 			return err
 		}

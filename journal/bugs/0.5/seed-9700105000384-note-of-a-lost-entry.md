@@ -8,4 +8,7 @@
 
 **Fix.** The return reads the feeds, and cancels every acknowledged note of an entry that the record lacks. That costs a single server's return one read of its feeds, 32 bytes for each push. A server that release 0.5 has repaired keeps such notes until its next return.
 
-**Test.** `TestTornEntryIsNoLossAfterTheRepairOfAShortRecord`.
+**What the first fix broke.** A tester found two regressions. The cancellation also covered the last surviving entry, whose later loss then went unreported, so that entry now gets a new note.
+And an unreadable part of an old feed blocked the return, so the scan skips it.
+
+**Tests.** Those in `internal/heal/recovery/lost_note_test.go`.
