@@ -34,14 +34,18 @@ one new clone's steps must heal half of the pairs unaided, and no process may se
 | 89610422 | 103000000 | 5,000 | 8 |
 | 5ca71be6 | 104000000 | 5,000 | 3 |
 | 266d8c6a | 105000000 | 8,000 | 2 |
+| b47c4f47 | 106000000 | 4,800, before the kinds from 9000000000000 on were complete | 3 |
 
-None of the failures lost a saved commit. The product's bugs among them have files `seed-*.md` in [bugs/0.5/](bugs/0.5/).
+None of the failures showed the loss of a saved commit. The product's bugs among them have files `seed-*.md` in [bugs/0.5/](bugs/0.5/).
 
 ## What remains
 
 - **Seed 9000103000352** is the rest of N50: a lazy clone has committed on a provisional head whose upload is collected.
 - **Seed 1066** exceeds the limit of requests. Two clones' series repeat passes of the scrub and of the marks on a remote that is already healed. It has steps of 100 ms. I suspect that
-  the clones' clocks make each other's pass look overdue, and have not shown it.
+  the clones' clocks make each other's pass look overdue, and have not shown it. Seed 106000871 of b47c4f47 exceeds the same limit with such steps.
+- **Seed 7000106001005** of b47c4f47 breaks I5. A restore removes the slice of a push that only that server had, and keeps its entry. Later pushes send the same commit again, and move the ref.
+  The server then returns to service without listing the earlier move as broken. It may be a gap of the bounded return. No fix has been tried, and it has no directed test.
+- **Seed 8000106000653** of b47c4f47 is a false alarm. Another clone flags one server during a lazy clone's sync, which then fails with that server's loss beside an intact one. Its cause is not diagnosed.
 - **Seed 9000104000189** ends with a `status` that is not saved after a successful sync. That is [a finding of an unreached slice](bugs/0.5/seed-9000104000189-finding-of-an-unreached-slice.md).
 - The model of a failed fsync is not that of Linux, which marks the pages clean. No check requires that a refused push had a reason (P20). The snapshot check still skips one audit of repairs, whose
   main case the lost-push kind covers.
