@@ -32,6 +32,9 @@ var ErrWriteFailed = errors.New("the server could not write")
 // If it persists, the cause is usually a bad sector.
 var ErrUnreadable = errors.New("the server could not read")
 
+// SectorSize is the smallest range that a disk can fail to read.
+const SectorSize = 512
+
 // FileInfo describes a file or directory. ModTime is on the server's clock, and may be rounded down
 // to whole seconds.
 type FileInfo struct {

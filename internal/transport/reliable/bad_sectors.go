@@ -10,8 +10,8 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// SectorSize is the smallest range that a disk can fail to read.
-const SectorSize = 512
+// SectorSize is transport.SectorSize.
+const SectorSize = transport.SectorSize
 
 // maxBadSectorCount bounds the search of one ReadWithSubstitute. More of them mean that the disk as a whole has failed.
 const maxBadSectorCount = 64

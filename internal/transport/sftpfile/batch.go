@@ -20,6 +20,27 @@ var predictedHandles = [3]string{"", "\x00\x00\x00\x00", "\x00\x00\x00\x01"}
 // name it fail without effect.
 type batch []request
 
+// retainedSlot stands for the handle of a file that stays open while the batch uses other files, until assignSlots.
+const retainedSlot = 3
+
+// assignSlots moves a handle in retainedSlot to slot 1, and the handles that are opened after it to slot 2. It closes that handle last.
+//
+// If its open fails, the next file gets the first handle. The requests for that file then fail without effect, and the reads of the retained
+// file go to it. So all writes of the retained file must precede the next open, and no later reply counts.
+func (b *batch) assignSlots() {
+	isRetained := false
+	for index := range *b {
+		if r := &(*b)[index]; r.handleSlot == retainedSlot {
+			r.handleSlot, isRetained = 1, true
+		} else if r.handleSlot == 1 && isRetained {
+			r.handleSlot = 2
+		}
+	}
+	if isRetained {
+		b.addClose(1)
+	}
+}
+
 // addRequest returns the index of the request, and of its reply.
 func (b *batch) addRequest(r request) int {
 	*b = append(*b, r)
@@ -72,18 +93,25 @@ func (b *batch) addClose(handleSlot int) {
 	b.addRequest(request{packetType: typeClose, handleSlot: handleSlot})
 }
 
+func (b *batch) addSync(handleSlot int) {
+	b.addRequest(request{packetType: typeExtended, extension: fsyncExtension, handleSlot: handleSlot})
+}
+
 func (b *batch) addSyncAndClose() {
-	b.addRequest(request{packetType: typeExtended, extension: fsyncExtension, handleSlot: 1})
+	b.addSync(1)
 	b.addClose(1)
 }
 
 // hasFailedSync reports whether the fsync of an open file has failed among replies, which answer requests.
 func hasFailedSync(requests batch, replies []reply) bool {
-	isOpen := false
+	isOpen, hasFailedFirstOpen := false, false
 	for replyIndex, r := range replies {
 		switch sent := requests[replyIndex]; {
 		case sent.opensHandle():
-			isOpen = r.packetType == typeHandle
+			if sent.handleSlot != 2 {
+				hasFailedFirstOpen = r.packetType != typeHandle
+			}
+			isOpen = r.packetType == typeHandle && !hasFailedFirstOpen // Slot 2 would not have its predicted handle.
 		case sent.extension == fsyncExtension && isOpen && errors.Is(r.getError(typeStatus), errGenericFailure):
 			return true
 		}
@@ -137,10 +165,18 @@ func (s *session) runBatchWithWindow(ctx context.Context, requests batch, window
 	return replies, err
 }
 
-// hasPredictedHandles checks the opens of slot 1. Slot 2 has the first handle if slot 1 failed to open.
+// hasPredictedHandles checks the opens. If that of slot 1 has failed, the next one has the first handle.
 func hasPredictedHandles(requests batch, replies []reply) bool {
+	hasFirstHandle := false
 	for replyIndex, r := range replies {
-		if handle, err := r.decodeString(typeHandle); err == nil && requests[replyIndex].handleSlot == 1 && string(handle) != predictedHandles[1] {
+		handle, err := r.decodeString(typeHandle)
+		expectedSlot := requests[replyIndex].handleSlot
+		if expectedSlot == 1 && requests[replyIndex].opensHandle() {
+			hasFirstHandle = err == nil
+		} else if err == nil && !hasFirstHandle {
+			expectedSlot, hasFirstHandle = 1, true
+		}
+		if err == nil && string(handle) != predictedHandles[expectedSlot] {
 			return false
 		}
 	}

@@ -29,6 +29,8 @@ const (
 	pieceInterval      = 250 * time.Millisecond
 	minPieceSize       = 4 << 10
 	pieceGrowthDivisor = 16
+	// maxSinglePieceSize holds the slice of a small push, for which a second write would be one request in forty.
+	maxSinglePieceSize = 2 * minPieceSize
 	// maxPieceSize takes 10 s if the link has fallen to 0.1 Mbit/s for two servers since its rate was measured.
 	maxPieceSize = 63 << 10
 )
@@ -43,15 +45,19 @@ type segment struct {
 	bytesPerSecond float64
 }
 
-// addPieces writes next to the file in slot 1, in packets of at most packetSize bytes.
-func (b *batch) addPieces(next segment, packetSize int) {
+// addPieces writes next in packets of at most packetSize bytes.
+func (b *batch) addPieces(handleSlot int, next segment, packetSize int) {
+	if len(next.data) <= maxSinglePieceSize {
+		b.addWrites(handleSlot, int64(next.offset), next.data, packetSize)
+		return
+	}
 	for position := 0; position < len(next.data); {
 		size := int(min(next.bytesPerSecond*pieceInterval.Seconds(), maxPieceSize))
 		if next.bytesPerSecond == 0 {
 			size = min((next.offset+position)/pieceGrowthDivisor, minPacketDataSize)
 		}
 		end := min(position+max(size, minPieceSize), len(next.data))
-		b.addWrites(1, int64(next.offset+position), next.data[position:end], packetSize)
+		b.addWrites(handleSlot, int64(next.offset+position), next.data[position:end], packetSize)
 		position = end
 	}
 }

@@ -18,6 +18,23 @@ type pipeline struct {
 	requests   batch
 	operations []pipelinedOperation
 	windowSize int
+	// retainedPath, unless empty, is a file that an append has opened in retainedSlot, for the reads that follow it.
+	retainedPath string
+}
+
+// chooseAppendSlot returns retainedSlot if one of following reads the file of write, and no other file is retained. Such a read returns
+// what one by path would have, had the batch ended before any replace or rename of that path. No handle outlives its batch.
+// Other servers than OpenSSH may treat a file that is open for writing as an upload, which cannot be read.
+func (p *pipeline) chooseAppendSlot(s *session, write transport.Request, following []transport.Request) (handleSlot int) {
+	isRead := func(next transport.Request) bool {
+		return next.Operation == transport.OperationRead && next.Path == write.Path
+	}
+	changesPath := func(next transport.Request) bool { return next.Operation == transport.OperationDeleteFile }
+	if p.retainedPath != "" || !s.hasPredictableHandles || !slices.ContainsFunc(following, isRead) || slices.ContainsFunc(following, changesPath) {
+		return 1
+	}
+	p.retainedPath = write.Path
+	return retainedSlot
 }
 
 // pipelinedOperation needs the replies to a range of the requests of a pipeline. The reads of one file have the same range.
@@ -48,7 +65,7 @@ func (t *Transport) RunPipeline(ctx context.Context, requests []transport.Reques
 			replies, err = t.runAppend(ctx, s, first, others)
 		} else if first.SkipsReply && first.IsUnsynced && len(others) == 0 && s.isBorrowed && s.hasPredictableHandles {
 			var unanswered batch
-			t.addAppend(&unanswered, s, first)
+			t.addAppend(&unanswered, s, first, 1)
 			if err = s.sendPackets(ctx, unanswered); err == nil {
 				replies = []transport.Reply{{}}
 			}
@@ -68,15 +85,29 @@ var errDeletedDuringAppend = errors.New("the file was deleted during the append"
 
 var errLateEntrySync = errors.New("the requests ran before the directory entry of the preceding append was durable")
 
-// addAppendOpen opens serverPath in slot 1 with the options of write, and returns the index of that request.
-func (b *batch) addAppendOpen(serverPath string, write transport.Request) int {
+// addAppendOpen opens serverPath with the options of write, and returns the index of that request.
+func (b *batch) addAppendOpen(handleSlot int, serverPath string, write transport.Request) int {
 	if write.CreatesParent {
 		b.addPathRequest(typeMkdir, path.Dir(serverPath)) // The open shows whether a failure matters.
 	}
+	flags := uint32(appendFlags)
 	if write.MustExist {
-		return b.addOpen(1, serverPath, appendFlags&^openCreate)
+		flags &^= openCreate
 	}
-	return b.addOpen(1, serverPath, appendFlags)
+	if handleSlot == retainedSlot {
+		flags |= openRead
+	}
+	return b.addOpen(handleSlot, serverPath, flags)
+}
+
+// addAppendEnd follows the writes of an append. assignSlots closes a retained handle.
+func (b *batch) addAppendEnd(handleSlot int, isSynced bool) {
+	if isSynced {
+		b.addSync(handleSlot)
+	}
+	if handleSlot != retainedSlot {
+		b.addClose(handleSlot)
+	}
 }
 
 // getAppendError returns the first error from the open at openIndex on. If the directory is missing, the failure of the mkdir before
@@ -99,29 +130,27 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 	hasDurableEntry := isCached || write.HasDurableEntry
 	sendSegment := func(next segment) (err error) {
 		var requests batch
-		write.CreatesParent = write.CreatesParent && next.offset == 0
-		openIndex := requests.addAppendOpen(t.getServerPath(write.Path), write)
-		mayRecreate := hasDurableEntry && !write.MustExist
-		if mayRecreate {
-			requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
-		}
-		if write.IsBulk {
-			requests.addPieces(next, s.packetDataSize)
-		} else {
-			requests.addWrites(1, 0, next.data, s.packetDataSize)
-		}
-		if write.WindowSize > 0 && s.hasPredictableHandles && !write.SyncsEachHandle {
-			requests = requests.insertReopens(t.getServerPath(write.Path), write.WindowSize)
-		}
 		var pipelined []transport.Request
 		if next.isLast {
 			pipelined = following
 		}
-		if next.isLast || write.SyncsEachHandle {
-			requests.addSyncAndClose()
-		} else {
-			requests.addClose(1)
+		p := pipeline{windowSize: write.WindowSize}
+		handleSlot := p.chooseAppendSlot(s, write, pipelined)
+		write.CreatesParent = write.CreatesParent && next.offset == 0
+		openIndex := requests.addAppendOpen(handleSlot, t.getServerPath(write.Path), write)
+		mayRecreate := hasDurableEntry && !write.MustExist
+		if mayRecreate {
+			requests.addRequest(request{packetType: typeFstat, handleSlot: handleSlot})
 		}
+		if write.IsBulk {
+			requests.addPieces(handleSlot, next, s.packetDataSize)
+		} else {
+			requests.addWrites(handleSlot, 0, next.data, s.packetDataSize)
+		}
+		if write.WindowSize > 0 && s.hasPredictableHandles && !write.SyncsEachHandle {
+			requests = requests.insertReopens(t.getServerPath(write.Path), write.WindowSize)
+		}
+		requests.addAppendEnd(handleSlot, next.isLast || write.SyncsEachHandle)
 		entrySyncIndex, syncsEntry := len(requests), next.isLast && !hasDurableEntry
 		if syncsEntry {
 			t.addEntrySyncs(&requests, write.Path)
@@ -138,7 +167,8 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 			}
 			return transport.Reply{}, cmp.Or(appendErr, getDirectorySyncError(requests[entrySyncIndex:], replies[entrySyncIndex:]))
 		}
-		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{0, len(requests), decodeReplies}}, write.WindowSize}, pipelined)
+		p.requests, p.operations = requests, []pipelinedOperation{{0, len(requests), decodeReplies}}
+		replies, err = t.finishPipeline(ctx, s, p, pipelined)
 		return err
 	}
 	if write.IsBulk {
@@ -176,7 +206,7 @@ func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, 
 		if readCount < 0 {
 			readCount = len(requests)
 		} else if readCount == 0 {
-			t.addOperation(&p, s, requests[0])
+			t.addOperation(&p, s, requests[0], requests[1:])
 		}
 		t.addReads(ctx, &p, s, requests[:readCount], readCount == len(requests))
 		requests = requests[max(readCount, 1):]
@@ -184,6 +214,7 @@ func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, 
 	if len(p.requests) == 0 {
 		return nil, nil
 	}
+	p.requests.assignSlots()
 	replies, batchErr := s.runBatchWithWindow(ctx, p.requests, p.windowSize)
 	for _, operation := range p.operations {
 		if startIndex := min(operation.startIndex, len(replies)); len(replies) < operation.endIndex {
@@ -201,15 +232,11 @@ func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, 
 var errLongListing = errors.New("the directory has too many entries for a pipelined listing")
 
 // addAppend adds an append of one segment to requests, and returns the decoder of its replies.
-func (t *Transport) addAppend(requests *batch, s *session, write transport.Request) func([]reply) (transport.Reply, error) {
+func (t *Transport) addAppend(requests *batch, s *session, write transport.Request, handleSlot int) func([]reply) (transport.Reply, error) {
 	var own batch
-	openIndex := own.addAppendOpen(t.getServerPath(write.Path), write)
-	own.addWrites(1, 0, write.Data, s.packetDataSize)
-	if write.IsUnsynced {
-		own.addClose(1)
-	} else {
-		own.addSyncAndClose()
-	}
+	openIndex := own.addAppendOpen(handleSlot, t.getServerPath(write.Path), write)
+	own.addWrites(handleSlot, 0, write.Data, s.packetDataSize)
+	own.addAppendEnd(handleSlot, !write.IsUnsynced)
 	entrySyncIndex := len(own)
 	if !write.IsUnsynced && (!write.MustExist || !write.HasDurableEntry) {
 		t.addEntrySyncs(&own, write.Path)
@@ -222,12 +249,12 @@ func (t *Transport) addAppend(requests *batch, s *session, write transport.Reque
 }
 
 // addOperation adds any operation but a bulk append, a read or a stat to p.
-func (t *Transport) addOperation(p *pipeline, s *session, next transport.Request) {
+func (t *Transport) addOperation(p *pipeline, s *session, next transport.Request, following []transport.Request) {
 	serverPath, startIndex := t.getServerPath(next.Path), len(p.requests)
 	var decodeReplies func([]reply) (transport.Reply, error)
 	switch next.Operation {
 	case transport.OperationAppend:
-		decodeReplies = t.addAppend(&p.requests, s, next)
+		decodeReplies = t.addAppend(&p.requests, s, next, p.chooseAppendSlot(s, next, following))
 	case transport.OperationList:
 		p.requests.addListing(serverPath, pipelinedReaddirCount)
 		decodeReplies = func(replies []reply) (transport.Reply, error) {
@@ -238,7 +265,7 @@ func (t *Transport) addOperation(p *pipeline, s *session, next transport.Request
 			return transport.Reply{Entries: omitTemporaryFiles(entries)}, err
 		}
 	case transport.OperationCreateFile:
-		p.requests.addAppendOpen(serverPath, next)
+		p.requests.addAppendOpen(1, serverPath, next)
 		p.requests.addClose(1)
 		decodeReplies = func(replies []reply) (transport.Reply, error) {
 			replies = replies[len(replies)-2:]

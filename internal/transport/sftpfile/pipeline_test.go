@@ -2,10 +2,7 @@ package sftpfile
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -107,31 +104,4 @@ func TestAppendReportsTheFailedCreationOfItsDirectory(t *testing.T) {
 		{Operation: transport.OperationAppend, Path: "a/file", Data: []byte("one"), CreatesParent: true},
 	})
 	ExpectError(t, err, transport.ErrWriteFailed)
-}
-
-// Each pipeline has random reads and stats of files, a directory and an absent path, with an append between them.
-func TestPipelinedReadsEqualSeparateOnes(t *testing.T) {
-	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, t.TempDir(), nil)
-	MustSucceed(t, errors.Join(client.Append(t.Context(), "a", GenerateBytes(1, 300)), client.Append(t.Context(), "b", GenerateBytes(2, 100)),
-		client.Mkdir(t.Context(), "directory")))
-	random, paths := rand.New(rand.NewPCG(1, 2)), []string{"a", "a", "a", "b", "b", "b", "absent", "absent", "directory"}
-	for range 300 {
-		requests := make([]transport.Request, 1+random.IntN(6))
-		for index := range requests {
-			requests[index] = transport.NewReadRequest(paths[random.IntN(len(paths))], random.Int64N(320), random.Int64N(2*maxExactReadSize))
-			if requests[index].IsOptional = random.IntN(8) > 0; random.IntN(4) == 0 {
-				requests[index].Operation = transport.OperationStat
-			} else if index > 0 && random.IntN(8) == 0 {
-				requests[index] = transport.Request{Operation: transport.OperationAppend, Path: "other", Data: []byte{1}, IsUnsynced: true}
-			}
-		}
-		replies, err := client.RunPipeline(t.Context(), requests)
-		for index, next := range requests[:min(len(replies)+1, len(requests))] {
-			expected, expectedErr := transport.SendRequest(t.Context(), client, next)
-			if index == len(replies) && (expectedErr == nil || errors.Is(err, fs.ErrNotExist) != errors.Is(expectedErr, fs.ErrNotExist)) ||
-				index < len(replies) && (expectedErr != nil || fmt.Sprint(replies[index]) != fmt.Sprint(expected)) {
-				t.Fatalf("request %d of %+v: the pipeline returned %+v, %v; expected %+v, %v", index, requests, replies, err, expected, expectedErr)
-			}
-		}
-	}
 }

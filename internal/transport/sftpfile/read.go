@@ -155,28 +155,29 @@ func (s *session) readRange(ctx context.Context, serverPath string, offset, leng
 	var requests batch
 	requests.addOpen(1, serverPath, openRead)
 	requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
-	requests.addRead(offset, length, s.packetDataSize)
+	requests.addRead(1, offset, length, s.packetDataSize)
 	requests.addClose(1)
 	replies, batchErr := s.runBatch(ctx, requests)
 	if len(replies) < 2 {
 		return nil, 0, batchErr
 	}
-	data, fileSize, err = decodeRead(replies, offset, length, s.packetDataSize)
+	if err = replies[0].getError(typeHandle); err == nil {
+		data, fileSize, err = decodeRead(replies[1], replies[2:], offset, length, s.packetDataSize)
+	}
 	return data, fileSize, cmp.Or(batchErr, err)
 }
 
-// addRead reads from the file in slot 1.
-func (b *batch) addRead(offset, length int64, packetSize int) {
+func (b *batch) addRead(handleSlot int, offset, length int64, packetSize int) {
 	for position := int64(0); position < length; position += int64(packetSize) {
 		pieceSize := int(min(int64(packetSize), length-position))
-		b.addRequest(request{packetType: typeRead, handleSlot: 1, fields: encodeRange(offset+position, pieceSize)})
+		b.addRequest(request{packetType: typeRead, handleSlot: handleSlot, fields: encodeRange(offset+position, pieceSize)})
 	}
 }
 
-// decodeRead decodes the replies to an open, an fstat and addRead, or the first two or more of them.
-func decodeRead(replies []reply, offset, length int64, packetSize int) (data []byte, fileSize int64, err error) {
-	info, err := replies[1].decodeAttributes()
-	if err := cmp.Or(replies[0].getError(typeHandle), err); err != nil {
+// decodeRead decodes the reply to an fstat, and those to the addRead that follows it, or a prefix of them.
+func decodeRead(attributes reply, replies []reply, offset, length int64, packetSize int) (data []byte, fileSize int64, err error) {
+	info, err := attributes.decodeAttributes()
+	if err != nil {
 		return nil, 0, err
 	}
 	if info.IsDir {
@@ -185,30 +186,30 @@ func decodeRead(replies []reply, offset, length int64, packetSize int) (data []b
 	if offset >= info.Size {
 		return nil, info.Size, nil
 	}
+	switch data, err = decodePieces(replies, length, packetSize); {
+	case errors.Is(err, errGenericFailure):
+		err = failure.Errorf(transport.ErrUnreadable, "%w", err)
+	case err != nil && !errors.Is(err, io.EOF):
+	case int64(len(data)) < min(length, info.Size-offset): // A short piece is the end of the file only if the size agrees.
+		err = failure.Errorf(transport.ErrUnreadable, "short read: the file has a bad sector, or was truncated")
+	default:
+		err = nil
+	}
+	return data, info.Size, err
+}
+
+// decodePieces joins the data of the replies to addRead, up to the first piece that is short or has an error, such as io.EOF.
+func decodePieces(replies []reply, length int64, packetSize int) (_ []byte, err error) {
 	var pieces [][]byte
-	receivedSize := int64(0)
-	for _, r := range replies[2:] {
-		if receivedSize == length {
-			break
-		}
+	for index := 0; index < len(replies) && length > 0; index++ {
 		var piece []byte
-		expectedSize := min(int64(packetSize), length-receivedSize)
-		if piece, err = r.decodeString(typeData); int64(len(piece)) > expectedSize {
+		expectedSize := min(int64(packetSize), length)
+		if piece, err = replies[index].decodeString(typeData); int64(len(piece)) > expectedSize {
 			piece, err = nil, errMalformedPacket
 		}
-		pieces, receivedSize = append(pieces, piece), receivedSize+int64(len(piece))
-		if int64(len(piece)) < expectedSize {
-			// A short piece is the end of the file only if the size agrees.
-			if err == nil || errors.Is(err, io.EOF) {
-				if err = nil; offset+receivedSize < info.Size {
-					err = failure.Errorf(transport.ErrUnreadable, "short read: the file has a bad sector, or was truncated")
-				}
-			}
+		if pieces, length = append(pieces, piece), length-expectedSize; int64(len(piece)) < expectedSize {
 			break
 		}
 	}
-	if errors.Is(err, errGenericFailure) {
-		err = failure.Errorf(transport.ErrUnreadable, "%w", err)
-	}
-	return bytes.Join(pieces, nil), info.Size, err
+	return bytes.Join(pieces, nil), err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // windowedBatch is an encoded batch that pauses while its window is full. It closes and reopens its file at
@@ -21,7 +23,7 @@ type windowedBatch struct {
 // windowedWrite describes the write request that begins at offset in windowedBatch.packets.
 type windowedWrite struct {
 	offset int
-	// opensFile is set if it begins with an open, before which the batch holds no handle.
+	// opensFile is set if it begins with an open in slot 1, before which the batch holds no handle.
 	opensFile bool
 	sendTime  time.Time
 }
@@ -42,8 +44,8 @@ func (b batch) insertReopens(serverPath string, interval int) (result batch) {
 	dataSize := 0
 	for _, r := range b {
 		if dataSize >= interval {
-			result.addClose(1)
-			result.addOpen(1, serverPath, appendFlags&^openCreate)
+			result.addClose(r.handleSlot)
+			result.addAppendOpen(r.handleSlot, serverPath, transport.Request{MustExist: true})
 			dataSize = 0
 		}
 		result.addRequest(r)

@@ -96,7 +96,7 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 	encoded.packets = make([]byte, 0, encodedSize)
 	for requestIndex, r := range requests {
 		if requests.beginsWrite(requestIndex) {
-			encoded.writes = append(encoded.writes, windowedWrite{offset: len(encoded.packets), opensFile: r.opensHandle()})
+			encoded.writes = append(encoded.writes, windowedWrite{offset: len(encoded.packets), opensFile: r.opensHandle() && r.handleSlot == 1})
 		}
 		encoded.packets = appendRequest(encoded.packets, r, firstID+uint32(requestIndex), handles[r.handleSlot])
 	}

@@ -74,7 +74,7 @@ func (s *session) writeNewFile(ctx context.Context, serverPath string, data []by
 		} else {
 			requests.addOpen(1, serverPath, openWrite)
 		}
-		requests.addPieces(next, s.packetDataSize)
+		requests.addPieces(1, next, s.packetDataSize)
 		if next.isLast {
 			requests.addSyncAndClose()
 		} else {
