@@ -37,13 +37,17 @@ func newSubcommands() []*cobra.Command {
 		watchers.Run, &watchersOptions, (*watchers.Options).AddFlags)
 	watchersCommand.PreRunE = func(*cobra.Command, []string) error { return watchersOptions.PacketLink.IsolateProcess() }
 
+	var reportOptions watchers.ReportOptions
+	watchersReportCommand := newReportCommand("watchers", reportOptions.MergeResults)
+	reportOptions.AddFlags(watchersReportCommand.Flags())
+
 	return []*cobra.Command{
 		stormCommand,
 		newReportCommand("storm", storm.MergeResults),
-		newWorkloadCommand("storm-server", "Run OpenSSH for the storms of other machines, and log the CPU time",
+		newWorkloadCommand("storm-server", "Run OpenSSH for the storms of other machines",
 			storm.RunServer, &storm.ServerOptions{}, (*storm.ServerOptions).AddFlags),
 		watchersCommand,
-		newReportCommand("watchers", watchers.MergeResults),
+		watchersReportCommand,
 		newWorkloadCommand("history", "Record what clients send and receive under faults, and check the record",
 			recorder.Run, &recorder.Options{}, (*recorder.Options).AddFlags),
 		newMachineLogCommand(),
@@ -119,16 +123,19 @@ func newReportCommand(workload string, mergeResults func(output io.Writer, paths
 }
 
 func newMachineLogCommand() *cobra.Command {
-	return &cobra.Command{
+	var options bench.MachineLogOptions
+	command := &cobra.Command{
 		Use:   "machine-log FILE",
-		Short: "Record this machine's CPU, disk and network counters for a report, until a signal",
+		Short: "Append this machine's CPU, disk and network counters to FILE for a report, until a signal",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			ctx, cancel := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 			defer cancel()
-			return bench.WriteMachineLog(ctx, args[0])
+			return bench.WriteMachineLog(ctx, args[0], options)
 		},
 	}
+	options.AddFlags(command.Flags())
+	return command
 }
 
 func newCheckCommand() *cobra.Command {

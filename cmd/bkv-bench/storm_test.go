@@ -16,6 +16,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/knownhosts"
@@ -182,7 +183,7 @@ func mustStartStormServer(t *testing.T, directory string) (gitURL, rootURL strin
 	logContext, stopLog := context.WithCancel(t.Context())
 	var logger sync.WaitGroup
 	logger.Go(func() {
-		if err := bench.WriteMachineLog(logContext, directory+"/machine.jsonl"); err != nil {
+		if err := bench.WriteMachineLog(logContext, directory+"/machine.jsonl", bench.MachineLogOptions{Interval: 100 * time.Millisecond}); err != nil {
 			t.Error(err)
 		}
 	})

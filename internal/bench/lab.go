@@ -30,14 +30,25 @@ func NewLab(client *Client, name, branch string) *Lab {
 func (l *Lab) ImportBatch(ctx context.Context, b Batch) (Result, error) {
 	return l.Import(ctx, func(yield func(Record) bool) {
 		for record := range b.GenerateRecords(l.Name) {
-			if record.Commit == "" {
-				l.digests[record.Key] = sha256.Sum256([]byte(record.Value))
-			}
+			l.recordValue(record)
 			if !yield(record) {
 				return
 			}
 		}
 	})
+}
+
+// RecordValues records the values of b without committing them.
+func (l *Lab) RecordValues(b Batch) {
+	for record := range b.GenerateRecords(l.Name) {
+		l.recordValue(record)
+	}
+}
+
+func (l *Lab) recordValue(record Record) {
+	if record.Commit == "" {
+		l.digests[record.Key] = sha256.Sum256([]byte(record.Value))
+	}
 }
 
 // CommitBatch commits b, and records its values and commits.

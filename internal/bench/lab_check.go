@@ -76,8 +76,17 @@ func CheckCommits(ctx context.Context, client *Client, labs []*Lab) error {
 	return nil
 }
 
-// CheckValues requires that the keys under keyPrefix in the clone of client are exactly those of labs.
+// CheckValues requires that the keys under keyPrefix in the clone of client are exactly those of labs, and verifies the clone.
 func CheckValues(ctx context.Context, client *Client, labs []*Lab, keyPrefix string) error {
+	if err := CheckValuesAt(ctx, client, "origin/"+labs[0].Branch, labs, keyPrefix); err != nil {
+		return err
+	}
+	_, err := client.Run(ctx, "verify")
+	return err
+}
+
+// CheckValuesAt requires that the keys under keyPrefix at revision are exactly those of labs.
+func CheckValuesAt(ctx context.Context, client *Client, revision string, labs []*Lab, keyPrefix string) error {
 	expected := map[string][sha256.Size]byte{}
 	for _, lab := range labs {
 		maps.Copy(expected, lab.digests)
@@ -88,15 +97,14 @@ func CheckValues(ctx context.Context, client *Client, labs []*Lab, keyPrefix str
 		}
 		delete(expected, record.Key)
 		return nil
-	}, "--at", "origin/"+labs[0].Branch, "--prefix", keyPrefix)
+	}, "--at", revision, "--prefix", keyPrefix)
 	if err != nil {
 		return err
 	}
 	if len(expected) > 0 {
 		return fmt.Errorf("data loss: %d saved values are missing", len(expected))
 	}
-	_, err = client.Run(ctx, "verify")
-	return err
+	return nil
 }
 
 // CheckExport requires that the export with flags has keyCount ascending keys, each with the value that getValue gives.

@@ -76,6 +76,7 @@ func (m *Machines) WaitForMachines(ctx context.Context) (time.Time, error) {
 		return time.Now(), nil
 	}
 	m.barrierIndex++
+	m.content = "" // A restore of the server may have removed the file since the last barrier.
 	if err := m.appendArrival(ctx, m.barrierIndex); err != nil {
 		return time.Time{}, err
 	}

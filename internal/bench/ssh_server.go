@@ -95,7 +95,9 @@ func (s *SSHServer) Resume() error {
 // MaxStartupsDirective lets an sshd accept all logins of a workload at once.
 const MaxStartupsDirective = "MaxStartups 4000"
 
-// GetSFTPDirectives configures an sshd that serves only SFTP.
+// GetSFTPDirectives configures an sshd that serves only SFTP, as docs/setup.md does but without its chroot.
 func GetSFTPDirectives() []string {
-	return []string{MaxStartupsDirective, "DisableForwarding yes", "ForceCommand internal-sftp"}
+	return []string{
+		MaxStartupsDirective, "DisableForwarding yes", "ForceCommand internal-sftp -u 077", "ClientAliveInterval 30", "ClientAliveCountMax 3",
+	}
 }

@@ -58,3 +58,14 @@ func sumTreeCPUTime(root ProcessStatus, children map[int][]ProcessStatus) time.D
 	}
 	return total
 }
+
+// KillDescendants kills the processes that this one has started, and theirs. Unlike the end of an sshd's listener, that ends its sessions.
+func KillDescendants() {
+	for _, child := range listProcessesByParent()[os.Getpid()] {
+		_ = unix.Kill(child.ID, unix.SIGSTOP) // A listener must not start a session after the next listing. An error means that it has exited.
+	}
+	children := listProcessesByParent()
+	for queue := children[os.Getpid()]; len(queue) > 0; queue = append(queue[1:], children[queue[0].ID]...) {
+		_ = unix.Kill(queue[0].ID, unix.SIGKILL) // An error means that it has exited.
+	}
+}

@@ -8,3 +8,6 @@ import "time"
 func startSSHDAccounting() (getCPUTime func() time.Duration, err error) {
 	return func() time.Duration { return 0 }, nil
 }
+
+// KillDescendants does nothing on systems other than Linux.
+func KillDescendants() {}

@@ -61,7 +61,7 @@ func printEvents(output io.Writer, samples []Sample) {
 }
 
 // applyMachineLog returns a line for each of phases, with the machine's usage until 90% of the processes had exited.
-// For a server, it also adds to the samples the CPU time until the last exit.
+// For a server, it also adds to the samples the CPU time until the last exit, and gives the disk writes until then.
 func applyMachineLog(path string, isServer bool, phases [][]Sample) (lines []string, _ error) {
 	log, err := bench.ReadMachineLog(path)
 	if err != nil {
@@ -70,13 +70,15 @@ func applyMachineLog(path string, isServer bool, phases [][]Sample) (lines []str
 	for _, samples := range phases {
 		start, _, end := getPhaseTimes(samples)
 		usage, isCovered := log.GetUsage(start, end)
+		var diskWrites string
 		if !isCovered {
 			return nil, fmt.Errorf("%s does not cover phase %s of round %d", path, samples[0].Phase, samples[0].Round)
 		} else if isServer {
 			addServerCPUTime(samples, usage.GetCPUSeconds())
+			diskWrites = " disk_writes_per_push=" + usage.FormatDiskWrites(len(samples))
 		}
 		usage, _ = log.GetUsage(start, start.Add(bench.ConvertSeconds(bench.GetPercentile(summarizePhase(samples).seconds, 90))))
-		lines = append(lines, fmt.Sprintf("  %-24s %s", filepath.Base(path), usage))
+		lines = append(lines, fmt.Sprintf("  %-24s %s%s", filepath.Base(path), usage, diskWrites))
 	}
 	return lines, nil
 }

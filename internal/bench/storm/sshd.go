@@ -43,8 +43,8 @@ func (o *ServerOptions) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.AuthorizedKeysPath, "authorized-keys", "", "file with the clients' public keys")
 }
 
-// RunServer is one server of storms that run on other machines, until ctx is done. It configures sshd and
-// git as a storm on one machine does.
+// RunServer is one server of storms that run on other machines, until ctx is done, and then ends their sessions.
+// It configures sshd and git as a storm on one machine does.
 func RunServer(ctx context.Context, environment *bench.Environment, options ServerOptions) error {
 	required := []string{options.Root, options.ListenAddress, options.HostKeyPath, options.AuthorizedKeysPath}
 	if slices.Contains(required, "") {
@@ -71,6 +71,7 @@ func RunServer(ctx context.Context, environment *bench.Environment, options Serv
 	}
 	environment.Printf("listening on %s\n", endpoint.GetURL(root))
 	<-ctx.Done()
+	bench.KillDescendants()
 	return nil
 }
 

@@ -24,45 +24,65 @@ type event struct {
 	LogMessage      string    `json:"msg"`
 	DurationSeconds float64   `json:"duration_seconds"`
 	ExitCode        int       `json:"exit_code"`
+	Detail          string    `json:"detail"`
 }
 
 func (e event) getStartTime() time.Time { return e.Time.Add(-bench.ConvertSeconds(e.DurationSeconds)) }
 
-// eventLog is an io.Writer that collects the syncs of one watcher. It is safe for concurrent use.
+// lineWriter is an io.Writer that calls handleLine for each complete line, without its newline.
+type lineWriter struct {
+	handleLine  func(line []byte) error
+	partialLine []byte
+}
+
+func (w *lineWriter) Write(data []byte) (int, error) {
+	w.partialLine = append(w.partialLine, data...)
+	for {
+		line, rest, found := bytes.Cut(w.partialLine, []byte{'\n'})
+		if !found {
+			return len(data), nil
+		}
+		if err := w.handleLine(line); err != nil {
+			return 0, err
+		}
+		w.partialLine = rest
+	}
+}
+
+// eventLog collects the syncs of one watcher. It is safe for concurrent use.
 type eventLog struct {
 	mutex       sync.Mutex
-	partialLine []byte
 	syncs       []event
 	lastSuccess event
 	// nextSyncEnd, if not nil, is closed by the next event that ends a sync.
 	nextSyncEnd chan struct{}
 }
 
-func (l *eventLog) Write(data []byte) (int, error) {
+// addLine decodes one line of the watcher's standard output.
+func (l *eventLog) addLine(line []byte) (decoded event, _ error) {
+	if err := json.Unmarshal(line, &decoded); err != nil {
+		return decoded, fmt.Errorf("decode the event %q: %w", line, err)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.partialLine = append(l.partialLine, data...)
-	for {
-		line, rest, found := bytes.Cut(l.partialLine, []byte{'\n'})
-		if !found {
-			return len(data), nil
-		}
-		var decoded event
-		if err := json.Unmarshal(line, &decoded); err != nil {
-			return 0, fmt.Errorf("decode the event %q: %w", line, err)
-		}
-		l.partialLine = rest
-		if decoded.LogMessage == messageSynced {
-			l.lastSuccess = decoded
-		}
-		if decoded.LogMessage == messageSynced || decoded.LogMessage == messageFailed {
-			l.syncs = append(l.syncs, decoded)
-			if l.nextSyncEnd != nil {
-				close(l.nextSyncEnd)
-				l.nextSyncEnd = nil
-			}
+	if decoded.LogMessage == messageSynced {
+		l.lastSuccess = decoded
+	}
+	if decoded.LogMessage == messageSynced || decoded.LogMessage == messageFailed {
+		l.syncs = append(l.syncs, decoded)
+		if l.nextSyncEnd != nil {
+			close(l.nextSyncEnd)
+			l.nextSyncEnd = nil
 		}
 	}
+	return decoded, nil
+}
+
+// isFailing reports whether the last sync has failed.
+func (l *eventLog) isFailing() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.syncs) > 0 && l.syncs[len(l.syncs)-1].LogMessage == messageFailed
 }
 
 // getNextSyncEnd returns a channel that is closed when the next sync ends. Until then it returns the same channel.

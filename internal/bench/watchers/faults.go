@@ -123,7 +123,7 @@ func (f *faultInjector) injectFaults(ctx context.Context, w *watcher, commits <-
 				return err
 			}
 			if isInjected {
-				oldest.Fault = next.kind
+				w.addRecord(time.Now(), record{Kind: kindFault, Commit: oldest.Commit, Message: next.kind})
 				w.faultCount++
 			}
 		}

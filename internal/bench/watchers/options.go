@@ -3,6 +3,7 @@ package watchers
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -31,8 +32,9 @@ type Options struct {
 	ConnectionFaultRate float64
 	PacketFaults        string
 
-	URLs        []string
-	ResultsPath string
+	URLs                            []string
+	HasExternalFaults               bool
+	StopPath, ResultsPath, LogsPath string
 	bench.Machines
 
 	flags *pflag.FlagSet
@@ -66,8 +68,20 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 
 	flags.StringSliceVar(&o.URLs, "urls", nil, "sync with the existing remote at these URLs, and start no server")
 	o.Machines.AddFlags(flags)
-	flags.StringVar(&o.ResultsPath, "results", "", "file that receives the results as JSON, for watchers-report")
+	flags.BoolVar(&o.HasExternalFaults, "external-faults", false,
+		"you inject server faults: a failed sync is only recorded, and the first signal only ends the commits")
+	flags.StringVar(&o.StopPath, "stop-file", "", "end the commits before --duration once this file exists")
+	flags.StringVar(&o.ResultsPath, "results", "", "file that receives the results during the run, for watchers-report; compressed if it ends in .gz")
+	flags.StringVar(&o.LogsPath, "logs", "", "gzip file for the watchers' output; frequent messages are sampled, so that it and --results take 3 MB")
 }
+
+func (o *Options) hasStopFile() bool {
+	_, err := os.Stat(o.StopPath)
+	return err == nil
+}
+
+// getConcurrency returns the number of labs of this machine that start at once. All machines share the servers' accept queues.
+func (o *Options) getConcurrency() int { return max(8, bench.GetConcurrency()/o.MachineCount) }
 
 func (o *Options) validate() error {
 	switch {
@@ -87,6 +101,10 @@ func (o *Options) validate() error {
 		return errors.New("--packet-faults requires --connection-fault-rate")
 	case o.Lazy && o.SharedBranch == "":
 		return errors.New("--lazy requires --shared-branch")
+	case o.HasExternalFaults && (len(o.URLs) == 0 || o.SharedBranch != ""):
+		return errors.New("--external-faults requires --urls, and excludes --shared-branch")
+	case o.hasStopFile():
+		return fmt.Errorf("--stop-file %s already exists", o.StopPath)
 	case max(len(o.URLs), len(o.ServerRoots)) > 2:
 		return errors.New("--urls and --server-roots take one or two values")
 	case len(o.URLs) > 0 && slices.ContainsFunc([]string{"latency", "bandwidth", "server-roots"}, o.flags.Changed):

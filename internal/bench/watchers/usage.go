@@ -2,6 +2,7 @@ package watchers
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -64,6 +65,26 @@ func (m *meter) readSentBytes() {
 		sent, _ := packetfault.ReadSentBytes(current.process.GetID()) // An unreadable process counts as 0.
 		maps.Copy(m.sentBytes, sent)
 	}
+}
+
+// recordMemory records the largest watcher, and each one above memoryLimit.
+func (w *workload) recordMemory() error {
+	var largest record
+	now := time.Now().UnixMilli()
+	for _, current := range w.watchers {
+		mebibytes := math.Ceil(float64(current.process.ReadAnonymousMemory()) / (1 << 20))
+		reading := record{Kind: kindMemory, Time: now, Lab: current.index, Mebibytes: mebibytes}
+		if mebibytes > memoryLimit {
+			w.records.add(reading)
+		}
+		if mebibytes >= largest.Mebibytes {
+			largest = reading
+		}
+	}
+	if largest.Mebibytes <= memoryLimit {
+		w.records.add(largest)
+	}
+	return nil
 }
 
 func (m *meter) readWatcherCPUTime() (total time.Duration) {

@@ -1,10 +1,13 @@
 package watchers
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,18 +15,22 @@ import (
 	"github.com/cuvela/bkv/internal/bench"
 )
 
-var errNotSaved = errors.New("the last commit is not saved")
+var errNotSaved = errors.New("the last commit is not saved, or the last sync has failed")
 
 // watcher is one lab with its "bkv sync --watch" process.
 type watcher struct {
 	*bench.Lab
 	workload   *workload
+	index      int
 	commitRate float64
 	process    *bench.Process
 	log        eventLog
+	// firstDiagnostic is the first line of standard error that is no event. Read it only after the exit.
+	firstDiagnostic string
 	// headTime is when the command that committed Head exited.
 	headTime time.Time
-	samples  []*Sample
+	// savedCount is the number of Commits that were saved when the process was stopped.
+	savedCount int
 	// faultCount is the number of syncs that had a connection fault.
 	faultCount int64
 }
@@ -47,21 +54,60 @@ func (w *watcher) start(ctx context.Context) error {
 	if err := w.commitValues(ctx); err != nil {
 		return err
 	}
+	logFile, err := os.Create(w.Directory + ".log")
+	if err != nil {
+		return err
+	}
 	command := w.NewCommand(context.WithoutCancel(ctx), "--json", "sync", "--watch", "--verbose")
-	command.Stdout = &w.log
+	command.Env = append(command.Env, "BKV_ALLOW_PARTIAL=0") // as in a lab
+	command.Stdout = io.MultiWriter(logFile, &lineWriter{handleLine: w.recordEvent})
+	command.Stderr = io.MultiWriter(logFile, &lineWriter{handleLine: w.recordDiagnostic})
 	w.process = bench.StartProcess(command)
-	w.workload.environment.AddCleanup(w.process.Stop)
+	w.workload.environment.AddCleanup(func() { w.process.Stop(); logFile.Close() })
 	if err := w.waitUntilSaved(ctx); err != nil {
 		return fmt.Errorf("%s: %w; its failed syncs: %q", w.Name, err, listFailures(w.log.listSyncs()))
 	}
 	return nil
 }
 
-func (w *watcher) commitValues(ctx context.Context) error {
-	result, err := w.ImportBatch(ctx, bench.Batch{
-		Seed: w.workload.Seed, Name: fmt.Sprint("batch=", len(w.Commits)),
+func (w *watcher) addRecord(moment time.Time, next record) {
+	next.Time, next.Lab = moment.UnixMilli(), w.index
+	w.workload.records.add(next)
+}
+
+// recordEvent handles a line of the process's standard output.
+func (w *watcher) recordEvent(line []byte) error {
+	decoded, err := w.log.addLine(line)
+	w.workload.logs.addLine(w.Name, decoded.LogMessage, line)
+	message := fmt.Sprintf("%.1000s", cmp.Or(decoded.Error, decoded.Detail))
+	if decoded.LogMessage == messageSynced || decoded.LogMessage == messageFailed {
+		w.addRecord(decoded.Time, record{Kind: kindSync, Commit: decoded.Commit, Seconds: decoded.DurationSeconds, ExitCode: decoded.ExitCode, Message: message})
+	} else if message != "" {
+		w.addRecord(decoded.Time, record{Kind: kindWarning, Message: decoded.LogMessage + ": " + message})
+	}
+	return err
+}
+
+// recordDiagnostic handles a line of the process's standard error, which has the events of BKV_TRACE and any panic.
+func (w *watcher) recordDiagnostic(line []byte) error {
+	var decoded event
+	if json.Unmarshal(line, &decoded) != nil && w.firstDiagnostic == "" {
+		w.firstDiagnostic = string(line)
+	}
+	w.workload.logs.addLine(w.Name, decoded.LogMessage, line)
+	return nil
+}
+
+// getBatch returns the data of the commit with index.
+func (w *watcher) getBatch(index int) bench.Batch {
+	return bench.Batch{
+		Seed: w.workload.Seed, Name: fmt.Sprint("batch=", index),
 		CommitCount: 1, ValueCount: w.workload.ValueCount, ValueSize: w.workload.ValueSize,
-	})
+	}
+}
+
+func (w *watcher) commitValues(ctx context.Context) error {
+	result, err := w.ImportBatch(ctx, w.getBatch(len(w.Commits)))
 	if err != nil {
 		return err
 	}
@@ -74,20 +120,23 @@ func (w *watcher) commitValues(ctx context.Context) error {
 	return nil
 }
 
-// waitUntilSaved returns errNotSaved unless a sync saves Head within Options.SaveTimeout.
+// waitUntilSaved returns errNotSaved unless the last sync has succeeded and saved Head, within Options.SaveTimeout.
 func (w *watcher) waitUntilSaved(ctx context.Context) error {
 	err := bench.WaitUntil(ctx, w.workload.SaveTimeout, func() error {
-		if w.log.hasSaved(w.Head, w.headTime) || w.process.HasExited() {
+		if w.log.hasSaved(w.Head, w.headTime) && !w.log.isFailing() || w.process.HasExited() {
 			return nil
 		}
 		return errNotSaved
 	})
-	return errors.Join(err, bench.CheckRunning(w.process))
+	if exitErr := bench.CheckRunning(w.process); exitErr != nil {
+		return fmt.Errorf("%w%s", exitErr, w.firstDiagnostic)
+	}
+	return err
 }
 
-// runCommits commits at the times of a Poisson process, whether or not the earlier commits are saved. It
-// then waits for the last commit, whose sample shows a timeout.
-func (w *watcher) runCommits(ctx context.Context, start time.Time, faults *faultInjector) (err error) {
+// runCommits commits at the times of a Poisson process until loadContext is done, whether or not the earlier commits
+// are saved. It then waits for the last commit.
+func (w *watcher) runCommits(ctx, loadContext context.Context, start time.Time, faults *faultInjector) (err error) {
 	var injections errgroup.Group
 	defer func() { err = errors.Join(err, injections.Wait()) }()
 	ctx, cancel := context.WithCancel(ctx)
@@ -96,11 +145,10 @@ func (w *watcher) runCommits(ctx context.Context, start time.Time, faults *fault
 	injections.Go(func() error { return faults.injectFaults(ctx, w, commits) })
 	random := bench.NewRandom(w.workload.Seed, "schedule "+w.Name)
 	drawInterval := func() float64 { return random.ExpFloat64() / w.commitRate }
-	end := start.Add(w.workload.Duration)
-	// A lab that commits more slowly than its rate stops at end too. The report has the achieved rate.
-	for offset := drawInterval(); offset < w.workload.Duration.Seconds() && time.Now().Before(end); offset += drawInterval() {
-		if err := bench.Sleep(ctx, time.Until(start.Add(bench.ConvertSeconds(offset)))); err != nil {
-			return err
+	// A lab that commits more slowly than its rate stops on time too. The report has the achieved rate.
+	for offset := drawInterval(); offset < w.workload.Duration.Seconds(); offset += drawInterval() {
+		if bench.Sleep(loadContext, time.Until(start.Add(bench.ConvertSeconds(offset)))) != nil || loadContext.Err() != nil {
+			break
 		}
 		pending := make(pendingCommit, 1)
 		select {
@@ -110,22 +158,15 @@ func (w *watcher) runCommits(ctx context.Context, start time.Time, faults *fault
 		if err := w.commitValues(ctx); err != nil {
 			return err
 		}
-		sample := &Sample{Lab: w.Name, Commit: w.Head, Time: w.headTime}
-		w.samples = append(w.samples, sample)
-		pending <- sample
+		w.addRecord(w.headTime, record{Kind: kindCommit, Commit: w.Head})
+		pending <- &Sample{Commit: w.Head, Time: w.headTime}
 	}
-	if err := bench.Sleep(ctx, time.Until(end)); err != nil {
-		return err
-	}
-	if err := w.waitUntilSaved(ctx); !errors.Is(err, errNotSaved) {
-		return err
-	}
-	return nil
+	<-loadContext.Done()
+	return w.waitUntilSaved(ctx)
 }
 
-// stopAndResolveSamples kills the process, and finds the sync that saved each sample.
-func (w *watcher) stopAndResolveSamples(ctx context.Context) error {
-	w.process.Stop()
+// countSavedCommits sets savedCount. On a shared branch, it also records which merge saved each commit. The process must have exited.
+func (w *watcher) countSavedCommits(ctx context.Context) error {
 	history, err := w.List(ctx, "log")
 	if err != nil {
 		return err
@@ -135,32 +176,39 @@ func (w *watcher) stopAndResolveSamples(ctx context.Context) error {
 		parents[commit.Commit] = commit.Parents
 	}
 	saveTimes := computeSaveTimes(w.log.listSyncs(), parents)
-	for _, sample := range w.samples {
-		if saveTime, found := saveTimes[sample.Commit]; found {
-			sample.IsSaved, sample.Seconds = true, max(saveTime.Sub(sample.Time).Seconds(), 0)
+	for index, commit := range w.Commits {
+		if saveTime, isSaved := saveTimes[commit]; isSaved {
+			w.savedCount = index + 1
+			if w.workload.SharedBranch != "" {
+				w.addRecord(saveTime, record{Kind: kindSave, Commit: commit})
+			}
 		}
 	}
-	if _, isSaved := saveTimes[w.Head]; !isSaved { // The check of the servers would report the timeout as a data loss.
+	if w.savedCount == 0 {
+		return fmt.Errorf("%s: no sync has named a commit of the lab's history", w.Name)
+	}
+	if w.savedCount < len(w.Commits) && w.workload.SharedBranch != "" { // The check of the servers would report the timeout as a data loss.
 		_, err = w.Run(ctx, "sync")
 	}
 	return err
 }
 
-// addResults adds the samples of w, and its syncs since results.Start.
-func (w *watcher) addResults(results *Results) {
-	results.Samples = append(results.Samples, w.samples...)
-	results.Usage.FaultCount += w.faultCount
+// addUsage adds the syncs of w since start to usage. Without external faults, it records each failed one as an error.
+func (w *watcher) addUsage(usage *Usage, start time.Time) {
+	usage.FaultCount += w.faultCount
 	var timed []event
 	for _, sync := range w.log.listSyncs() {
-		if sync.Time.After(results.Start) {
+		if sync.Time.After(start) {
 			timed = append(timed, sync)
-			results.Usage.add(Usage{SyncCount: 1, RetryCount: sync.RetryCount, DataBytes: sync.DataBytes, IndexBytes: sync.IndexBytes})
+			usage.add(Usage{SyncCount: 1, RetryCount: sync.RetryCount, DataBytes: sync.DataBytes, IndexBytes: sync.IndexBytes})
 			if sync.DataBytes > 0 {
-				results.Usage.TransferCount++
+				usage.TransferCount++
 			}
 		}
 	}
-	for _, failure := range listFailures(timed) {
-		results.Errors = append(results.Errors, w.Name+": "+failure)
+	if !w.workload.HasExternalFaults {
+		for _, failure := range listFailures(timed) {
+			w.workload.recordError(fmt.Errorf("%s: %s", w.Name, failure))
+		}
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +21,12 @@ import (
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
+const (
+	memoryInterval = 500 * time.Millisecond
+	flushInterval  = time.Second
+	logsInterval   = 15 * time.Second
+)
+
 // workload is the part of a run on one machine.
 type workload struct {
 	Options
@@ -25,11 +34,13 @@ type workload struct {
 	// prefix begins the name of each of this machine's labs, and so each of their keys.
 	prefix   string
 	watchers []*watcher
+	records  recordWriter
+	logs     logSampler
 	// getServerCPUTime returns the cumulative CPU time of the run's own servers.
 	getServerCPUTime func() time.Duration
 }
 
-// Run runs the workload. It returns an error if a sync fails, or if a commit is not on every server.
+// Run runs the workload. It returns an error if a sync fails without external faults, or if a commit is not on every server.
 func Run(ctx context.Context, environment *bench.Environment, options Options) error {
 	if err := options.validate(); err != nil {
 		return err
@@ -53,18 +64,58 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	return w.RunTogether(ctx, environment, func() string { return w.URLs[0] }, w.Seed, func() error { return w.runWatchers(ctx) })
 }
 
-func (w *workload) runWatchers(ctx context.Context) error {
-	if err := w.startWatchers(ctx); err != nil {
+func (w *workload) runWatchers(ctx context.Context) (err error) {
+	if err := w.records.createFile(w.ResultsPath); err != nil {
 		return err
 	}
-	results, err := w.measureCommits(ctx)
+	defer func() { err = errors.Join(err, w.records.close(), w.writeLogs()) }()
+	faults, err := newFaultInjector(w)
 	if err != nil {
 		return err
 	}
-	if err := w.checkServers(ctx); err != nil {
-		results.Errors = append([]string{err.Error()}, results.Errors...)
+	defer func() { err = errors.Join(err, faults.close()) }()
+	if err := w.startWatchers(ctx); err != nil {
+		return err
 	}
-	return errors.Join(results.writeFile(w.ResultsPath), printReport(w.environment.Output, results))
+	w.environment.Printf("%d watchers have saved a first commit\n", len(w.watchers))
+	if err := w.waitForStart(ctx); err != nil {
+		return err
+	}
+	loadContext, stopLoad := context.WithTimeout(ctx, w.Duration)
+	defer stopLoad()
+	if w.HasExternalFaults {
+		var cancel context.CancelFunc
+		ctx, cancel = ignoreFirstSignal(ctx)
+		defer cancel()
+	}
+	if err := w.measureCommits(ctx, loadContext, stopLoad, faults); err != nil {
+		return err
+	}
+	w.checkServers(ctx)
+	var results Results
+	results.addMachine(w.records.listRecords())
+	intervals, err := results.splitAtEvents(nil)
+	results.printIntervals(w.environment.Output, intervals, nil)
+	return errors.Join(err, printReport(w.environment.Output, results))
+}
+
+// ignoreFirstSignal returns a context that ends with the next signal after the one that has ended parent.
+func ignoreFirstSignal(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	context.AfterFunc(parent, func() {
+		second, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		<-second.Done()
+		cancel()
+	})
+	return ctx, cancel
+}
+
+// recordError makes the run fail at its end, unless err is nil.
+func (w *workload) recordError(err error) {
+	if err != nil {
+		w.records.add(record{Kind: kindError, Time: time.Now().UnixMilli(), Message: err.Error()})
+	}
 }
 
 func (w *workload) startServers(ctx context.Context, packetLink *packetlink.Config) error {
@@ -106,9 +157,9 @@ func (w *workload) startWatchers(ctx context.Context) error {
 	for index, rate := range w.computeRates() {
 		name := fmt.Sprint(w.prefix, index)
 		lab := bench.NewLab(w.environment.NewClient(fmt.Sprint("lab-", index)), name, cmp.Or(w.SharedBranch, name))
-		w.watchers = append(w.watchers, &watcher{Lab: lab, workload: w, commitRate: rate})
+		w.watchers = append(w.watchers, &watcher{Lab: lab, workload: w, index: index, commitRate: rate})
 	}
-	return w.runForEachWatcher(ctx, bench.GetConcurrency(), (*watcher).start)
+	return w.runForEachWatcher(ctx, w.getConcurrency(), (*watcher).start)
 }
 
 func (w *workload) runForEachWatcher(ctx context.Context, concurrency int, run func(*watcher, context.Context) error) error {
@@ -126,42 +177,48 @@ func (w *workload) waitForStart(ctx context.Context) error {
 	return bench.Sleep(ctx, time.Until(start))
 }
 
-// measureCommits runs the timed commits, waits until they are saved, and stops the watchers.
-func (w *workload) measureCommits(ctx context.Context) (results Results, err error) {
-	faults, err := newFaultInjector(w)
-	if err != nil {
-		return results, err
-	}
-	defer func() { err = errors.Join(err, faults.close()) }()
-	if err := w.waitForStart(ctx); err != nil {
-		return results, err
-	}
-	meter := w.startMeter()
-	results.Start = time.Now()
-	group, groupContext := errgroup.WithContext(ctx)
-	backgroundContext, stopBackground := context.WithCancel(groupContext)
-	group.Go(func() error { return faults.expireFaults(backgroundContext) })
-	group.Go(func() error {
+// measureCommits runs the timed commits until loadContext is done, waits until they are saved, and stops the watchers.
+func (w *workload) measureCommits(ctx, loadContext context.Context, stopLoad func(), faults *faultInjector) error {
+	meter, start := w.startMeter(), time.Now()
+	w.records.add(record{Kind: kindStart, Time: start.UnixMilli(), Message: w.prefix, WatcherCount: len(w.watchers)})
+	w.environment.Printf("the commits start at Unix time %d\n", start.Unix())
+	var background errgroup.Group
+	backgroundContext, stopBackground := context.WithCancel(ctx)
+	defer stopBackground()
+	background.Go(func() error { return faults.expireFaults(backgroundContext) })
+	background.Go(func() error { return repeatUntilDone(backgroundContext, memoryInterval, w.recordMemory) })
+	background.Go(func() error { return repeatUntilDone(backgroundContext, flushInterval, w.records.flush) })
+	background.Go(func() error { return repeatUntilDone(backgroundContext, logsInterval, w.writeLogs) })
+	background.Go(func() error {
 		return repeatUntilDone(backgroundContext, meterInterval, func() error { meter.readSentBytes(); return nil })
 	})
-	group.Go(func() error {
-		defer stopBackground()
-		return w.runForEachWatcher(groupContext, len(w.watchers), func(current *watcher, ctx context.Context) error {
-			return current.runCommits(ctx, results.Start, faults)
-		})
+	background.Go(func() error {
+		for !w.hasStopFile() && loadContext.Err() == nil {
+			_ = bench.Sleep(loadContext, flushInterval) // The condition handles cancellation.
+		}
+		stopLoad()
+		w.records.add(record{Kind: kindLoadEnd, Time: time.Now().UnixMilli()})
+		return nil
 	})
-	if err := group.Wait(); err != nil {
-		return results, err
+	err := w.runForEachWatcher(ctx, len(w.watchers), func(current *watcher, ctx context.Context) error {
+		if err := current.runCommits(ctx, loadContext, start, faults); err != nil { // The other labs go on.
+			w.recordError(fmt.Errorf("%s: %w", current.Name, err))
+		}
+		return nil
+	})
+	stopLoad()
+	stopBackground()
+	w.recordError(background.Wait())
+	if err != nil {
+		return err
 	}
-	results.End, results.Usage = time.Now(), meter.getUsage()
-	results.WatcherCount, results.DurationSeconds = len(w.watchers), w.Duration.Seconds()
-	if err := w.runForEachWatcher(ctx, bench.GetConcurrency(), (*watcher).stopAndResolveSamples); err != nil {
-		return results, err
-	}
+	end, usage := time.Now(), meter.getUsage()
 	for _, current := range w.watchers {
-		current.addResults(&results)
+		current.process.Stop()
+		current.addUsage(&usage, start)
 	}
-	return results, nil
+	w.records.add(record{Kind: kindDrainEnd, Time: end.UnixMilli(), Usage: &usage})
+	return errors.Join(w.runForEachWatcher(ctx, w.getConcurrency(), (*watcher).countSavedCommits), w.records.flush())
 }
 
 // repeatUntilDone calls run at each interval, until it fails or ctx is done.
@@ -170,15 +227,4 @@ func repeatUntilDone(ctx context.Context, interval time.Duration, run func() err
 		err = run()
 	}
 	return err
-}
-
-func (w *workload) checkServers(ctx context.Context) error {
-	if _, err := w.WaitForMachines(ctx); err != nil { // The check must not compete with the last syncs of other machines.
-		return err
-	}
-	var labs []*bench.Lab
-	for _, current := range w.watchers {
-		labs = append(labs, current.Lab)
-	}
-	return w.environment.CheckLabs(ctx, "watchers", w.URLs, labs, w.prefix)
 }

@@ -28,8 +28,9 @@ func TestCommitIsSavedByTheFirstSuccessfulSyncThatContainsIt(t *testing.T) {
 {"time":"1970-01-01T00:00:04Z","msg":"synced","commit":"merge"}
 {"time":"1970-01-01T00:00:05Z","msg":"synced","commit":"third"`
 	var log eventLog
+	writer := lineWriter{handleLine: func(line []byte) error { _, err := log.addLine(line); return err }}
 	for chunk := range slices.Chunk([]byte(output), 7) {
-		if _, err := log.Write(chunk); err != nil {
+		if _, err := writer.Write(chunk); err != nil {
 			t.Fatal(err)
 		}
 	}
