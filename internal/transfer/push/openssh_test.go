@@ -37,9 +37,9 @@ func TestPushTakesThreeFsyncsAndFewRequestsOfEachOpenSSHServer(t *testing.T) {
 	other := openClone("other")
 	SaveNewCommit(t, other, "first")
 	author := openClone("author")
-	// A first push also probes the storage, and syncs its barrier, and two directories each for its record and its pack.
+	// A first push also syncs its barrier, and two directories each for its record and its pack.
 	for index, push := range []struct{ valueCount, valueSize, fsyncCount, maxRequestCount int }{
-		{3, 2000, 9, 111}, {3, 2000, 3, 64}, {50, 17_000, 3, 150},
+		{3, 2000, 8, 79}, {3, 2000, 3, 53}, {50, 17_000, 3, 150},
 	} {
 		SaveNewCommit(t, other, fmt.Sprint("other", index))
 		MustSucceed(os.Truncate(logPath, 0))
@@ -48,10 +48,6 @@ func TestPushTakesThreeFsyncsAndFewRequestsOfEachOpenSSHServer(t *testing.T) {
 		log := string(MustReturn(os.ReadFile(logPath)))
 		requestCount := len(replyPattern.FindAllString(log, -1)) / len(roots)
 		for _, root := range roots {
-			probePattern := regexp.MustCompile(regexp.QuoteMeta(root) + `/store-[^/"]+/\.bkv-probe-`)
-			if hasProbed := probePattern.MatchString(log); hasProbed != (index == 0) {
-				t.Errorf("push %d has probed %s: %t, expected that only of the first", index, root, hasProbed)
-			}
 			if fsyncCount := strings.Count(log, `fsync "`+root); fsyncCount != push.fsyncCount || requestCount > push.maxRequestCount {
 				t.Errorf("push %d took %d fsyncs of %s and %d requests a server, expected %+v; the log is:\n%s", index, fsyncCount, root, requestCount, push, log)
 			}

@@ -164,6 +164,36 @@ func TestProbeRefusesServerThatOverwrites(t *testing.T) {
 	}
 }
 
+func TestStorageIdentityChangesWithTheProgramAndTheFileSystem(t *testing.T) {
+	executable, err := os.Executable()
+	MustSucceed(t, err)
+	identify := func(subsystem, directory string) string {
+		server := sshtest.MustStart(t, sshtest.Config{Subsystem: subsystem})
+		identity, err := mustOpen(t, server.GetURL(directory), server.GetOptions()).(transport.StorageIdentifier).IdentifyStorage(t.Context(), ".")
+		MustSucceed(t, err)
+		return identity
+	}
+	identity := identify("", t.TempDir())
+	if identity == "" {
+		t.Skip("the temporary directory's file system has no ID")
+	}
+	for name, test := range map[string]struct {
+		identity string
+		isEqual  bool
+	}{
+		"another directory":   {identify("", t.TempDir()), true},
+		"another file system": {identify("", "/dev"), false},
+		"a denied extension":  {identify("internal-sftp -P hardlink", t.TempDir()), false},
+	} {
+		if isEqual := test.identity == identity; isEqual != test.isEqual {
+			t.Errorf("%s has the same identity: %t, expected %t", name, isEqual, test.isEqual)
+		}
+	}
+	if identity := identify(executable+" "+subsystemArgument+" fsync@openssh.com", t.TempDir()); identity != "" {
+		t.Errorf("another SFTP server has the identity %q, expected none", identity)
+	}
+}
+
 func TestProbeRefusesServerThatDeniesRequests(t *testing.T) {
 	for _, deniedRequest := range []string{"fsetstat", "mkdir", "posix-rename", "fsync"} {
 		server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: "internal-sftp -P " + deniedRequest}), t.TempDir()

@@ -122,7 +122,7 @@ func (t *Transport) diagnoseFailure(ctx context.Context, s *session, operation, 
 	var requests batch
 	requests.addPathRequest(typeStat, t.getServerPath(name))
 	if s.extensions[statvfsExtension] {
-		requests.addRequest(request{packetType: typeExtended, extension: statvfsExtension, fields: appendString(nil, t.basePath)})
+		requests.addStatvfs(t.basePath)
 	}
 	replies, err := s.runBatch(ctx, requests)
 	if err != nil {
@@ -146,31 +146,4 @@ func (t *Transport) diagnoseFailure(ctx context.Context, s *session, operation, 
 		return fmt.Errorf("%w; free space there, or raise the quota", transport.ErrNoSpace)
 	}
 	return genericErr
-}
-
-// decodeStatvfs returns the fields of struct statvfs: bsize, frsize, blocks, bfree, bavail, files, ffree, favail, fsid, flag.
-func (r reply) decodeStatvfs() (fields [10]uint64, isValid bool) {
-	d := decoder{rest: r.payload}
-	for fieldIndex := range fields {
-		fields[fieldIndex] = d.readUint64()
-	}
-	return fields, r.getError(typeExtendedReply) == nil && d.err == nil
-}
-
-// ReadSpace implements transport.SpaceReader.
-func (t *Transport) ReadSpace(ctx context.Context) (space transport.Space, _ error) {
-	err := t.runOperation(ctx, "statvfs", ".", func(s *session) error {
-		if !s.extensions[statvfsExtension] {
-			return nil
-		}
-		replies, err := s.runBatch(ctx, batch{{packetType: typeExtended, extension: statvfsExtension, fields: appendString(nil, t.basePath)}})
-		if err != nil {
-			return err
-		}
-		if fields, isValid := replies[0].decodeStatvfs(); isValid {
-			space = transport.Space{FreeBytes: int64(fields[1] * fields[4]), TotalBytes: int64(fields[1] * fields[2])}
-		}
-		return nil
-	})
-	return space, err
 }

@@ -45,6 +45,8 @@ var (
 	_ transport.Observable = (*Transport)(nil)
 	_ transport.Transport  = (*Transport)(nil)
 	_ transport.Pipeliner  = (*Transport)(nil)
+
+	_ transport.StorageIdentifier = (*Transport)(nil)
 )
 
 // New returns a transport for sftp://[USER@]HOST[:PORT]/PATH. PATH is absolute, or relative to the
