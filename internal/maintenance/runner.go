@@ -73,8 +73,11 @@ func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 }
 
 // RunReservedSteps is RunSteps for one of many long-running clients, which may all want a step at once. It opens no connection for
-// the steps unless it is the one that may get the lease.
+// the steps unless it is the one that may get the lease. It asks for that between two transfers, or else it would need a login too.
 func (r *Runner) RunReservedSteps(ctx context.Context) (hasMore bool, err error) {
+	if err := r.waitUntilIdle(ctx, time.Now().Add(maxSeriesDuration), maxSeriesDuration); err != nil {
+		return false, err
+	}
 	isReserved := false
 	if err := r.RunForegroundSession(ctx, func(ctx context.Context, session backend.Session) error {
 		isReserved = session.ReserveStep(ctx)

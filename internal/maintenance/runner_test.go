@@ -126,3 +126,20 @@ func TestLoopRunsPeriodicallyOnRequestAndWhileWorkRemains(t *testing.T) {
 		expectCallCount(4*idlePeriod/3-time.Second, 5)
 	})
 }
+
+func TestReservationWaitsForTheConnectionsOfATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, sessionCount := &transferStore{}, 0
+		go store.runTransfer(t.Context(), time.Minute)
+		synctest.Wait()
+		runner := &Runner{Store: store, RunForegroundSession: func(context.Context, func(context.Context, backend.Session) error) error {
+			if sessionCount++; store.isLocked.Load() {
+				t.Error("the reservation has opened a session during the transfer")
+			}
+			return nil
+		}}
+		if _, err := runner.RunReservedSteps(t.Context()); err != nil || sessionCount != 1 {
+			t.Errorf("RunReservedSteps returned %v after %d sessions, expected 1", err, sessionCount)
+		}
+	})
+}
