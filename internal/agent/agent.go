@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,8 +16,12 @@ import (
 	"github.com/cuvela/bkv/internal/transport/sshconn"
 )
 
-// maxLoginDelay bounds the mean time between the agent's attempts to reach a server.
-const maxLoginDelay = 30 * time.Second
+const (
+	// maxLoginDelay bounds the mean time between the agent's attempts to reach a server.
+	maxLoginDelay = 30 * time.Second
+	// A dial that fails costs the server nothing, so the mean time until the next is only redialCheckCount check intervals.
+	redialCheckCount = 4
+)
 
 // Config holds the parameters of RunAgent. All are required, and the functions are called concurrently.
 type Config struct {
@@ -122,10 +128,22 @@ func (k *keeper) keepConnection(ctx context.Context, target sshconn.Target, onAt
 		if wasConnected {
 			delays.Reset()
 		}
-		if followsLease && len(k.pool.listLastingConnections(target)) < k.pool.limits.keptCount {
-			_ = reliable.Sleep(ctx, delays.NextBackOff()) // A failed login is not repeated after each lease.
-		} else {
-			followsLease = k.pool.waitForLeaseWithoutStandby(ctx, target, delays.NextBackOff())
+		delay := delays.NextBackOff()
+		if errors.Is(err, errDialFailed) {
+			meanDelay := redialCheckCount * k.pool.limits.checkInterval
+			delay = meanDelay/2 + rand.N(meanDelay)
+			delays.Reset()
+		}
+		switch {
+		case err != nil:
+			followsLease = false
+			k.pool.waitForConnections(ctx, target, delay, func(lasting []*connection) bool {
+				return slices.ContainsFunc(lasting, (*connection).isReady)
+			})
+		case followsLease && len(k.pool.listLastingConnections(target)) < k.pool.limits.keptCount:
+			_ = reliable.Sleep(ctx, delay) // A failed login is not repeated after each lease.
+		default:
+			followsLease = k.pool.waitForLeaseWithoutStandby(ctx, target, delay)
 		}
 	}
 }
@@ -133,14 +151,21 @@ func (k *keeper) keepConnection(ctx context.Context, target sshconn.Target, onAt
 // waitForLeaseWithoutStandby reports whether, within timeout, a lease ends while target has a connection but no
 // standby. The next lease may follow at once, so a periodic check would rarely find the connection idle.
 func (p *Pool) waitForLeaseWithoutStandby(ctx context.Context, target sshconn.Target, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	start := time.Now()
 	wasReleased := func(c *connection) bool { return c.isReady() && c.lastRelease.After(start) }
+	return p.waitForConnections(ctx, target, timeout, func(lasting []*connection) bool {
+		return len(lasting) < p.limits.keptCount && slices.ContainsFunc(lasting, wasReleased)
+	})
+}
+
+// waitForConnections reports whether, within timeout, isExpected accepts the result of listLastingConnections. It is called under p.mutex.
+func (p *Pool) waitForConnections(ctx context.Context, target sshconn.Target, timeout time.Duration, isExpected func([]*connection) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	for ctx.Err() == nil {
 		lasting := p.listLastingConnections(target)
 		p.mutex.Lock()
-		released, isDue := p.released, len(lasting) < p.limits.keptCount && slices.ContainsFunc(lasting, wasReleased)
+		released, isDue := p.released, isExpected(lasting)
 		p.mutex.Unlock()
 		if isDue {
 			return true
@@ -165,7 +190,7 @@ func (p *Pool) ensureConnections(
 		err = lasting[loginIndex].waitUntilReady(ctx)
 	case len(lasting) >= p.limits.keptCount:
 		return true, nil
-	case !followsLease && p.hasLeasedConnection(lasting), len(lasting) > 0 && p.isCongested():
+	case !followsLease && p.hasLeasedConnection(lasting), len(lasting) > 0 && p.isCongested(target):
 		return true, nil // The standby's login would compete with the pushes for the server's CPU.
 	default:
 		var route *sshconn.Route

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cuvela/bkv/internal/transport/sshconn"
 )
 
 // A congested path drops the packets of live connections, which then stall until TCP has retransmitted. If every lab
@@ -40,10 +42,10 @@ func (p *Pool) getLoginDelay(key poolKey) time.Duration {
 	return max(time.Duration(p.countUnexplainedStalls())*p.limits.loginDelayStep-silentTime, 0)
 }
 
-func (p *Pool) isCongested() bool {
+func (p *Pool) isCongested(target sshconn.Target) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.countUnexplainedStalls() > 0 || time.Now().Before(p.standbyTime)
+	return p.countUnexplainedStalls() > 0 || time.Now().Before(p.standbyTime) || p.isBusy(target)
 }
 
 // recordLease notes a lease of duration. After a long one, the server may still be busy with the pushes of other labs, so the

@@ -33,6 +33,8 @@ type connection struct {
 	startTime      time.Time
 	// retirementAge is the age from which the connection is closed as soon as it has no pending request.
 	retirementAge time.Duration
+	// busyFactor is a random number from 1 to maxBusyFactor.
+	busyFactor float64
 	// ready is closed when the handshake has succeeded, and channel and client are set.
 	ready      chan struct{}
 	channel    sftpfile.Channel
@@ -45,21 +47,29 @@ type connection struct {
 	lastReceipt     time.Time
 	lastRelease     time.Time // zero until a lease has ended
 	lastSignal      transport.Signal
-	tracker         sftpfile.Tracker
-	discardedBytes  int
+	// queueStart is the start of this login, or of the failed dials before it. lastLoginSignalTime is that of its last signal.
+	queueStart, lastLoginSignalTime time.Time
+	tracker                         sftpfile.Tracker
+	discardedBytes                  int
 }
 
 // startConnection logs in on route in the background, and then closes route. l may be nil. Once the host has
-// answered, the login continues if the lease ends first.
+// answered, the login continues if the lease ends first. If another caller has just started a login that can serve both, it returns that.
 func (p *Pool) startConnection(key poolKey, route *sshconn.Route, l *lease) *connection {
-	now := time.Now()
-	c := &connection{
-		pool: p, key: key, startTime: now, lastLeaseChange: now, lastReceipt: now,
-		retirementAge: p.limits.maxAge/2 + rand.N(p.limits.maxAge/3), ready: make(chan struct{}),
-	}
-	c.lifetime, c.closeWithError = context.WithCancelCause(p.lifetime)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if dialing := p.findDialing(key); dialing != nil && (l == nil || dialing.lease == nil) {
+		if route.Close(); l != nil {
+			dialing.attachLease(l)
+		}
+		return dialing
+	}
+	now := time.Now()
+	c := &connection{
+		pool: p, key: key, startTime: now, lastLeaseChange: now, lastReceipt: now, queueStart: now,
+		retirementAge: p.limits.maxAge/2 + rand.N(p.limits.maxAge/3), busyFactor: 1 + (maxBusyFactor-1)*rand.Float64(), ready: make(chan struct{}),
+	}
+	c.lifetime, c.closeWithError = context.WithCancelCause(p.lifetime)
 	p.connections = append(p.connections, c)
 	if l != nil {
 		c.attachLease(l)
@@ -76,10 +86,11 @@ func (c *connection) runConnection(route *sshconn.Route) error {
 	channel, client, err := c.logIn(route)
 	route.Close()
 	if err != nil {
-		return err
+		return c.classifyLoginError(err)
 	}
 	c.channel, c.client = channel, client
 	close(c.ready)
+	c.recordLogin()
 	go c.enforceLimits()
 	buffer := make([]byte, chunkSize)
 	for {
@@ -106,6 +117,9 @@ func (p *Pool) removeConnection(c *connection) {
 func (c *connection) recordSignal(signal transport.Signal) {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
+	if !c.isReady() {
+		c.recordLoginSignal(signal)
+	}
 	switch current := c.pool.outages[c.key.Target]; signal {
 	case transport.SignalUnacknowledged:
 		if c.isReady() && c.lastSignal != signal {
@@ -161,6 +175,8 @@ func (c *connection) attachLease(l *lease) {
 		isLeased := func(other *connection) bool { return other.lease != nil }
 		if c.lastSignal < transport.SignalConnected && slices.ContainsFunc(c.pool.listConnections(c.key), (*connection).isReady) {
 			c.closeWithError(errors.New("the login is no longer needed"))
+		} else if c.isDialing() {
+			c.limitUnleasedDial()
 		}
 		if c.isReady() && len(slices.DeleteFunc(c.pool.listConnections(c.key), isLeased)) > maxIdleCount {
 			c.closeWithError(errors.New("the pool has enough idle connections"))

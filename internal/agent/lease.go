@@ -29,7 +29,11 @@ func (l *lease) waitForChannel() (sftpfile.Channel, error) {
 	if err := l.connection.waitUntilReady(l.lifetime); err != nil {
 		return sftpfile.Channel{}, err
 	}
-	return sftpfile.Channel{ReadWriter: l, Features: l.connection.channel.Features}, nil
+	pool, features := l.connection.pool, l.connection.channel.Features
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	features.IsBorrowed = pool.isLending // The agent's own transfers need not wait for optional replies either.
+	return sftpfile.Channel{ReadWriter: l, Features: features}, nil
 }
 
 // Read implements io.Reader.

@@ -24,11 +24,16 @@ type limits struct {
 	stallWindow, loginDelayStep time.Duration
 	// A SYN that follows a stall gets at least minProbeTimeout. Without an answer, no login follows for about recoveryTime.
 	minProbeTimeout, recoveryTime time.Duration
+	// A login of slowLoginTime shows an outage or a busy server. A lease then waits up to sharingTimeout for a connection in use.
+	slowLoginTime, sharingTimeout time.Duration
+	// unleasedDialTimeout and a few round trips end a dial for which no lease waits.
+	unleasedDialTimeout time.Duration
 	// drainTimeout is how long an idle connection may wait for a reply and still be reused.
 	drainTimeout time.Duration
 	// requestTimeout frees a dead connection whose lease never ends. Package reliable gives up much earlier.
 	requestTimeout time.Duration
-	// idleTimeout closes a connection that is not leased, and backgroundIdleTimeout one of the class Background.
+	// idleTimeout closes a connection that is not leased. backgroundIdleTimeout closes one of the class Background, and one that an
+	// agent has besides the kept ones.
 	idleTimeout, backgroundIdleTimeout time.Duration
 	// maxAge bounds the use of a withdrawn key. Connections retire at a random 1/2 to 5/6 of it.
 	maxAge time.Duration
@@ -50,6 +55,9 @@ func getDefaultLimits() limits {
 		loginDelayStep:        time.Second,
 		minProbeTimeout:       150 * time.Millisecond,
 		recoveryTime:          3 * time.Second,
+		slowLoginTime:         2 * time.Second,
+		unleasedDialTimeout:   time.Second,
+		sharingTimeout:        3 * time.Second,
 		drainTimeout:          4 * time.Second,
 		requestTimeout:        5 * time.Minute,
 		idleTimeout:           5 * time.Minute,
@@ -88,7 +96,10 @@ func (c *connection) checkLimits() error {
 	if isBusy {
 		ageLimit, responseTimeout = limits.maxAge, limits.requestTimeout
 	}
-	idleTime := getElapsedTime(c.lastLeaseChange)
+	idleTime, idleTimeout := getElapsedTime(c.lastLeaseChange), limits.idleTimeout
+	if c.key.Class == Background || c.pool.keptTargets[c.key.Target] {
+		idleTimeout = min(idleTimeout, limits.backgroundIdleTimeout)
+	}
 	switch {
 	case getElapsedTime(c.startTime) >= ageLimit:
 		return errors.New("the connection has reached its maximum age")
@@ -98,17 +109,20 @@ func (c *connection) checkLimits() error {
 		return nil
 	case isBusy && idleTime >= limits.drainTimeout:
 		return errors.New("no reply to the requests of an ended lease")
-	case idleTime >= limits.idleTimeout && !c.isKept(), idleTime >= limits.backgroundIdleTimeout && c.key.Class == Background:
+	case idleTime >= idleTimeout && !c.isKept():
 		return errors.New("the connection is unused")
 	}
 	return nil
 }
 
-// isKept reports whether c is among the newest keptCount idle foreground connections to a server of the agent.
+// isKept reports whether c is among the keptCount idle foreground connections to a server of the agent that retire last.
 // The caller holds Pool.mutex.
 func (c *connection) isKept() bool {
 	idle := slices.DeleteFunc(slices.Clone(c.pool.connections), func(other *connection) bool {
 		return other.key.Target != c.key.Target || other.key.Class != Foreground || other.lease != nil || !other.isReady()
+	})
+	slices.SortFunc(idle, func(a, b *connection) int {
+		return a.startTime.Add(a.retirementAge).Compare(b.startTime.Add(b.retirementAge))
 	})
 	return c.pool.keptTargets[c.key.Target] && slices.Contains(idle[max(len(idle)-c.pool.limits.keptCount, 0):], c)
 }

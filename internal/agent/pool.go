@@ -35,6 +35,9 @@ const (
 // lease is asynchronous, so the next operation can arrive just before it.
 const releaseTimeout = 20 * time.Millisecond
 
+// drainRoundTripCount round trips after the end of a lease, the replies to its last requests are overdue.
+const drainRoundTripCount = 2
+
 // poolKey says which connections are interchangeable.
 type poolKey struct {
 	Target sshconn.Target
@@ -63,6 +66,7 @@ type Pool struct {
 	// keptTargets are the servers whose newest keptCount foreground connections have no idle timeout.
 	keptTargets map[sshconn.Target]bool
 	outages     map[sshconn.Target]outage
+	loginQueues map[sshconn.Target]loginQueue
 	// stallTimes are those of the latest calls of recordStall.
 	stallTimes []time.Time
 	// standbyTime is the earliest time of a standby's login.
@@ -76,7 +80,8 @@ type Pool struct {
 func NewPool(storeDirectory string, options transport.Options) *Pool {
 	p := &Pool{
 		socket: getSocketPath(storeDirectory), options: options, limits: getDefaultLimits(),
-		released: make(chan struct{}), openChannel: sftpfile.OpenChannel, lookUpHost: tcp.LookUpHost, outages: map[sshconn.Target]outage{},
+		released: make(chan struct{}), openChannel: sftpfile.OpenChannel, lookUpHost: tcp.LookUpHost,
+		outages: map[sshconn.Target]outage{}, loginQueues: map[sshconn.Target]loginQueue{},
 	}
 	p.lifetime, p.cancel = context.WithCancelCause(context.Background())
 	return p
@@ -139,21 +144,34 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	timeout := time.After(releaseTimeout + p.getLoginDelay(key))
-	for hasTimedOut := false; l.lifetime.Err() == nil; {
-		if available := p.findAvailable(key); available != nil {
+	requestTime, minWait := time.Now(), releaseTimeout+p.getLoginDelay(key)
+	for relayedSignal := transport.Signal(0); l.lifetime.Err() == nil; {
+		available := p.findAvailable(key)
+		drainTime := p.getDrainTime(key, available)
+		if available != nil && drainTime <= 0 {
 			available.attachLease(l)
 			return true, nil
 		}
-		if hasTimedOut || len(p.listConnections(key)) == 0 {
-			return false, nil
+		// The evidence of another lease's dial lets the server time out for l too.
+		if signal := p.getDialSignal(key); signal != 0 && signal != relayedSignal {
+			relayedSignal = signal
+			l.onSignal(signal)
+		}
+		var timeout <-chan time.Time
+		if drainTime > 0 {
+			timeout = time.After(drainTime)
+		} else if p.findDialing(key) == nil {
+			remaining := max(minWait-time.Since(requestTime), time.Until(p.getSharingDeadline(key, requestTime)))
+			if remaining <= 0 || len(p.listConnections(key)) == 0 {
+				return false, nil
+			}
+			timeout = time.After(remaining)
 		}
 		released := p.released
 		p.mutex.Unlock()
 		select {
 		case <-released:
 		case <-timeout:
-			hasTimedOut = true
 		case <-l.lifetime.Done():
 		}
 		p.mutex.Lock()
@@ -201,6 +219,23 @@ func (p *Pool) findAvailable(key poolKey) (best *connection) {
 		}
 	}
 	return best
+}
+
+// getDrainTime returns how much longer to wait for a connection of key that was used after available, which may be nil, and expects the
+// replies to its ended lease. On another connection, a request could overtake the last appends of a push. The caller holds p.mutex.
+func (p *Pool) getDrainTime(key poolKey, available *connection) (remaining time.Duration) {
+	for _, c := range p.listConnections(key) {
+		if !c.isReady() || c.lastSignal == transport.SignalUnacknowledged || !c.tracker.MayBecomeReusable() {
+			continue
+		}
+		timeout := releaseTimeout + drainRoundTripCount*c.channel.RoundTripTime
+		if c.lease != nil && c.lease.lifetime.Err() != nil {
+			remaining = max(remaining, timeout)
+		} else if c.lease == nil && c.tracker.ExpectsReply() && (available == nil || c.lastRelease.After(available.lastRelease)) {
+			remaining = max(remaining, timeout-time.Since(c.lastRelease))
+		}
+	}
+	return remaining
 }
 
 // notifyRelease wakes the callers of leaseExisting. The caller holds p.mutex.

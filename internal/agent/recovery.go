@@ -24,6 +24,8 @@ type outage struct {
 	lostCount int
 	// recoveryEnd is zero until a probe has failed, and then the earliest time of a login.
 	recoveryEnd time.Time
+	// dialStart is the start of the first login that has sent a SYN, or zero.
+	dialStart time.Time
 }
 
 // logIn opens the channel of c.

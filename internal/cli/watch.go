@@ -57,6 +57,8 @@ type watcher struct {
 	isRejected bool
 	// storeChanges is the result of watchStoreChanges.
 	storeChanges <-chan struct{}
+	// reconnections is ready after the agent has reached a server, until the next sync starts.
+	reconnections chan struct{}
 	// path is the directory that the user has named, with its symbolic links.
 	path string
 	// savedCommits has each branch that has been current, with the commit of its last successful sync, or zero.
@@ -88,7 +90,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	}
 	w := &watcher{interval: flags.interval, logger: a.newLogger(flags.isVerbose)}
 	w.retryDelays = backoff.ExponentialBackOff{InitialInterval: firstRetryDelay, Multiplier: 2, MaxInterval: w.interval}
-	w.savedCommits = map[string]bkv.Hash{}
+	w.savedCommits, w.reconnections = map[string]bkv.Hash{}, make(chan struct{}, 1)
 	var err error
 	if w.path, err = a.getNamedDirectory(); err != nil {
 		return err
@@ -211,6 +213,10 @@ func (w *watcher) pushEarlierBranches(ctx context.Context, currentName string) {
 
 // syncOnce runs and logs one sync, and returns the delay until the next.
 func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
+	select {
+	case <-w.reconnections:
+	default:
+	}
 	startTime := time.Now()
 	result, err := w.repository.Sync(ctx, w.options)
 	if err != nil && ctx.Err() != nil {
@@ -254,7 +260,8 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	return delay
 }
 
-// waitForCommit returns after delay, once the current branch is no longer head, or once a job needs a sync.
+// waitForCommit returns after delay, once the current branch is no longer head, once a job needs a sync, or once a server
+// has returned after a failed sync.
 func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Duration) {
 	timeout := time.After(delay)
 	for {
@@ -263,6 +270,10 @@ func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Du
 			return
 		case <-timeout:
 			return
+		case <-w.reconnections:
+			if w.failureCount > 0 {
+				return
+			}
 		case <-w.storeChanges:
 		case <-time.After(commitPollInterval):
 		}

@@ -25,13 +25,28 @@ func (w *watcher) startBackgroundTasks(ctx context.Context) (stop func()) {
 // runAgent tries again at each interval, so that it takes over from another agent that has ended. The
 // watcher's own syncs reuse their connections in any case.
 func (w *watcher) runAgent(ctx context.Context) {
-	options := newAgentOptions(w.logger)
+	options := w.newAgentOptions()
 	if err := w.repository.RunAgent(ctx, options); err != nil {
 		w.logger.Info("agent not started", "error", err.Error())
 	}
 	for reliable.Sleep(ctx, w.interval) == nil {
 		_ = w.repository.RunAgent(ctx, options) // The first error has been logged.
 	}
+}
+
+// newAgentOptions returns options that also notify w.reconnections.
+func (w *watcher) newAgentOptions() bkv.AgentOptions {
+	options := newAgentOptions(w.logger)
+	logConnection := options.OnConnection
+	options.OnConnection = func(server string, err error) {
+		if logConnection(server, err); err == nil {
+			select {
+			case w.reconnections <- struct{}{}:
+			default:
+			}
+		}
+	}
+	return options
 }
 
 func (w *watcher) runMaintenance(ctx context.Context) {

@@ -44,7 +44,7 @@ type Features struct {
 	IsProFTPD bool
 	// RoundTripTime is that of the login, when the path probably had no queue.
 	RoundTripTime time.Duration
-	// IsBorrowed is set if another process owns the connection, and forwards what this one has written before its exit.
+	// IsBorrowed is set if an agent owns the connection, which thus delivers what a session has written before its end.
 	IsBorrowed bool
 }
 
