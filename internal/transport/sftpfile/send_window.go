@@ -54,9 +54,18 @@ func (b batch) insertReopens(serverPath string, interval int) (result batch) {
 	return result
 }
 
-// sendWindowed writes all of b to channel. The window ends once a reply shows that the path has no queue.
-func (s *session) sendWindowed(channel io.Writer, b windowedBatch) error {
+// sendWindowed writes prefix and all of b to channel. The window ends once a reply shows that the path has no queue.
+func (s *session) sendWindowed(channel io.Writer, prefix []byte, b windowedBatch) error {
 	sentSize, oldestIndex := 0, 0 // b.writes[oldestIndex] is the oldest unanswered write
+	sendUntil := func(end int) error {
+		packets := b.packets[sentSize:end]
+		if len(prefix) > 0 {
+			packets = append(prefix, packets...)
+		}
+		sentSize, prefix = end, nil
+		_, err := channel.Write(packets)
+		return err
+	}
 	for index, hasQueue := 0, true; hasQueue && index < len(b.writes); {
 		next, oldest := &b.writes[index], b.writes[oldestIndex]
 		if next.offset-oldest.offset < b.windowSize {
@@ -65,10 +74,9 @@ func (s *session) sendWindowed(channel io.Writer, b windowedBatch) error {
 			continue
 		}
 		if sentSize < next.offset {
-			if _, err := channel.Write(b.packets[sentSize:next.offset]); err != nil {
+			if err := sendUntil(next.offset); err != nil {
 				return err
 			}
-			sentSize = next.offset
 		}
 		if err := s.waitForAnswer(channel, b.answered, next.opensFile); err != nil {
 			return err
@@ -76,8 +84,7 @@ func (s *session) sendWindowed(channel io.Writer, b windowedBatch) error {
 		hasQueue = time.Since(oldest.sendTime) >= s.maxIdleLatency
 		oldestIndex++
 	}
-	_, err := channel.Write(b.packets[sentSize:])
-	return err
+	return sendUntil(len(b.packets))
 }
 
 // waitForAnswer receives from answered. With admitsOthers, it meanwhile writes the batches without a window to channel.

@@ -34,10 +34,13 @@ type windowFixture struct {
 	t         *testing.T
 	cancel    context.CancelFunc
 	sentCount atomic.Int64
+	// channelWriteCount counts the calls of Write.
+	channelWriteCount atomic.Int64
 }
 
 func (f *windowFixture) Write(packets []byte) (int, error) {
 	f.sentCount.Add(int64(bytes.Count(packets, writeData)))
+	f.channelWriteCount.Add(1)
 	return len(packets), nil
 }
 
@@ -94,6 +97,21 @@ func TestOnlyBatchesWithoutAWindowOvertakeAWindowedBatch(t *testing.T) {
 		f.requireSentCount(4)
 		f.startWrites(f.t.Context(), 1, 0)
 		f.requireSentCount(4) // The file is open.
+	})
+}
+
+func TestConcurrentBatchesShareAWriteWithASmallUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &windowFixture{session: newSession(transport.Options{}), t: t}
+		defer f.closeWithError(net.ErrClosed)
+		for _, windowSize := range []int{0, testWindowSize, 0} {
+			f.startWrites(t.Context(), 1, windowSize)
+		}
+		synctest.Wait()
+		go f.sendBatches(f)
+		if f.requireSentCount(3); f.channelWriteCount.Load() != 1 {
+			t.Errorf("the batches took %d writes to the channel; expected 1", f.channelWriteCount.Load())
+		}
 	})
 }
 

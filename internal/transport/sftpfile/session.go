@@ -180,11 +180,10 @@ func (s *session) sendBatches(channel io.Writer) {
 	for err == nil {
 		select {
 		case packets := <-s.outgoing:
-			_, err = channel.Write(s.appendConcurrentBatches(packets))
+			err = s.sendConcurrentBatches(channel, packets, nil)
 		case <-s.idle:
 		case next := <-s.windowed:
-			err = s.sendWindowed(channel, next)
-			next.markSent()
+			err = s.sendConcurrentBatches(channel, nil, &next)
 		case <-s.lifetime.Done():
 			return
 		}
@@ -192,18 +191,31 @@ func (s *session) sendBatches(channel io.Writer) {
 	s.closeWithError(fmt.Errorf("the SSH connection was lost: %w", err))
 }
 
-// appendConcurrentBatches lets the runnable goroutines queue their batches, and appends those to packets. One write for all of them
-// wakes the agent, sshd and the SFTP server once.
-func (s *session) appendConcurrentBatches(packets []byte) []byte {
-	for runtime.Gosched(); len(packets) < minPacketDataSize; {
+// sendConcurrentBatches lets the runnable goroutines queue their batches. It then sends packets, those batches, and last upload or else
+// one queued batch with a window. One write for all of them wakes the agent, sshd and the SFTP server once, which costs the
+// server as much as eleven requests.
+func (s *session) sendConcurrentBatches(channel io.Writer, packets []byte, upload *windowedBatch) error {
+	runtime.Gosched()
+	for hasMore := true; hasMore && len(packets) < minPacketDataSize; {
+		var windowed <-chan windowedBatch
+		if upload == nil {
+			windowed = s.windowed
+		}
 		select {
 		case next := <-s.outgoing:
 			packets = append(packets, next...)
+		case next := <-windowed:
+			upload = &next
 		default:
-			return packets
+			hasMore = false
 		}
 	}
-	return packets
+	if upload == nil {
+		_, err := channel.Write(packets)
+		return err
+	}
+	defer upload.markSent()
+	return s.sendWindowed(channel, packets, *upload)
 }
 
 func (s *session) receiveReplies(channel io.Reader) {
