@@ -21,9 +21,10 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate, isfilelike, tokenize
 
 from . import copies
+from .callers import is_upload_of_failed_block
 from .errors import DiscardedWriteError, Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
-from .writer import ValueWriter, WriterTransaction
+from .writer import ValueWriter, WriterTransaction, report_failed_upload
 
 Info = dict[str, Any]
 
@@ -427,6 +428,9 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     def open(
         self, path: str, mode: str = "rb", block_size: int | None = None, cache_options: Any = None, compression: Any = None, **options: Any
     ) -> Any:
+        if "b" not in mode and "r" not in mode:
+            # An invalid option fails here, where it leaves no file unclosed.
+            io.TextIOWrapper(io.BytesIO(), options.get("encoding"), options.get("errors"), options.get("newline"))
         if compression is not None and "b" in mode and "r" not in mode:
             # The inherited method returns a compressor whose `close` leaves the file to the garbage collector.
             name = get_compression(os.fspath(path), compression)
@@ -506,6 +510,8 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, maxdepth: int | None = None, **options: Any
     ) -> None:
         """Like `bkv import`, skip metadata, symbolic links and special files below `lpath`, and stage all other files or none."""
+        if is_upload_of_failed_block():
+            report_failed_upload(rpath)
         local = copies.SourceFileSystem()
         plan = copies.plan_copies(local, _convert_local_paths(lpath), copies.convert_paths(rpath), recursive, maxdepth, self.isdir)
         roots_by_argument = {
@@ -593,4 +599,6 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             raise _create_absence_error(path)
         if (writer := self._find_open_writer(path)) is not None:
             writer.is_discarded = True  # As on a disk, it still accepts writes.
+            if writer.callers.is_opening_call_running():
+                return  # A failed COPY of DuckDB removes its own output, which has not replaced the value.
         self.stage_changes({path: None})

@@ -1,9 +1,12 @@
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import bkv
 import pytest
+
+needs_monitoring = pytest.mark.skipif(sys.version_info < (3, 12), reason="an earlier Python does not report exceptions to a library")
 
 
 def run_bkv(directory: Path | str, *arguments: str) -> str:
