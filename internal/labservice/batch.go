@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,12 +12,8 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-const (
-	// fileOverhead covers the tree entries, the records and the index entries of one file.
-	fileOverhead = 512
-	// maxRatioGrowth is the factor by which the stored size of a scan may exceed its estimate before a batch announces it again.
-	maxRatioGrowth = 2
-)
+// fileOverhead covers the tree entries, the records and the index entries of one file.
+const fileOverhead = 512
 
 var (
 	errNoSpace = errors.New("it does not fit on the disk of the clone, beside the room for a collection; free space there, or exclude it")
@@ -42,10 +39,22 @@ type scanAnnouncement struct {
 	// commit is the last one of the backlog, and deferredBytes the part of the deferred bytes that it or an ancestor has declared.
 	commit        bkv.Hash
 	deferredBytes int64
-	// ratio is the stored size of one byte of a file that the declaration has assumed.
-	ratio float64
-	// committedBytes is the size of the committed files. measuredBytes of admitted files have taken storedBytes in the clone.
-	committedBytes, measuredBytes, storedBytes int64
+	scans         []announcedScan
+}
+
+// announcedScan is a set of files that one scan has found, and that exceeds a batch.
+type announcedScan struct {
+	fileBytes, declaredBytes int64
+	// measuredBytes of admitted files have taken storedBytes in the clone, since that scan.
+	measuredBytes, storedBytes int64
+}
+
+// estimateSize adds a batch to the measurement of s, and returns the stored size of the whole scan.
+func (s *announcedScan) estimateSize(measuredBytes, storedBytes int64) int64 {
+	if s.measuredBytes, s.storedBytes = s.measuredBytes+measuredBytes, s.storedBytes+storedBytes; s.measuredBytes == 0 {
+		return s.fileBytes
+	}
+	return int64(float64(s.fileBytes) * float64(s.storedBytes) / float64(s.measuredBytes))
 }
 
 // batchShare counts the bytes of one class of the files of a batch.
@@ -166,7 +175,7 @@ func (b *batch) isCommitting(share *batchShare) bool {
 }
 
 // announceScan adds to message the estimated stored size of the files that this scan has found, if those exceed the batch. The push of
-// the first batch is then refused whenever that of one commit for the whole scan would be.
+// the first batch is then refused whenever that of one commit for the whole scan would be. A later batch declares any growth of that estimate.
 func (b *batch) announceScan(message string) string {
 	total, next := b.sumShares(), b.previous.announcement
 	defer func() { b.announcement = next }()
@@ -176,26 +185,28 @@ func (b *batch) announceScan(message string) string {
 			expectedBytes += share.deferredBytes
 		}
 	}
-	if expectedBytes == 0 {
+	var measuredBytes, storedBytes int64
+	if b.usage != nil && (expectedBytes > 0 || len(next.scans) > 0) {
+		growth := b.disk.Repository.MeasureSize() - b.usage.cloneSize
+		if events := b.disk.collectionEvents.Load(); events == b.collectionEvents && events%2 == 0 && growth > 0 {
+			measuredBytes, storedBytes = total.admittedBytes, min(growth, total.admittedBytes)
+		}
+	}
+	next.scans = slices.Clone(next.scans)
+	for index := range next.scans {
+		scan := &next.scans[index]
+		if size := scan.estimateSize(measuredBytes, storedBytes); size > scan.declaredBytes {
+			message = object.AppendScanGrowth(message, object.ScanGrowth{DeclaredBytes: scan.declaredBytes, EstimatedBytes: size})
+			scan.declaredBytes = size
+		}
+	}
+	if expectedBytes <= next.deferredBytes {
 		return message
 	}
-	committedBytes, ratio := total.admittedBytes-total.skippedBytes, 1.0
-	next.committedBytes += committedBytes
-	storedBytes := b.disk.Repository.MeasureSize() - b.usage.cloneSize
-	if events := b.disk.collectionEvents.Load(); events == b.collectionEvents && events%2 == 0 && storedBytes > 0 {
-		next.measuredBytes, next.storedBytes = next.measuredBytes+total.admittedBytes, next.storedBytes+min(storedBytes, total.admittedBytes)
-	}
-	if next.measuredBytes > 0 {
-		ratio = float64(next.storedBytes) / float64(next.measuredBytes)
-	}
-	foundBytes := committedBytes + expectedBytes - next.deferredBytes
-	next.deferredBytes = max(next.deferredBytes, expectedBytes)
-	if ratio > maxRatioGrowth*next.ratio { // this is the first batch, or the earlier ones were more compressible than the scan is
-		foundBytes, next.ratio = next.committedBytes+expectedBytes, ratio
-	} else if foundBytes <= committedBytes {
-		return message
-	}
-	return object.AppendScanSize(message, int64(float64(foundBytes)*ratio))
+	found := announcedScan{fileBytes: total.admittedBytes - total.skippedBytes + expectedBytes - next.deferredBytes}
+	found.declaredBytes = found.estimateSize(measuredBytes, storedBytes)
+	next.deferredBytes, next.scans = expectedBytes, append(next.scans, found)
+	return object.AppendScanSize(message, found.declaredBytes)
 }
 
 // recordCommit ends a pass, which has made commit unless that is zero.

@@ -83,27 +83,40 @@ func TestFilesThatHaveFailedAreAnnouncedAndCommittedInBatches(t *testing.T) {
 	})
 }
 
-func TestScanIsAnnouncedAgainIfItsFirstBatchWasMoreCompressible(t *testing.T) {
-	const fileCount, fileSize = 12, 300_000
-	runWithOldFiles(t, func(t *testing.T) {
-		l := newTestLab(t, newTestRemote(t, 1), "max-size = '4M'")
-		CommitKey(t, l.repository, "first", "1")
-		for index := range fileCount {
-			l.writeFile(fmt.Sprint("run", index), strings.Repeat(string(rune('a'+index)), fileSize))
-		}
-		l.saveFiles()
-		unsaved := l.listUnsavedFiles().Files // the order of a listing is unknown, so the later files get their content now
-		for index, file := range unsaved {
-			l.writeFile(file.Path, generateBytes(index, fileSize))
-		}
-		for range fileCount {
-			l.saveFiles()
-		}
-		l.expectUnsaved()
-		if sizes, storedBytes := l.listScanSizes(), int64(len(unsaved)*fileSize); len(sizes) != 2 || sizes[0] < storedBytes/maxRatioGrowth {
-			t.Errorf("the commits declare %v, expected a second size for a scan of %d bytes", sizes, storedBytes)
-		}
-	})
+// The files of the first batch compress to randomSize, and the later ones do not compress.
+func TestScanAboveMaxPushSizeIsRefusedOnceAfterACompressibleBatch(t *testing.T) {
+	const fileCount, fileSize = 24, 300_000
+	for _, test := range []struct{ randomSize, maxPushSize, expectedCount int }{
+		{fileSize * 2 / 3, 6_000_000, 1}, {0, 6_000_000, 1}, {0, 1_500_000, 1}, {fileSize / 2, 2_000_000, 1}, {0, fileCount * fileSize, 0},
+	} {
+		runWithOldFiles(t, func(t *testing.T) {
+			l := newTestLab(t, newTestRemote(t, 1), "max-size = '4M'")
+			SaveNewCommit(t, l.repository, "first")
+			MustReturn(l.repository.ConfigureRemote(t.Context(), "", "max-push-size", fmt.Sprint(test.maxPushSize)))
+			for index := range fileCount {
+				l.writeFile(fmt.Sprint("run", index), generateBytes(fileCount+index, test.randomSize)+strings.Repeat(string(rune('a'+index)), fileSize-test.randomSize))
+			}
+			refusalCount := 0
+			for batchIndex := range fileCount {
+				MustSucceed(l.scanFiles())
+				if err := l.syncBranch(); err != nil && !strings.Contains(err.Error(), "--allow-large") {
+					t.Fatal(err)
+				} else if err != nil {
+					refusalCount++
+					MustReturn(l.repository.Push(t.Context(), bkv.PushOptions{AllowLarge: true}))
+					MustSucceed(l.syncBranch())
+				}
+				if batchIndex == 0 { // The order of a listing is unknown, so the later files get their content now.
+					for index, file := range l.listUnsavedFiles().Files {
+						l.writeFile(file.Path, generateBytes(index, fileSize))
+					}
+				}
+			}
+			if l.expectUnsaved(); refusalCount != test.expectedCount {
+				t.Errorf("%+v: %d syncs were refused", test, refusalCount)
+			}
+		})
+	}
 }
 
 func TestDirectoryThatIsRenamedOverAnotherIsImported(t *testing.T) {

@@ -161,7 +161,7 @@ func (a *attempt) checkSize(ctx context.Context, plan *upload.Plan, servers []*s
 		case max(scanSize, totalCount) > maxSize && !ancestor.IsZero():
 			return &backend.BacklogError{Ancestor: ancestor}
 		case scanSize > maxSize:
-			return newSizeError(fmt.Sprintf("the scan that begins with commit %.12s", commit), maxSize)
+			return newSizeError(fmt.Sprintf("the scan of commit %.12s", commit), maxSize)
 		case byteCount > maxSize:
 			return newSizeError(fmt.Sprintf("commit %.12s", commit), maxSize)
 		case a.MaySplit && !a.IsUploadOnly && a.canMoveTo(ctx, commit, servers):
@@ -176,14 +176,14 @@ func newSizeError(subject string, maxSize int64) error {
 		"so check what the commits add, and then use `bkv push --allow-large`", subject, maxSize, MaxSizeSetting)
 }
 
-// readScanSize returns the size of the largest import whose first batch is one of commits, or 0.
+// readScanSize returns the size of the largest import that one of commits declares, or 0.
 func (a *attempt) readScanSize(ctx context.Context, commits ...object.Hash) (scanSize int64, _ error) {
 	for _, hash := range commits {
 		commit, err := object.ReadCommit(ctx, a.local.Reader, hash)
 		if err != nil {
 			return 0, err
 		}
-		scanSize = max(scanSize, commit.GetScanSize())
+		scanSize = max(scanSize, commit.GetScanSize(a.getMaxSize()))
 	}
 	return scanSize, nil
 }

@@ -3,7 +3,8 @@
 - **Found by** an independent review of the batches. Release 0.5 refused the scan.
 - **How it showed.** With tables first and binary files after them, the servers received 20 MB under a limit of 6 MiB.
 - **Cause.** The declared size was extrapolated from the first batch alone, and then covered every later one.
-- **Fix.** The estimate uses all batches so far, and a batch declares the whole scan again once the stored size of a byte has doubled.
-- **Rejected.** The size of the files, which refuses compressible scans that fit. Compressing the whole backlog first, which delays the newer files by hours. A factor near 1, which asks for `--allow-large` repeatedly.
-- **What remains.** A scan of up to twice the limit can pass.
-- **Test.** `TestScanIsAnnouncedAgainIfItsFirstBatchWasMoreCompressible`.
+- **First fix.** A batch declared the whole scan again once its estimate had doubled, so up to twice the limit passed. A factor near 1 would have asked for `--allow-large` repeatedly.
+- **Fix.** Each batch, including the last, declares any growth of the estimate together with the previous one. The push, which knows the limit, refuses only the batch that crosses it. The factor is gone.
+- **Rejected.** The size of the files, which refuses compressible scans that fit. Compressing the whole backlog first, which delays the newer files by hours.
+- **Cost.** About 35 bytes in the message of such a batch. The batches before the refused one are saved, and are within the limit.
+- **Test.** `TestScanAboveMaxPushSizeIsRefusedOnceAfterACompressibleBatch`, which replaces a test of the factor.
