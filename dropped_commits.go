@@ -1,13 +1,16 @@
 package bkv
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"slices"
+
+	"github.com/cuvela/bkv/internal/lazy"
 )
 
-// droppedCommitsFile is the side file with the stored commits that no server has, and that a reset of a lazy clone has dropped. A
+// droppedCommitsFile is the side file with the stored commits that no server has, and that a lazy clone has dropped from a branch. A
 // collection cannot otherwise tell them from the downloaded parts of a deferred history, which it keeps.
 const droppedCommitsFile = "dropped-commits"
 
@@ -21,7 +24,7 @@ func (r *remoteAccess) readDroppedCommits() (commits []Hash, _ error) {
 	return slices.DeleteFunc(commits, r.store.IsAbsent), err
 }
 
-// addDroppedCommits requires the locks of lockEveryRemote.
+// addDroppedCommits requires the lock of the head.
 func (r *remoteAccess) addDroppedCommits(commits []Hash) error {
 	if len(commits) == 0 || !r.objects.IsLazy() {
 		return nil
@@ -32,4 +35,21 @@ func (r *remoteAccess) addDroppedCommits(commits []Hash) error {
 		return err
 	}
 	return r.store.WriteFile(droppedCommitsFile, encoded, true)
+}
+
+// addUnpublishedCommits adds head and those of its ancestors that the clone has neither fetched nor sent. It downloads nothing.
+func (r *remoteAccess) addUnpublishedCommits(ctx context.Context, head Hash) error {
+	if !r.objects.IsLazy() {
+		return nil
+	}
+	_, published, err := r.listOwnAndPublishedHeads()
+	if err != nil {
+		return err
+	}
+	r.objects.IndexCommits(ctx, published...)
+	commits, _, err := r.graph.ListNew(lazy.WithoutDownloads(ctx), []Hash{head}, published)
+	if err != nil {
+		return err
+	}
+	return r.addDroppedCommits(commits)
 }

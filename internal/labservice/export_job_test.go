@@ -167,6 +167,35 @@ func TestLazyCollectionFreesADroppedCommitWithItsTree(t *testing.T) {
 	})
 }
 
+func TestLazyCollectionFreesTheUnpushedCommitsOfADeletedBranch(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		remote, ctx := newTestRemote(t, 1), t.Context()
+		author := remote.OpenClone(false)
+		for index := range 3 { // the history that the lab defers
+			SaveNewCommit(t, author, fmt.Sprint("old", index))
+		}
+		lab := remote.OpenClone(true)
+		saved := MustReturn(lab.SwitchToNewBranch(ctx, "draft", "origin/main")).Commit
+		shared := CommitKey(t, lab, "shared", "1")
+		MustReturn(lab.CreateBranch(ctx, "kept", "HEAD"))
+		dropped := []bkv.Hash{CommitKey(t, lab, "draft", "1"), CommitKey(t, lab, "draft", "2")}
+		MustReturn(lab.Switch(ctx, "main"))
+		for index := range 3 {
+			SaveNewCommit(t, author, fmt.Sprint("new", index))
+		}
+		MustReturn(lab.Pull(ctx, bkv.PullOptions{}))
+		MustReturn(lab.DeleteBranch(ctx, "draft", true))
+		MustReturn(lab.CollectGarbage(ctx, bkv.GCOptions{}))
+		ExpectValue(t, lab, shared.String(), "shared", "1")
+		MustReturn(lab.CreateBranch(ctx, "saved", saved.String()))
+		for _, commit := range dropped {
+			if _, err := lab.CreateBranch(ctx, "other", commit.String()); !errors.Is(err, bkv.ErrRevisionNotFound) {
+				t.Errorf("a branch at the freed commit returned %v, expected ErrRevisionNotFound", err)
+			}
+		}
+	})
+}
+
 func TestExportWritesTheKeysBesideALostValue(t *testing.T) {
 	runWithOldFiles(t, func(t *testing.T) {
 		l := newTestLab(t, newTestRemote(t, 1), "")
