@@ -12,9 +12,10 @@ import (
 )
 
 // NameMap converts between the paths under a directory and their keys without the prefix, with the result of
-// chooseKeyNames. It lists a directory at the first lookup of a name with other forms. It is safe for concurrent use.
+// chooseKeys. It lists a directory at the first lookup of a name with other forms. It is safe for concurrent use.
 type NameMap struct {
-	listNames     func(pathPrefix, keyPrefix string) (directoryNames, error)
+	prefix        string
+	listNames     func(pathPrefix string, keyPrefixes []string) (directoryNames, error)
 	hasOtherForms func(text string) bool
 
 	mutex       sync.Mutex
@@ -23,33 +24,44 @@ type NameMap struct {
 }
 
 // directoryNames holds the names in one directory that differ from those in their keys.
-type directoryNames struct{ keyNames, fileNames map[string]string }
+type directoryNames struct {
+	// keys has the result of chooseKeys for each such name, with the "/" of a subdirectory.
+	keys map[string][]string
+	// fileNames is its inverse.
+	fileNames map[string]string
+}
 
 // NewNameMap returns the NameMap of directory, whose keys start with prefix. roots is as in chooseKeyNames.
 func NewNameMap(ctx context.Context, reader object.Reader, roots []object.Hash, directory, prefix string) *NameMap {
-	ignoresCase := sync.OnceValue(func() bool { return isCaseIgnored(directory) })
+	return newNameMap(ctx, reader, roots, directory, prefix, sync.OnceValue(func() bool { return isCaseIgnored(directory) }))
+}
+
+func newNameMap(ctx context.Context, reader object.Reader, roots []object.Hash, directory, prefix string, ignoresCase func() bool) *NameMap {
 	hasOtherForms := func(text string) bool { return ignoresCase() || mayHaveOtherForms(text) }
-	listNames := func(pathPrefix, keyPrefix string) (directoryNames, error) {
+	listNames := func(pathPrefix string, keyPrefixes []string) (directoryNames, error) {
 		var entries []fs.DirEntry
 		for entry, err := range listDirectory(filepath.Join(directory, pathPrefix)) {
 			if err == nil && hasOtherForms(entry.Name()) { // a directory that cannot be listed has no converted name
 				entries = append(entries, entry)
 			}
 		}
-		names := directoryNames{map[string]string{}, map[string]string{}}
-		keyNames, err := chooseKeyNames(ctx, reader, roots, prefix+keyPrefix, entries, ignoresCase(), func(string) {})
-		for index, keyName := range keyNames {
+		names := directoryNames{map[string][]string{}, map[string]string{}}
+		entryKeys, err := chooseKeys(ctx, reader, roots, keyPrefixes, entries, ignoresCase(), func(string) {})
+		for index, keys := range entryKeys {
 			fileName := getListedName(entries[index])
 			if entries[index].IsDir() {
-				keyName += "/"
+				keys = getKeyPrefixes(keys)
 			}
-			if keyName != fileName {
-				names.keyNames[fileName], names.fileNames[keyName] = keyName, fileName
+			if len(keys) > 1 || keys[0] != keyPrefixes[0]+fileName {
+				names.keys[fileName] = keys
+				for _, key := range keys {
+					names.fileNames[key] = fileName
+				}
 			}
 		}
 		return names, err
 	}
-	return &NameMap{listNames: listNames, hasOtherForms: hasOtherForms, directories: map[string]directoryNames{}}
+	return &NameMap{prefix: prefix, listNames: listNames, hasOtherForms: hasOtherForms, directories: map[string]directoryNames{}}
 }
 
 // GetPath returns the relative path of the file of relativeKey.
@@ -77,18 +89,27 @@ func (m *NameMap) convertNames(text string, isKey bool) (filePath, relativeKey s
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	keys := []string{m.prefix}
 	for name := range strings.SplitAfterSeq(text, "/") {
 		names, isListed := m.directories[filePath]
 		if !isListed && m.hasOtherForms(name) {
 			var err error
-			names, err = m.listNames(filePath, relativeKey)
+			names, err = m.listNames(filePath, keys)
 			m.directories[filePath], m.err = names, cmp.Or(m.err, err)
 		}
+		fileName, nextKeys := name, names.keys[name]
 		if isKey {
-			filePath, relativeKey = filePath+cmp.Or(names.fileNames[name], name), relativeKey+name
-		} else {
-			filePath, relativeKey = filePath+name, relativeKey+cmp.Or(names.keyNames[name], name)
+			nextKeys = nil
+			for _, keyPrefix := range keys {
+				if found, isConverted := names.fileNames[keyPrefix+name]; isConverted && nextKeys == nil {
+					fileName, nextKeys = found, names.keys[found]
+				}
+			}
 		}
+		if nextKeys == nil {
+			nextKeys = []string{keys[0] + name}
+		}
+		filePath, keys = filePath+fileName, nextKeys
 	}
-	return filePath, relativeKey
+	return filePath, keys[0][len(m.prefix):]
 }
