@@ -1,10 +1,9 @@
-# ME9, ME10, N11, N35, N36, N39, N57: open, without an attempt at a fix
+# ME9, N11, N35, N36, N39, N57: open, without an attempt at a fix
 
-The independent check of 9dcd9345 found ME9 and ME10 (also as US15), and listed the others. [The known issues](../../../docs/known-issues.md) give each trigger, effect and test.
+The independent check of 9dcd9345 found ME9, and listed the others. [The known issues](../../../docs/known-issues.md) give each trigger, effect and test.
 
 | id | cause | what its test shows |
 |---|---|---|
-| ME10 | `reportConflicts` describes the stored value, and does not resolve a manifest. | Files of 2, 6 and 4 bytes are each reported with 111. |
 | N11 | A lazy log traces only the writers and the merges of concurrent writes, and assumes the three-way rule for the others. | The lazy log has 1 of 2 commits. |
 | N35 | Neither the offsite copy nor the lab has the freed values, so the lab cannot push its history back. | The second sync is still refused. Without the eviction it succeeds. |
 | N36 | The search for a merge base does not use the record's pushes. | The sync says that the merge base is unknown. |

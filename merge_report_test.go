@@ -1,16 +1,12 @@
 package bkv
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
-
-	"github.com/cuvela/bkv/internal/knownissue"
 )
 
-func TestKnownIssueConflictOfAnAppendOnlyFileDescribesItsManifest(t *testing.T) {
+func TestConflictOfAnAppendOnlyFileDescribesItsContent(t *testing.T) {
 	t.Parallel()
 	ctx, repository := t.Context(), initRepositoryAt(t, new(int64(1)))
 	importLog := func(content string) {
@@ -28,10 +24,10 @@ func TestKnownIssueConflictOfAnAppendOnlyFileDescribesItsManifest(t *testing.T) 
 	if len(result.Conflicts) != 1 {
 		t.Fatalf("Merge = %+v, %v; expected one conflict", result, err)
 	}
-	var failure error
-	conflict, expected := result.Conflicts[0], []int64{2, 6, 4}
-	if sizes := []int64{conflict.Base.Size, conflict.Ours.Size, conflict.Theirs[0].Value.Size}; !slices.Equal(sizes, expected) {
-		failure = fmt.Errorf("the report has the sizes %v, expected %v", sizes, expected)
+	conflict := result.Conflicts[0]
+	for summary, expected := range map[*ValueSummary]string{conflict.Base: "a\n", conflict.Ours: "a\nb\nc\n", conflict.Theirs[0].Value: "a\nb\n"} {
+		if summary.Size != int64(len(expected)) || summary.Text == nil || *summary.Text != expected {
+			t.Errorf("the report has %+v, expected the size and text of %q", summary, expected)
+		}
 	}
-	knownissue.ExpectFailure(t, "ME10", "the report has the sizes", failure)
 }
