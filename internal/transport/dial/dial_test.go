@@ -50,24 +50,35 @@ func (a *extensionAdvertiser) Write(data []byte) (int, error) {
 // filterArgument makes the test binary copy SFTP requests from stdin to stdout, with a missing path in each OPEN of a directory.
 const filterArgument = "break-directory-opens"
 
-func breakDirectoryOpens() {
+// overwriteArgument is filterArgument for a filter that clears the append flag of each OPEN.
+const overwriteArgument = "clear-append-flags"
+
+func breakDirectoryOpen(path, _ []byte) {
+	if info, err := os.Stat(string(path)); err == nil && info.IsDir() {
+		path[len(path)-1] = '!'
+	}
+}
+
+func clearAppendFlag(_, flags []byte) { flags[3] &^= 0x4 }
+
+// filterOpens copies SFTP requests from stdin to stdout, and lets edit change the fields of each OPEN.
+func filterOpens(edit func(path, flags []byte)) {
 	const typeOpen, pathOffset = 3, 9
 	for length := uint32(0); binary.Read(os.Stdin, binary.BigEndian, &length) == nil; {
 		packet := make([]byte, length)
 		_, _ = io.ReadFull(os.Stdin, packet)
 		if packet[0] == typeOpen {
-			path := packet[pathOffset:][:binary.BigEndian.Uint32(packet[pathOffset-4:])]
-			if info, err := os.Stat(string(path)); err == nil && info.IsDir() {
-				path[len(path)-1] = '!'
-			}
+			pathEnd := pathOffset + binary.BigEndian.Uint32(packet[pathOffset-4:])
+			edit(packet[pathOffset:pathEnd], packet[pathEnd:])
 		}
 		_, _ = os.Stdout.Write(append(binary.BigEndian.AppendUint32(nil, length), packet...))
 	}
 }
 
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == filterArgument {
-		breakDirectoryOpens()
+	filters := map[string]func(path, flags []byte){filterArgument: breakDirectoryOpen, overwriteArgument: clearAppendFlag}
+	if len(os.Args) > 1 && filters[os.Args[1]] != nil {
+		filterOpens(filters[os.Args[1]])
 		return
 	}
 	if len(os.Args) > 1 && os.Args[1] == subsystemArgument {
@@ -162,6 +173,23 @@ func TestProbeRefusesServerThatOverwrites(t *testing.T) {
 	if data, err := client.Read(t.Context(), "file", 0, 100); err != nil || string(data) != "AAAA" {
 		t.Errorf("Read = %q, %v; expected AAAA", data, err)
 	}
+}
+
+// A clone that has written before runs no Probe, although another program may serve the directory by now.
+func TestAppendRefusesServerThatOverwritesWithoutAProbe(t *testing.T) {
+	executable, err := os.Executable()
+	MustSucceed(t, err)
+	server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: executable + " " + subsystemArgument + " fsync@openssh.com"}), t.TempDir()
+	MustSucceed(t, os.WriteFile(filepath.Join(directory, "file"), []byte("saved"), 0o666))
+	client := mustOpen(t, server.GetURL(directory), server.GetOptions())
+	for range 2 {
+		ExpectError(t, client.Append(t.Context(), "file", []byte("new")), transport.ErrRejected, "would lose data")
+	}
+	if data, err := client.Read(t.Context(), "file", 0, 100); err != nil || string(data) != "saved" {
+		t.Errorf("Read = %q, %v; expected the saved bytes", data, err)
+	}
+	MustSucceed(t, os.Remove(filepath.Join(directory, "file")))
+	expectEmptyDirectory(t, directory)
 }
 
 func TestStorageIdentityChangesWithTheProgramAndTheFileSystem(t *testing.T) {

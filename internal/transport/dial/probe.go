@@ -66,7 +66,7 @@ func probeOnce(ctx context.Context, server transport.Transport, directory string
 	if tester, isTester := server.(selfTester); isTester {
 		defect, err := tester.FindStorageDefect(ctx, names[0], names[1], names[2], func() { remainingNames = names })
 		if defect != "" {
-			err = newUnsafeStorageError("%s", defect)
+			err = transport.NewUnsafeStorageError("%s", defect)
 		}
 		if err != nil {
 			return remainingNames, err
@@ -78,11 +78,6 @@ func probeOnce(ctx context.Context, server transport.Transport, directory string
 		return nil, err
 	}
 	return names, runChecks(ctx, server, names)
-}
-
-func newUnsafeStorageError(format string, arguments ...any) error {
-	return failure.Errorf(transport.ErrRejected, "this storage would lose data: %s; use OpenSSH or bkv-fileserver on a local disk of the server",
-		fmt.Sprintf(format, arguments...))
 }
 
 func runChecks(ctx context.Context, server transport.Transport, names []string) error {
@@ -103,7 +98,7 @@ func runChecks(ctx context.Context, server transport.Transport, names []string) 
 func checkContent(ctx context.Context, server transport.Transport, name, expected, operation string) error {
 	content, err := server.Read(ctx, name, 0, 64)
 	if err == nil && !bytes.Equal(content, []byte(expected)) {
-		return newUnsafeStorageError("after %s, a test file contains %q, expected %q", operation, content, expected)
+		return transport.NewUnsafeStorageError("after %s, a test file contains %q, expected %q", operation, content, expected)
 	}
 	return err
 }
@@ -133,7 +128,7 @@ func checkMkdir(ctx context.Context, server transport.Transport, name string) er
 	}
 	err := server.Mkdir(ctx, name)
 	if err == nil {
-		return newUnsafeStorageError("mkdir succeeded on an existing directory")
+		return transport.NewUnsafeStorageError("mkdir succeeded on an existing directory")
 	}
 	return failure.Ignore(err, fs.ErrExist)
 }

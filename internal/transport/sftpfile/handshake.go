@@ -8,7 +8,7 @@ import (
 
 func newSession(options transport.Options) *session {
 	s := &session{
-		onReceive: options.OnReceive, ready: make(chan struct{}),
+		onReceive: options.OnReceive, ready: make(chan struct{}), appendTestTurn: make(chan struct{}, 1),
 		outgoing: make(chan []byte), windowed: make(chan windowedBatch), idle: make(chan struct{}), pending: map[uint32]pendingRequest{},
 		extensions: map[string]bool{}, packetDataSize: minPacketDataSize,
 	}

@@ -61,6 +61,11 @@ func (t *Transport) RunPipeline(ctx context.Context, requests []transport.Reques
 	}
 	var laterErr error // run would describe it as a failure of the first request
 	err = run(ctx, string(first.Operation), first.Path, func(s *session) (err error) {
+		if index := slices.IndexFunc(requests, func(next transport.Request) bool { return len(next.Data) > 0 }); index >= 0 {
+			if err := t.checkAppends(ctx, s, requests[index].Path); err != nil {
+				return err
+			}
+		}
 		if first.Operation == transport.OperationAppend && !first.IsUnsynced {
 			replies, err = t.runAppend(ctx, s, first, others)
 		} else if first.SkipsReply && first.IsUnsynced && len(others) == 0 && s.isBorrowed && s.hasPredictableHandles {

@@ -6,7 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/remotepath"
 )
+
+// appendTestContent is what addAppendTest writes.
+const appendTestContent = "AAAABCDE"
 
 // FindStorageDefect tests the server's append, truncate, rename, mkdir and directory sync in one batch, and returns
 // a description of the first defect, or "". The batch creates the three named paths and deletes them
@@ -26,15 +34,7 @@ func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile
 			return readIndex
 		}
 
-		// Append through two handles in turn. Correct offsets would hide a server that uses them.
-		requests.addOpen(1, firstPath, appendFlags)
-		requests.addWrites(1, 0, []byte("AAAA"), s.packetDataSize)
-		requests.addOpen(2, firstPath, appendFlags)
-		for writeIndex, offset := range []int64{0, 0, 4096, 1} {
-			requests.addWrites(2-writeIndex%2, offset, []byte{'B' + byte(writeIndex)}, s.packetDataSize)
-		}
-		requests.addClose(2)
-		requests.addClose(1)
+		requests.addAppendTest(firstPath)
 		appendIndex := addReadBack(firstPath)
 
 		// Truncate the file, and rename it over another.
@@ -70,7 +70,7 @@ func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile
 			}
 			return err
 		}
-		if err = checkContent(0, appendIndex, "AAAABCDE", "appends through two handles"); err == nil && defect == "" {
+		if err = checkContent(0, appendIndex, appendTestContent, "appends through two handles"); err == nil && defect == "" {
 			err = cmp.Or(checkContent(appendIndex+1, truncateIndex, "AAAAB", "a truncate and a rename"),
 				replies[mkdirIndex-1].getError(typeStatus), getFirstError(requests[cleanupIndex:], replies[cleanupIndex:syncIndex]))
 		}
@@ -86,4 +86,52 @@ func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile
 		return err
 	})
 	return defect, err
+}
+
+// checkAppends tests the appends of a server other than OpenSSH's, once for each session, before it appends to name. The program at
+// a URL, or its settings, can change at any time. OpenSSH leaves the offset to the kernel, and the handshake shows whether it is OpenSSH.
+func (t *Transport) checkAppends(ctx context.Context, s *session, name string) error {
+	if s.hasPredictableHandles {
+		return nil
+	}
+	select {
+	case s.appendTestTurn <- struct{}{}:
+		defer func() { <-s.appendTestTurn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if s.hasSafeAppends {
+		return nil
+	}
+	// The root may be immutable, and the file's own directory may not exist yet.
+	if directory, _, isNested := strings.Cut(name, "/"); isNested {
+		name = path.Join(directory, path.Base(name))
+	}
+	var requests batch
+	serverPath := t.getServerPath(remotepath.NewTemporary(name))
+	requests.addAppendTest(serverPath)
+	statIndex := requests.addPathRequest(typeStat, serverPath)
+	requests.addPathRequest(typeRemove, serverPath) // A remaining temporary file is omitted from listings.
+	replies, err := s.runBatch(ctx, requests)
+	if err != nil {
+		return err
+	}
+	info, err := replies[statIndex].decodeAttributes()
+	if err = cmp.Or(getFirstError(requests, replies[:statIndex]), err); err == nil && info.Size != int64(len(appendTestContent)) {
+		err = transport.NewUnsafeStorageError("after appends through two handles, a test file has %d bytes, expected %d", info.Size, len(appendTestContent))
+	}
+	s.hasSafeAppends = err == nil
+	return err
+}
+
+// addAppendTest creates serverPath, and appends to it through two handles in turn. Correct offsets would hide a server that uses them.
+func (b *batch) addAppendTest(serverPath string) {
+	b.addOpen(1, serverPath, appendFlags)
+	b.addWrites(1, 0, []byte("AAAA"), minPacketDataSize)
+	b.addOpen(2, serverPath, appendFlags)
+	for writeIndex, offset := range []int64{0, 0, 4096, 1} {
+		b.addWrites(2-writeIndex%2, offset, []byte{'B' + byte(writeIndex)}, minPacketDataSize)
+	}
+	b.addClose(2)
+	b.addClose(1)
 }

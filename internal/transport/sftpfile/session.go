@@ -23,6 +23,9 @@ type session struct {
 	// isSyncing is set while the request after the last answered one is an fsync.
 	isSyncing   atomic.Bool
 	activeCount atomic.Int64 // operations in progress
+	// appendTestTurn guards hasSafeAppends. Unlike a mutex, it lets a cancelled operation stop waiting.
+	appendTestTurn chan struct{}
+	hasSafeAppends bool
 
 	// ready is closed when the handshake has succeeded, and the fields of this paragraph are final.
 	ready                 chan struct{}
