@@ -33,7 +33,7 @@ type connection struct {
 	startTime      time.Time
 	// retirementAge is the age from which the connection is closed as soon as it has no pending request.
 	retirementAge time.Duration
-	// busyFactor is a random number from 1 to maxBusyFactor.
+	// busyFactor is a random number from minBusyFactor to maxBusyFactor.
 	busyFactor float64
 	// ready is closed when the handshake has succeeded, and channel and client are set.
 	ready      chan struct{}
@@ -67,7 +67,7 @@ func (p *Pool) startConnection(key poolKey, route *sshconn.Route, l *lease) *con
 	now := time.Now()
 	c := &connection{
 		pool: p, key: key, startTime: now, lastLeaseChange: now, lastReceipt: now, queueStart: now,
-		retirementAge: p.limits.maxAge/2 + rand.N(p.limits.maxAge/3), busyFactor: 1 + (maxBusyFactor-1)*rand.Float64(), ready: make(chan struct{}),
+		retirementAge: p.limits.maxAge/2 + rand.N(p.limits.maxAge/3), busyFactor: minBusyFactor + (maxBusyFactor-minBusyFactor)*rand.Float64(), ready: make(chan struct{}),
 	}
 	c.lifetime, c.closeWithError = context.WithCancelCause(p.lifetime)
 	p.connections = append(p.connections, c)

@@ -15,9 +15,9 @@ import (
 // that connection until the fleet has had time to reconnect. The time of a login includes the failed dials before it, since an outage
 // and a full accept queue both leave SYNs unanswered. journal/login-storms.md has the measurements.
 const (
-	// A server is busy for a random 1 to maxBusyFactor times the duration of a slow login, of which at most maxCountedLoginTime counts.
-	maxBusyFactor       = 3
-	maxCountedLoginTime = 40 * time.Second
+	// A server is busy for a random minBusyFactor to maxBusyFactor times the duration of a slow login, of which at most maxCountedLoginTime counts.
+	minBusyFactor, maxBusyFactor = 2, 4
+	maxCountedLoginTime          = 30 * time.Second
 )
 
 // errDialFailed is the class of the errors of a login whose TCP connection was not established.

@@ -110,8 +110,8 @@ func TestStandbyWaitsUntilTheFleetHasReconnected(t *testing.T) {
 		busyEnd := f.pool.loginQueues[target].busyEnd
 		clear(f.pool.loginQueues)
 		f.pool.mutex.Unlock()
-		if expectedCount == 1 && (busyEnd.Sub(startTime) < maxCountedLoginTime || time.Until(busyEnd) > maxBusyFactor*maxCountedLoginTime) {
-			t.Errorf("the standby waits for %s, expected 1 to %d times %s", time.Until(busyEnd), maxBusyFactor, maxCountedLoginTime)
+		if expectedCount == 1 && (busyEnd.Sub(startTime) < minBusyFactor*maxCountedLoginTime || time.Until(busyEnd) > maxBusyFactor*maxCountedLoginTime) {
+			t.Errorf("the standby waits for %s, expected %d to %d times %s", time.Until(busyEnd), minBusyFactor, maxBusyFactor, maxCountedLoginTime)
 		}
 	}
 }
