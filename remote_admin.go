@@ -78,7 +78,8 @@ func (r *Repository) ListBranchStatuses(ctx context.Context, remoteName string) 
 }
 
 // ReadBranchVersion returns an opaque text that changes when a remote's branch moves, at the cost of two requests to each server. It
-// only tells a poller when to fetch, and shows neither that a commit is saved nor that a server is intact.
+// only tells a poller when to fetch, and shows neither that a commit is saved nor that a server is intact. The text also changes when
+// a server leaves or enters service, and for an empty branch only with the servers' membership.
 func (r *Repository) ReadBranchVersion(ctx context.Context, remoteName, branch string) (version string, err error) {
 	err = r.remotes.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, remote backend.Session) (err error) {
 		version, err = remote.ReadRefVersion(ctx, branchNamespace+branch)

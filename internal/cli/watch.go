@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/labservice"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/transport"
@@ -28,6 +30,8 @@ const (
 	commitPollInterval = time.Second
 	// firstRetryDelay doubles with each failure of an outage, up to the interval.
 	firstRetryDelay = time.Second
+	// While a server is out of service, membershipPollCount polls in each interval replace the retries.
+	membershipPollCount = 4
 )
 
 type watchFlags struct {
@@ -50,11 +54,14 @@ type watcher struct {
 	interval     time.Duration
 	logger       *slog.Logger
 	service      labservice.Service
+	poller       labservice.Poller
 	retryDelays  backoff.ExponentialBackOff
 	failureCount int  // consecutive
 	hasSynced    bool // at least once
 	// isRejected is set while no server accepts the credentials. A new commit does not start a sync then.
 	isRejected bool
+	// hasLostServer is set if the last sync was partial because the other server is out of service.
+	hasLostServer bool
 	// storeChanges is the result of watchStoreChanges.
 	storeChanges <-chan struct{}
 	// reconnections is ready after the agent has reached a server, until the next sync starts.
@@ -132,7 +139,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 		w.logger.Warn("warning", "detail", "a commit may wait for a second, as file notifications fail: "+err.Error())
 	}
 	defer w.startBackgroundTasks(ctx)()
-	poller := labservice.Poller{Repository: w.repository, RemoteName: remote.Name}
+	w.poller = labservice.Poller{Repository: w.repository, RemoteName: remote.Name}
 	for ctx.Err() == nil {
 		// A commit that arrives during the sync differs from this head, and so starts the next one.
 		head, err := w.getCurrentBranch()
@@ -141,7 +148,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 			return err
 		}
 		delay, isIdle := w.interval, w.hasSynced && w.failureCount == 0 && len(w.savedCommits) == 1 && w.savedCommits[head.Name] == head.Commit
-		if !poller.RunIfChanged(ctx, head.Name, isIdle && !w.service.NeedsSync(), func() bool {
+		if !w.poller.RunIfChanged(ctx, head.Name, isIdle && !w.service.NeedsSync(), func() bool {
 			delay = w.syncOnce(ctx, head.Name)
 			return w.failureCount == 0
 		}) {
@@ -230,6 +237,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	delay := w.interval
 	hasRejection := errors.Is(err, bkv.ErrRejected)
 	w.isRejected = hasRejection && !errors.Is(err, bkv.ErrPartial)
+	w.hasLostServer = hasLostServer(err)
 	if err == nil {
 		level := slog.LevelInfo
 		// The status of a new commit is up-to-date if another process, or an unacknowledged attempt, has saved it.
@@ -244,7 +252,9 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	} else {
 		// An outage ends by itself. Any other failure needs a person, so it is retried less often.
 		level, exitCode := slog.LevelError, getExitCode(err)
-		if (exitCode == exitPartial || exitCode == exitUnreachable) && !hasRejection {
+		if w.hasLostServer {
+			level = slog.LevelWarn
+		} else if (exitCode == exitPartial || exitCode == exitUnreachable) && !hasRejection {
 			level, delay = slog.LevelWarn, min(w.retryDelays.NextBackOff(), w.interval)
 		}
 		w.failureCount++
@@ -260,10 +270,24 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	return delay
 }
 
+// hasLostServer reports whether syncErr is partial because a server is out of service.
+func hasLostServer(syncErr error) bool {
+	partial, isPartial := errors.AsType[*bkv.PartialError](syncErr)
+	return isPartial && errors.Is(errors.Join(slices.Collect(maps.Values(partial.Causes))...), failure.ErrServerLost)
+}
+
+// scheduleMembershipPoll returns nil unless a server is out of service.
+func (w *watcher) scheduleMembershipPoll() <-chan time.Time {
+	if !w.hasLostServer {
+		return nil
+	}
+	return time.After(labservice.AddJitter(min(w.retryDelays.NextBackOff(), w.interval/membershipPollCount)))
+}
+
 // waitForCommit returns after delay, once the current branch is no longer head, once a job needs a sync, or once a server
 // has returned after a failed sync.
 func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Duration) {
-	timeout := time.After(delay)
+	timeout, membershipPoll := time.After(delay), w.scheduleMembershipPoll()
 	for {
 		select {
 		case <-ctx.Done():
@@ -272,8 +296,14 @@ func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Du
 			return
 		case <-w.reconnections:
 			if w.failureCount > 0 {
+				w.retryDelays.Reset() // The server may still be too busy for the first sync.
 				return
 			}
+		case <-membershipPoll:
+			if w.poller.HasMembershipChanged(ctx) {
+				return
+			}
+			membershipPoll = w.scheduleMembershipPoll()
 		case <-w.storeChanges:
 		case <-time.After(commitPollInterval):
 		}

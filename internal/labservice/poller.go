@@ -1,6 +1,7 @@
 package labservice
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -23,6 +24,8 @@ type Poller struct {
 	// version is what the servers reported for branch before the last successful transfer, at transferTime. It is empty if unknown.
 	branch, version string
 	transferTime    time.Time
+	// membershipVersion is what the last successful poll of HasMembershipChanged has read.
+	membershipVersion string
 }
 
 // RunIfChanged calls transfer, which reads the remote's branch and reports its success. It skips the call, and returns false, if
@@ -30,9 +33,7 @@ type Poller struct {
 func (p *Poller) RunIfChanged(ctx context.Context, branch string, isIdle bool, transfer func() bool) bool {
 	var version string
 	if isIdle {
-		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		version, _ = p.Repository.ReadBranchVersion(pollContext, p.RemoteName, branch) // the transfer reports an error
-		cancel()
+		version = p.readVersion(ctx, branch)
 	}
 	if version != "" && version == p.version && branch == p.branch && time.Since(p.transferTime) < maxSkippedPeriod {
 		return false
@@ -41,6 +42,21 @@ func (p *Poller) RunIfChanged(ctx context.Context, branch string, isIdle bool, t
 		p.version = ""
 	}
 	return true
+}
+
+// HasMembershipChanged reports whether a server may have returned to service since the previous call. It is false if the poll fails.
+func (p *Poller) HasMembershipChanged(ctx context.Context) bool {
+	previous := p.membershipVersion
+	p.membershipVersion = cmp.Or(p.readVersion(ctx, ""), previous)
+	return p.membershipVersion != previous
+}
+
+// readVersion returns the empty text after an error, which the next transfer reports.
+func (p *Poller) readVersion(ctx context.Context, branch string) string {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	version, _ := p.Repository.ReadBranchVersion(ctx, p.RemoteName, branch)
+	return version
 }
 
 // AddJitter keeps machines that started together, or came out of one outage, from staying in step.

@@ -23,7 +23,7 @@ func (r Reporter) ReadRefVersion(ctx context.Context, name string) (string, erro
 				return fmt.Errorf("%s has not been contacted yet: %w", m.URL, fs.ErrNotExist)
 			}
 			replies, err := m.Client.RunBatch(ctx, 1,
-				transport.Request{Operation: transport.OperationStat, Path: m.Files.GetPath(replica.StatePath)},
+				transport.Request{Operation: transport.OperationStat, Path: m.Files.GetPath(replica.StatePath), IsOptional: true}, // A restore renames the directory.
 				transport.Request{Operation: transport.OperationStat, Path: m.Files.GetRecordPath(commitlog.GetRefID(name)), IsOptional: true})
 			for _, reply := range replies {
 				versions[index] += fmt.Sprintln(m.URL, reply.Info.Size, reply.Info.ModTime.UnixNano())
