@@ -80,6 +80,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [object-index.md](object-index.md): The remote object index
 - [index-growth.md](index-growth.md): Indexes with frequent hashes, up to 25 million pushes
 - [index-memory.md](index-memory.md): Indexing within the memory of a watcher
+- [recovery-measurement.md](recovery-measurement.md): Measuring the fleet's recovery: what counts as an outage, and what a long run keeps
 - [watchers.md](watchers.md): From commit to saved in a busy watcher
 
 ### Transports

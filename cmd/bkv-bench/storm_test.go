@@ -160,18 +160,31 @@ func mustWriteKey(t *testing.T, path string) ssh.PublicKey {
 }
 
 // mustStartStormServer runs storm-server in directory, and sets the variables with which clients log in.
-// It returns the server's git URL and the URL of its root.
+// It returns the server's git URL and the URL of its root, in which "bkv" is a new remote.
 func mustStartStormServer(t *testing.T, directory string) (gitURL, rootURL string, stop func()) {
 	t.Helper()
+	skipWithoutSSHD(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("the machine log requires Linux")
+	}
 	addresses := []string{mustFindFreeAddress(t), mustFindFreeAddress(t)}
 	hostKey := mustWriteKey(t, directory+"/host_key")
 	clientKey := mustWriteKey(t, directory+"/client_key")
 	mustWriteFile(t, directory+"/authorized_keys", string(ssh.MarshalAuthorizedKey(clientKey)))
 	t.Setenv("BKV_SSH_KEY", directory+"/client_key")
 	t.Setenv("BKV_KNOWN_HOSTS", mustWriteFile(t, directory+"/known_hosts", knownhosts.Line(addresses, hostKey)))
+	gitURL, rootURL, stop = mustRestartStormServer(t, directory, addresses[0], addresses[1])
+	if output, err := exec.Command(getBKVPath(), "remote", "init", rootURL+"/bkv").CombinedOutput(); err != nil {
+		t.Fatalf("remote init: %v: %s", err, output)
+	}
+	return gitURL, rootURL, stop
+}
 
+// mustRestartStormServer runs storm-server with the keys and the root that are already in directory.
+func mustRestartStormServer(t *testing.T, directory, address, gitAddress string) (gitURL, rootURL string, stop func()) {
+	t.Helper()
 	command := exec.Command(filepath.Join(programDirectory, "bkv-bench"), "storm-server", "--root", "root",
-		"--listen", addresses[0], "--git-listen", addresses[1],
+		"--listen", address, "--git-listen", gitAddress,
 		"--host-key", "host_key", "--authorized-keys", "authorized_keys")
 	command.Dir = directory
 	command.Stderr = os.Stderr
@@ -201,21 +214,14 @@ func mustStartStormServer(t *testing.T, directory string) (gitURL, rootURL strin
 }
 
 func TestStormsOnSeveralMachinesShareAServer(t *testing.T) {
-	skipWithoutSSHD(t)
-	if runtime.GOOS != "linux" {
-		t.Skip("the machine log requires Linux")
-	}
 	directory := t.TempDir()
 	gitURL, rootURL, stopServer := mustStartStormServer(t, directory)
-	if output, err := exec.Command(getBKVPath(), "remote", "init", rootURL+"/bkv").CombinedOutput(); err != nil {
-		t.Fatalf("remote init: %v: %s", err, output)
-	}
 	args := fmt.Sprintf("%s --urls %s/bkv --git --git-urls %s ", smallSSHStorm, rootURL, gitURL)
 	t.Setenv("BKV_TRACE", "1")
 	runOnTwoMachines(t, args+"--seed 7", directory, "round 1 push     n=4")
 	stopServer()
 	output, _ := runBench(t, fmt.Sprintf("storm-report --server-logs %s/machine.jsonl %[1]s/0.json %[1]s/1.json", directory))
-	for _, expected := range []string{"round 1 git      n=8", "round 1 push     n=8", "rounds=1 failures=0", "records read             n=8", "busy="} {
+	for _, expected := range []string{"round 1 git      n=8", "round 1 push     n=8", "rounds=1 failures=0", "records read             n=8", "busy=", "disk_writes_per_push="} {
 		if !strings.Contains(output, expected) {
 			t.Errorf("the report lacks %q:\n%s", expected, output)
 		}

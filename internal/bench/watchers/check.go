@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,30 +22,42 @@ func (w *workload) checkServers(ctx context.Context) {
 	if _, err := w.WaitForMachines(ctx); err != nil { // The check must not compete with the last syncs of other machines.
 		w.recordError(err)
 	}
+	var retryCount atomic.Int32
+	var message string
+	if err := w.checkLabs(ctx, &retryCount); err != nil {
+		message = err.Error()
+	}
+	w.records.add(record{Kind: kindCheck, Time: time.Now().UnixMilli(), Message: message, CloneRetryCount: int(retryCount.Load())})
+}
+
+func (w *workload) checkLabs(ctx context.Context, retryCount *atomic.Int32) error {
 	var labs []*bench.Lab
 	var commitCount int
 	for _, current := range w.watchers {
 		labs = append(labs, current.Lab)
 		commitCount += current.savedCount
 	}
-	var retryCount atomic.Int32
 	if w.SharedBranch != "" {
-		w.recordError(w.environment.CheckLabs(ctx, "watchers", w.URLs, labs, w.prefix))
-	} else {
-		errs := make([]error, len(w.URLs))
-		err := bench.RunParallel(ctx, len(w.URLs), len(w.URLs), func(ctx context.Context, index int) error {
-			if err := w.checkOwnBranches(ctx, index, &retryCount); err != nil { // The other server's check goes on.
-				errs[index] = fmt.Errorf("clone of %s* from %s: %w", w.prefix, w.URLs[index], err)
-			}
-			return nil
-		})
-		if err = errors.Join(append(errs, err)...); err == nil {
-			w.environment.Printf("check watchers: %d commits and %d values are on each of %d servers, 0 lost\n",
-				commitCount, commitCount*w.ValueCount, len(w.URLs))
-		}
-		w.recordError(err)
+		return w.environment.CheckLabs(ctx, "watchers", w.URLs, labs, w.prefix)
 	}
-	w.records.add(record{Kind: kindCheck, Time: time.Now().UnixMilli(), CloneRetryCount: int(retryCount.Load())})
+	var checks sync.WaitGroup // A failure on one server must not cancel the check of the other.
+	errs := make([]error, len(w.URLs))
+	for index, url := range w.URLs {
+		checks.Go(func() {
+			if err := w.checkOwnBranches(ctx, index, retryCount); err != nil {
+				errs[index] = fmt.Errorf("clone of %s* from %s: %w", w.prefix, url, err)
+			} else {
+				w.environment.Printf("check %s: it has all %d saved commits\n", url, commitCount)
+			}
+		})
+	}
+	checks.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	w.environment.Printf("check watchers: %d commits and %d values are on each of %d servers, 0 lost\n",
+		commitCount, commitCount*w.ValueCount, len(w.URLs))
+	return nil
 }
 
 // checkOwnBranches makes one clone of all branches of this machine, so that a server gets few logins.
@@ -52,7 +65,7 @@ func (w *workload) checkOwnBranches(ctx context.Context, serverIndex int, retryC
 	client := w.environment.NewClient(fmt.Sprint("check-", serverIndex))
 	for attemptCount := 1; ; attemptCount++ {
 		command := client.NewCloneCommand(ctx, w.URLs[serverIndex:serverIndex+1], "--branch", w.prefix+"*")
-		command.Env = append(command.Env, "BKV_NO_DETACH=1") // The clone's maintenance must not repair what it checks.
+		command.Env = append(command.Env, "BKV_NO_DETACH=1", "BKV_TRACE=0") // Its maintenance must not repair what it checks.
 		result := bench.StartProcess(command).Wait()
 		if result.ExitCode == bench.ExitOK {
 			break

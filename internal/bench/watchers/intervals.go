@@ -140,7 +140,6 @@ func (s *intervalSummary) addObservation(observation labRecord) {
 		}
 		return
 	case observation.Kind == kindWarning:
-		message = normalizeMessage(message)
 	case observation.ExitCode == bench.ExitOK:
 		s.savedCount++
 		return
@@ -150,7 +149,7 @@ func (s *intervalSummary) addObservation(observation labRecord) {
 		} else {
 			s.failedCount++
 		}
-		message = fmt.Sprintf("exit %d: %s", observation.ExitCode, normalizeMessage(message))
+		message = fmt.Sprintf("exit %d: %s", observation.ExitCode, message)
 	}
 	s.messages[message] = append(s.messages[message], observation)
 }

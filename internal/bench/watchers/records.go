@@ -26,7 +26,7 @@ const (
 	kindError    = "error"     // Message: a failure of the run
 	kindLoadEnd  = "load end"  // the labs have stopped committing
 	kindDrainEnd = "drain end" // Usage: the last commit is saved or has timed out
-	kindCheck    = "check"     // CloneRetryCount: the servers have been checked
+	kindCheck    = "check"     // CloneRetryCount; Message if the check of the servers has failed
 )
 
 const (

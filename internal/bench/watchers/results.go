@@ -3,6 +3,7 @@ package watchers
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,7 +53,7 @@ type Results struct {
 	unfinishedCount, cloneRetryCount int
 	// outages has the disjoint outages of each lab, in order.
 	outages [][]outage
-	// observations has the timed records of syncs, warnings and memory.
+	// observations has the timed records of syncs, warnings and memory, with normalized messages.
 	observations []labRecord
 }
 
@@ -72,7 +73,7 @@ func (r *Results) addMachine(records []record) (hasStarted bool) {
 	}
 	start := records[startIndex]
 	var end, loadEnd, drainEnd int64
-	labs := make([][]record, start.WatcherCount)
+	labs, normalized := map[int][]record{}, map[string]string{}
 	r.unfinishedCount++
 	for _, next := range records[startIndex:] {
 		end = max(end, next.Time)
@@ -87,12 +88,17 @@ func (r *Results) addMachine(records []record) (hasStarted bool) {
 		case kindCheck:
 			r.unfinishedCount--
 			r.cloneRetryCount += next.CloneRetryCount
+			if next.Message != "" { // A report prints only the first errors, and a loss is the worst.
+				r.Errors = slices.Insert(r.Errors, 0, next.Message)
+			}
 		case kindSync, kindWarning, kindMemory:
+			if normalized[next.Message] == "" {
+				normalized[next.Message] = normalizeMessage(next.Message)
+			}
+			next.Message = normalized[next.Message]
 			r.observations = append(r.observations, labRecord{next, fmt.Sprint(start.Message, next.Lab)})
 		}
-		if next.Lab >= 0 && next.Lab < len(labs) {
-			labs[next.Lab] = append(labs[next.Lab], next)
-		}
+		labs[next.Lab] = append(labs[next.Lab], next)
 	}
 	end = cmp.Or(drainEnd, end)
 	if r.Start.IsZero() || start.Time < r.Start.UnixMilli() {
@@ -101,10 +107,10 @@ func (r *Results) addMachine(records []record) (hasStarted bool) {
 	r.End = time.UnixMilli(max(end, r.End.UnixMilli()))
 	r.WatcherCount += start.WatcherCount
 	r.DurationSeconds = max(r.DurationSeconds, float64(cmp.Or(loadEnd, end)-start.Time)/1000)
-	for index, labRecords := range labs {
-		samples := resolveSamples(fmt.Sprint(start.Message, index), labRecords)
+	for _, index := range slices.Sorted(maps.Keys(labs)) {
+		samples := resolveSamples(fmt.Sprint(start.Message, index), labs[index])
 		r.Samples = append(r.Samples, samples...)
-		r.outages = append(r.outages, computeOutages(samples, labRecords, time.UnixMilli(end)))
+		r.outages = append(r.outages, computeOutages(samples, labs[index], time.UnixMilli(end)))
 	}
 	return true
 }
