@@ -1,6 +1,6 @@
 # Measuring the fleet's recovery
 
-The recovery of release 0.5 ([fleet-after-0.5.md](fleet-after-0.5.md)) was measured with scripts outside the repository. `bkv-bench watchers` could not repeat that: it failed at the first
+The recovery of release 0.5 was measured with scripts outside the repository. `bkv-bench watchers` could not repeat that: it failed at the first
 partial sync, wrote its results only at the end, and checked with two clones for each lab. [docs/benchmarks.md](../docs/benchmarks.md#recovery-from-server-faults) describes the result.
 
 ## When is a lab saved again?
