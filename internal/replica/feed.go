@@ -25,6 +25,7 @@ func (m *ServerFiles) newNoteAppend(feed int, note commitlog.Note, mayCreate boo
 	return transport.Request{
 		Operation: transport.OperationAppend, Path: m.GetFeedPath(feed), Data: note.Encode(),
 		MustExist: !mayCreate, HasDurableEntry: !mayCreate, CreatesParent: mayCreate,
+		MayPrecedeSync: !note.IsAcknowledged,
 	}
 }
 

@@ -30,6 +30,9 @@ const (
 	storesCursorFirst      mutation = "the cursor is stored before the heads"
 	trustsProvisionalSize  mutation = "the listing trusts the size of a provisional entry"
 
+	// syncsEntryAfterNote is no mistake, but the order on OpenSSH: transport.Request.MayPrecedeSync.
+	syncsEntryAfterNote mutation = "the note is written before the fsync of the entry"
+
 	missedPush = "a pattern fetch misses a push that exited 0 before it"
 )
 
@@ -130,6 +133,8 @@ func (m feedScope) addWriterSteps(s *feedState, index uint8, successors *model.S
 	}
 	if m.mutation == sendsNoteFirst && step != feedTakeBase {
 		step = [...]uint8{0, feedWriteDigest, feedWriteNonce, feedSyncNote, feedWriteEntry, feedSyncEntry}[step]
+	} else if m.mutation == syncsEntryAfterNote {
+		step = [...]uint8{feedTakeBase, feedWriteEntry, feedWriteDigest, feedWriteNonce, feedSyncEntry, feedSyncNote}[step]
 	}
 	nonceCell := 4*(1+8*index+s.writers[index].attemptCount) + refIndex
 	if m.mutation == reusesNonce {
@@ -386,6 +391,12 @@ func TestPatternFetchSeesSavedPushes(t *testing.T) {
 		{name: "one ref, power loss", scope: feedScope{shared, 2, powerLoss, ""}, isLarge: true},
 		{name: "two refs, timeout, power loss", scope: feedScope{distinct, 0, faultCounts{timeouts: 1, powerLosses: 1}, ""}, isLarge: true},
 		{name: "two refs, failed fsync, power loss", scope: feedScope{distinct, 0, faultCounts{failedSyncs: 1, powerLosses: 1}, ""}, isLarge: true},
+	}
+	for _, reordered := range slices.Clone(scenarios) {
+		scope := reordered.scope.(feedScope)
+		scope.mutation, scope.retryCount = syncsEntryAfterNote, min(scope.retryCount, 1) // Two retries take over 10 GB.
+		reordered.name, reordered.scope, reordered.isLarge = reordered.name+", fsyncs last", scope, len(scope.refIndexes) > 1
+		scenarios = append(scenarios, reordered)
 	}
 	for _, scope := range []feedScope{
 		{one, 1, faultCounts{}, sendsNoteFirst},

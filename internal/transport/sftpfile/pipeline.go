@@ -20,6 +20,8 @@ type pipeline struct {
 	windowSize int
 	// retainedPath, unless empty, is a file that an append has opened in retainedSlot, for the reads that follow it.
 	retainedPath string
+	// The fsync at syncIndex is sent delayedCount requests later.
+	syncIndex, delayedCount int
 }
 
 // chooseAppendSlot returns retainedSlot if one of following reads the file of write, and no other file is retained. Such a read returns
@@ -220,7 +222,7 @@ func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, 
 		return nil, nil
 	}
 	p.requests.assignSlots()
-	replies, batchErr := s.runBatchWithWindow(ctx, p.requests, p.windowSize)
+	replies, batchErr := p.runRequests(ctx, s)
 	for _, operation := range p.operations {
 		if startIndex := min(operation.startIndex, len(replies)); len(replies) < operation.endIndex {
 			return results, getBatchError(p.requests[startIndex:], replies[startIndex:], batchErr)
@@ -232,6 +234,24 @@ func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, 
 		results = append(results, result)
 	}
 	return results, nil
+}
+
+// runRequests is session.runBatch for p.requests, in whose order it returns the replies.
+func (p *pipeline) runRequests(ctx context.Context, s *session) ([]reply, error) {
+	start, end := p.syncIndex, p.syncIndex+p.delayedCount+1
+	replies, err := s.runBatchWithWindow(ctx, slices.Concat(p.requests[:start], p.requests[start+1:end], p.requests[start:start+1], p.requests[end:]), p.windowSize)
+	if len(replies) < end {
+		return replies[:min(len(replies), start)], err
+	}
+	return slices.Concat(replies[:start], replies[end-1:end], replies[start:end-1], replies[end:]), err
+}
+
+// delaySync moves the fsync of the retained file behind the writes of the append that begins at startIndex, if it directly precedes that.
+func (p *pipeline) delaySync(startIndex int) {
+	isSync := func(r request) bool { return r.extension == fsyncExtension }
+	if startIndex > 0 && isSync(p.requests[startIndex-1]) && p.requests[startIndex-1].handleSlot == retainedSlot {
+		p.syncIndex, p.delayedCount = startIndex-1, max(0, slices.IndexFunc(p.requests[startIndex:], isSync))
+	}
 }
 
 var errLongListing = errors.New("the directory has too many entries for a pipelined listing")
@@ -260,6 +280,9 @@ func (t *Transport) addOperation(p *pipeline, s *session, next transport.Request
 	switch next.Operation {
 	case transport.OperationAppend:
 		decodeReplies = t.addAppend(&p.requests, s, next, p.chooseAppendSlot(s, next, following))
+		if next.MayPrecedeSync {
+			p.delaySync(startIndex)
+		}
 	case transport.OperationList:
 		p.requests.addListing(serverPath, pipelinedReaddirCount)
 		decodeReplies = func(replies []reply) (transport.Reply, error) {

@@ -38,7 +38,7 @@ func TestPipelinedRequestsEqualSeparateOnes(t *testing.T) {
 				requests[index].Operation = transport.OperationStat
 			} else if random.IntN(4) == 0 && path != "directory" {
 				requests[index] = newExistingAppend(path, string(GenerateBytes(byte(seed), unit)))
-				requests[index].IsUnsynced = random.IntN(4) > 0
+				requests[index].IsUnsynced, requests[index].MayPrecedeSync = random.IntN(2) > 0, random.IntN(2) > 0
 			}
 		}
 		replies, err := client.RunPipeline(t.Context(), requests)
@@ -105,6 +105,7 @@ func TestFailedOpenOfARetainedFileWritesNothingElsewhere(t *testing.T) {
 	requests := []transport.Request{
 		newExistingAppend("absent", "first"), newExistingAppend("other", "second"), newExistingAppend("absent", "third"), transport.NewReadRequest("absent", 0, 100),
 	}
+	requests[1].MayPrecedeSync = true
 	replies, err := client.RunPipeline(t.Context(), requests)
 	ExpectError(t, err, fs.ErrNotExist)
 	if data, err := client.Read(t.Context(), "other", 0, 100); len(replies) > 0 || len(data) > 0 || err != nil || client.session.lifetime.Err() != nil {
