@@ -19,6 +19,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transfer/download"
 	"github.com/cuvela/bkv/internal/transfer/fetch"
 	"github.com/cuvela/bkv/internal/transport"
@@ -195,8 +196,11 @@ func searchRecord(ctx context.Context, m *replica.Member, record replica.Record,
 			result.record.Name, result.record.Moves, result.current.Move = record.Name, append(slices.Clip(result.record.Moves), gap[0]), gap[0]
 		}
 		result.next.Move = append(gap, result.next.Move)[0]
-		if result.current.BoundTime(result.next.LatestTime); result.current.LatestTime == result.next.LatestTime {
-			result.current.ClockLead = 0 // that time does not include the lead, so no later bound may subtract it
+		// A copy keeps the time that it has on the other server, where it may not have followed current.
+		if result.next.Previous == slice.Abbreviate(result.current.Head) {
+			if result.current.BoundTime(result.next.LatestTime); result.current.LatestTime == result.next.LatestTime {
+				result.current.ClockLead = 0 // that time does not include the lead, so no later bound may subtract it
+			}
 		}
 	}
 	return result, nil
