@@ -178,7 +178,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 		if index, _ := slices.BinarySearchFunc(refs, progress.Ref, commitlog.RefID.Compare); len(progress.Pending) > 0 || progress.Sequence > 0 {
 			progress.Percent = 100 * index / (len(refs) + 1)
 		} else {
-			progress.IsHashing, progress.Percent, progress.LastHashEnd = false, 100, t.session.Config.Environment.Now()
+			progress.IsHashing, progress.Percent, progress.LastHashEnd = false, 100, m.ReadSharedTime(ctx)
 			progress.LastLostCount = progress.LostCount
 			progress.LastHashServerTime, _ = readServerTime(ctx, t.session, m) // The write of progress reports a failure.
 		}

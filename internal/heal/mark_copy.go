@@ -44,7 +44,7 @@ func (c *remoteCopy) listUncopiedMarks(ctx context.Context, u *markUpdate, sourc
 	maps.Copy(c.sourceMarks, source[1])
 	marks := maps.Clone(u.marks)
 	maps.Copy(marks, c.sourceMarks)
-	if c.checksEveryMark = replaces || pass.isDue(c.session.Config.Environment.Now()); !c.checksEveryMark {
+	if c.checksEveryMark = replaces || u.isPassDue(ctx, pass); !c.checksEveryMark {
 		maps.DeleteFunc(marks, func(key markKey, mark commitlog.Mark) bool { return u.marks[key] == mark && u.lost[key] != mark })
 	}
 	missing, _, err := u.listMissing(ctx, marks.listSorted())

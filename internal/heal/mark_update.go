@@ -42,8 +42,17 @@ type markPass struct {
 	Pause time.Duration
 }
 
-func (p markPass) isDue(now time.Time) bool {
-	return p.IsRunning || now.Sub(p.End).Abs() >= min(p.Pause, maxMarkPassPause)
+func (u *markUpdate) isPassDue(ctx context.Context, pass markPass) bool {
+	isDue := func(now time.Time) bool { return now.Sub(pass.End).Abs() >= min(pass.Pause, maxMarkPassPause) }
+	if pass.IsRunning {
+		return true
+	}
+	var now time.Time
+	_ = u.members[0].RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error {
+		now = u.readScheduleTime(ctx, m, isDue)
+		return nil
+	})
+	return isDue(now)
 }
 
 // markUpdate is a markAudit of every member that also writes.
@@ -79,7 +88,7 @@ func (t *task) scrubMarks(ctx, leaseContext context.Context, budget *scrubBudget
 		return nil
 	}
 	pass, err := u.readPass(ctx)
-	if err == nil && (t.runsEveryPass() || pass.isDue(t.session.Config.Environment.Now())) && budget.getRemaining() > 0 {
+	if err == nil && (t.runsEveryPass() || u.isPassDue(ctx, pass)) && budget.getRemaining() > 0 {
 		if release := catchup.AcquireLease(leaseContext, t.session, u.members[0], scrubLease, t.duration > 0); release != nil {
 			defer release()
 		} else if t.respectsLease {
@@ -185,10 +194,13 @@ func (u *markUpdate) runPass(ctx context.Context, pass markPass) error {
 			return err
 		}
 		refs = refs[len(batch):]
-		if pass.IsRunning, pass.End = len(refs) > 0, environment.Now(); pass.IsRunning {
+		if pass.IsRunning = len(refs) > 0; pass.IsRunning {
 			pass.NextRef = refs[0]
 		}
 		err := u.runOn(ctx, u.members[:1], func(ctx context.Context, m *replica.Member) error {
+			if !pass.IsRunning {
+				pass.End = m.ReadSharedTime(ctx)
+			}
 			return writeDerivedFile(ctx, m, markPassFileName, pass)
 		})
 		if stops := u.shouldStop(int64(len(batch)*len(u.members)) * markedRefSize); err != nil || !pass.IsRunning {

@@ -3,9 +3,9 @@ package remotetest
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,7 +47,7 @@ func (r *Remote) WithLinks(links ...*Link) *Remote {
 		environment.GetProbe = nil
 		environment.Dial = func(root string, onReceive func(int)) (transport.Transport, error) {
 			link := links[slices.Index(r.Roots, root)%len(links)]
-			return linkTransport{local.NewUnsynced(root, transport.Options{}), link, onReceive, root, r.claimTimes}, nil
+			return linkTransport{local.NewUnsynced(root, transport.Options{}), link, onReceive, root}, nil
 		}
 	})
 	return &linked
@@ -106,21 +106,9 @@ func (l *Link) transferBytes(ctx context.Context, size int, onPacket func(start,
 
 type linkTransport struct {
 	transport.Transport
-	link       *Link
-	onReceive  func(int)
-	root       string
-	claimTimes *sync.Map
-}
-
-// List dates claims by the simulated clock. The file system's clock would expire them while the test waits for a processor.
-func (l linkTransport) List(ctx context.Context, path string) ([]transport.FileInfo, error) {
-	entries, err := l.Transport.List(ctx, path)
-	for index, entry := range entries {
-		if renewalTime, found := l.claimTimes.Load(filepath.Join(l.root, path, entry.Name)); found {
-			entries[index].ModTime = renewalTime.(time.Time)
-		}
-	}
-	return entries, err
+	link      *Link
+	onReceive func(int)
+	root      string
 }
 
 func (l linkTransport) Stat(ctx context.Context, path string) (transport.FileInfo, error) {
@@ -143,6 +131,7 @@ func (l linkTransport) Read(ctx context.Context, path string, offset, length int
 
 func (l linkTransport) Append(ctx context.Context, path string, data []byte) error {
 	return l.link.transferBytes(ctx, len(data), func(start, end int) error {
+		defer l.setFileTime(path)
 		return l.Transport.Append(ctx, path, data[start:end])
 	})
 }
@@ -157,10 +146,13 @@ func (l linkTransport) Replace(ctx context.Context, path string, data []byte) er
 	if err != nil {
 		return err
 	}
-	if strings.Contains(path, "catch-up-") {
-		l.claimTimes.Store(filepath.Join(l.root, path), time.Now())
-	}
+	defer l.setFileTime(path)
 	return l.Transport.Replace(ctx, path, data)
+}
+
+// setFileTime dates a written file by the simulated clock.
+func (l linkTransport) setFileTime(path string) {
+	_ = os.Chtimes(filepath.Join(l.root, path), time.Now(), time.Now()) // the write may have failed
 }
 
 // NewFastLink returns a link of 100 Mbit/s and 40 ms.

@@ -29,8 +29,6 @@ type Remote struct {
 	AnnouncesReplacements bool
 
 	meter *readMeter
-	// claimTimes maps the path of each claim of a catch-up lease to the simulated time of its last renewal through a Link.
-	claimTimes *sync.Map
 }
 
 // Server is one server of a Remote.
@@ -53,7 +51,7 @@ type Server struct {
 func (s *Server) Close() { s.fileServer.Close() }
 
 func newRemote(t *testing.T, serverCount int) *Remote {
-	r := &Remote{T: t, AnnouncesReplacements: true, meter: &readMeter{}, claimTimes: &sync.Map{}}
+	r := &Remote{T: t, AnnouncesReplacements: true, meter: &readMeter{}}
 	for range serverCount {
 		r.Roots = append(r.Roots, t.TempDir())
 		r.Servers = append(r.Servers, &Server{})

@@ -112,6 +112,20 @@ func (m *Member) readClock(ctx context.Context) (time.Time, error) {
 	return info.ModTime, err
 }
 
+// ReadSharedTime returns the current time on the clock of m, for a schedule that all clients store there. It measures that clock once in
+// a session. The client's clock stands in if it agrees, or if the server's is unknown or has not advanced since it dated `state`.
+func (m *Member) ReadSharedTime(ctx context.Context) time.Time {
+	if _, isKnown := m.getClock(); !isKnown {
+		_ = m.MeasureClock(ctx) // The write of the schedule reports a failure.
+	}
+	clock, isKnown := m.getClock()
+	defer m.Files.lock()()
+	if !isKnown || clock.mayAgree() || !m.clock.modTime.After(m.stateModTime) {
+		return m.session.now()
+	}
+	return m.session.now().Add(clock.high)
+}
+
 // listServerClocks returns a server's clock that agrees with the client's, or else those that may agree, or else all that have been read.
 func (s *Session) listServerClocks() (clocks []clockOffset) {
 	for _, m := range s.Members {
