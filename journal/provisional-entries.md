@@ -21,4 +21,4 @@ because a reader can see a saved push before its confirmation. The witness of th
 **Cost.** None for a push, or for a confirmed entry. For a provisional one, `gc` or `remote status` takes five round trips and two fsyncs, once. A step that ends with a corruption reads `state` again.
 
 **Left.** `pull` and a lazy read of such a head still exit 8 once. A lazy clone that has merged the head without its values cannot get them after the collection (seed 9000103000352).
-That needs a barrier in the fetch of a lazy clone, behind a new head that no server has durably. It is not built.
+Its fetch therefore [tries a barrier](bugs/0.5/N50-lazy-commit-on-a-collected-head.md).

@@ -15,6 +15,17 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
+// rejectAppendsUntil returns server with a transport that rejects each append to a record until isCollected is set. The barrier of a lazy
+// fetch would otherwise make a provisional head durable.
+func rejectAppendsUntil(server *Remote, isCollected *atomic.Bool) *Remote {
+	return server.WithAppendHook(0, func(path string, _ []byte) error {
+		if !isCollected.Load() && strings.Contains(path, "/heads/") {
+			return transport.ErrRejected
+		}
+		return nil
+	})
+}
+
 // startWithProvisionalHead returns a lazy clone with an unsaved commit, and a server that shows the entry of a killed push. Once that
 // clone has fetched the entry, or with interruptsFetch has read it, its next read follows a power loss that removes the entry, and a
 // collection that deletes its upload.
@@ -27,7 +38,7 @@ func startWithProvisionalHead(t *testing.T, interruptsFetch bool) (server *Remot
 	var provisionalHead bkv.Hash
 	var collection sync.Once
 	var savedRecord []byte
-	lab = server.WithReadHook(0, func(path string) error {
+	lab = rejectAppendsUntil(server, isCollected).WithReadHook(0, func(path string) error {
 		if provisionalHead.IsZero() {
 			return nil
 		} else if head, _, _ := GetStore(lab).Local.GetRef(tracking.GetPrefix("origin") + "main"); head == provisionalHead || interruptsFetch && strings.HasSuffix(path, ".data") {
@@ -87,12 +98,13 @@ func expectSyncAfterCollection(t *testing.T, interruptsFetch bool) {
 	ExpectValue(t, server.CloneFrom(), "main", "result", "1")
 }
 
-// The clone's branch moves to the provisional head without its values, and only then is that upload collected.
+// The pull cannot write its barrier. The clone's branch moves to the provisional head without its values, and only then is that upload collected.
 func TestKnownIssueLazyCloneCannotSaveACommitOnACollectedProvisionalHead(t *testing.T) {
 	server := StartLocal(t, 1)
 	operator := server.CloneFrom()
 	SaveNewCommit(t, operator, "saved")
-	lab, recordPath := server.OpenClone(true), server.GetRecordPath(0, "heads/main")
+	var isCollected atomic.Bool
+	lab, recordPath := rejectAppendsUntil(server, &isCollected).OpenClone(true), server.GetRecordPath(0, "heads/main")
 	var savedRecord []byte
 	writer := server.WithAppendHook(0, func(path string, data []byte) error {
 		if !IsEntryAppend(path, data) {
@@ -108,6 +120,7 @@ func TestKnownIssueLazyCloneCannotSaveACommitOnACollectedProvisionalHead(t *test
 	CommitKey(t, lab, "result", "1")
 	EditFile(recordPath, func([]byte) []byte { return savedRecord })
 	MustReturn(operator.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{IncludeRetained: true}))
+	isCollected.Store(true)
 	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
 	knownissue.ExpectFailure(t, "of a commit on a collected provisional head", "missing object", err)
 }

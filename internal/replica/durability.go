@@ -6,9 +6,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -58,6 +60,41 @@ func (s *Session) SyncEntries(ctx context.Context, refs Refs, isSelected func(*M
 		return nil
 	})
 	return cmp.Or(err, cmp.Or(provisionalErrs...))
+}
+
+// headSyncTimeout bounds the delay of a read by SyncNewHeads on a hung disk.
+const headSyncTimeout = 2 * time.Second
+
+// SyncNewHeads follows CheckHeads, and tries to make each head of refs durable that is new to the clone, recent, and provisional on every
+// usable member. `remote gc` could otherwise delete the upload of a head whose values a lazy clone lacks. It skips exemptHeads. A read needs
+// no write access, so its only errors are ErrChanged and the cause of ctx.
+func (s *Session) SyncNewHeads(ctx context.Context, refs Refs, exemptHeads ...object.Hash) error {
+	syncContext, cancel := context.WithTimeout(ctx, headSyncTimeout)
+	defer cancel()
+	for _, m := range s.ListUsable() {
+		isProvisional := func(record Record) bool {
+			peer := refs[m.GetPeer()][record.Name]
+			return !record.IsOnPeer && !m.IsDurable(record, peer) && !m.isWrittenBack(record)
+		}
+		names := slices.DeleteFunc(Refs{m: refs[m]}.ListNames(), func(name string) bool {
+			move := refs[m][name].GetMove()
+			return move.Slice == m.GetSeenMove(name).Slice || slices.Contains(exemptHeads, move.Head) || !isProvisional(refs[m][name])
+		})
+		err := RunParallel(syncContext, names, func(ctx context.Context, name string) error {
+			// A running push has usually ended by now, and barriers use up the windows of a busy branch.
+			read := refs[m][name]
+			if current, err := m.ReadRecord(ctx, read.Ref); err != nil || current.Start > read.Start || current.Start == read.Start && !isProvisional(current) {
+				return err
+			} else if err := m.Files.ProbeStorage(ctx); err != nil {
+				return err
+			}
+			return m.syncEntry(ctx, read)
+		})
+		if errors.Is(err, ErrChanged) {
+			return err
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // isWrittenBack reports whether the file of record has been unchanged for WritebackDelay.

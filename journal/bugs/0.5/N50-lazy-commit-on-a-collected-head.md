@@ -1,0 +1,23 @@
+# N50, second part: a lazy clone cannot save a commit on a collected head
+
+**Found by** seed 9000103000352.
+
+**How it showed.** A lazy clone pulled the entry of a killed push, and committed on it. A power loss removed the entry, and `remote gc` its upload. Each later sync of that branch exited 8.
+
+**Cause.** The clone's branch depended on values that only an upload without a durable move had.
+
+| option | outcome |
+|---|---|
+| Download the values of a provisional head | It needs no write, but a lazy clone would fetch up to 5 GiB because it has met a running push. |
+| A barrier behind every provisional head | [Rejected before](../../provisional-entries.md): barriers use up the windows of a busy branch. |
+| The same only for an entry that is some seconds old | A kernel writes the entry back within about 30 s, so that would leave much of the risk. |
+| **A barrier if a second read still shows the entry as provisional** | Chosen. That read follows the download and the check of the slices, by when a running push has usually ended. |
+
+**Fix.** `Session.SyncNewHeads`, in the fetch of a lazy clone. It skips an entry that is two minutes old, so a clone of an offsite copy writes nothing. It gives up after 2 s, and ignores a failed write, since a read must work beside a hung or full disk.
+
+**Cost.** None for a confirmed head. One read of the record for a running push, and a barrier with its fsync for a killed or slow one.
+
+**Left.** The bug remains if that barrier fails.
+
+**Tests.** `TestLazyCloneSavesACommitOnAKilledPushAfterAPowerLossAndACollection`, `TestLazyPullSucceedsIfItsBarrierGetsNoReply`, `TestLazyPullOfARunningPushWritesNothing`.
+`TestKnownIssueLazyCloneCannotSaveACommitOnACollectedProvisionalHead` now rejects the barrier, and is still expected to fail.
