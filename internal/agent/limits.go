@@ -24,7 +24,7 @@ type limits struct {
 	stallWindow, loginDelayStep time.Duration
 	// A SYN that follows a stall gets at least minProbeTimeout. Without an answer, no login follows for about recoveryTime.
 	minProbeTimeout, recoveryTime time.Duration
-	// A login of slowLoginTime shows an outage or a busy server. A lease then waits up to sharingTimeout for a connection in use.
+	// A login of slowLoginTime shows an outage or a busy server. A lease then waits for a connection in use, until that is silent for sharingTimeout.
 	slowLoginTime, sharingTimeout time.Duration
 	// unleasedDialTimeout and a few round trips end a dial for which no lease waits.
 	unleasedDialTimeout time.Duration
@@ -96,7 +96,10 @@ func (c *connection) checkLimits() error {
 	if isBusy {
 		ageLimit, responseTimeout = limits.maxAge, limits.requestTimeout
 	}
-	idleTime, idleTimeout := getElapsedTime(c.lastLeaseChange), limits.idleTimeout
+	idleTime, idleTimeout, drainTimeout := getElapsedTime(c.lastLeaseChange), limits.idleTimeout, limits.drainTimeout
+	if c.pool.isBusy(c.key.Target) {
+		drainTimeout += maxSharingFactor * limits.sharingTimeout
+	}
 	if c.key.Class == Background || c.pool.keptTargets[c.key.Target] {
 		idleTimeout = min(idleTimeout, limits.backgroundIdleTimeout)
 	}
@@ -107,7 +110,7 @@ func (c *connection) checkLimits() error {
 		return fmt.Errorf("no response for %s", responseTimeout)
 	case c.lease != nil:
 		return nil
-	case isBusy && idleTime >= limits.drainTimeout:
+	case isBusy && idleTime >= drainTimeout:
 		return errors.New("no reply to the requests of an ended lease")
 	case idleTime >= idleTimeout && !c.isKept():
 		return errors.New("the connection is unused")

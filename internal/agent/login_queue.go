@@ -18,6 +18,8 @@ const (
 	// A server is busy for a random minBusyFactor to maxBusyFactor times the duration of a slow login, of which at most maxCountedLoginTime counts.
 	minBusyFactor, maxBusyFactor = 2, 4
 	maxCountedLoginTime          = 30 * time.Second
+	// A request waits up to maxSharingFactor sharing timeouts for a connection that keeps responding.
+	maxSharingFactor = 3
 )
 
 // errDialFailed is the class of the errors of a login whose TCP connection was not established.
@@ -119,13 +121,16 @@ func (p *Pool) getDialSignal(key poolKey) transport.Signal {
 	return 0
 }
 
-// getSharingDeadline returns until when a request that was made at requestTime waits for a connection of key that is in use or
-// logging in. The caller holds p.mutex.
+// getSharingDeadline returns until when a request that was made at requestTime waits for a connection of key that is logging in, leased,
+// or expecting replies. The caller holds p.mutex.
 func (p *Pool) getSharingDeadline(key poolKey, requestTime time.Time) (deadline time.Time) {
 	for _, c := range p.listConnections(key) {
-		mayBeReleased := !c.isReady() || c.lease != nil && c.lastSignal != transport.SignalUnacknowledged
-		if p.isBusy(key.Target) && mayBeReleased {
-			deadline = getLaterTime(deadline, getLaterTime(requestTime, c.lastLoginSignalTime).Add(p.limits.sharingTimeout))
+		if !c.isReady() || c.lastSignal != transport.SignalUnacknowledged && (c.lease != nil || c.tracker.ExpectsReply()) {
+			deadline = getLaterTime(deadline, slices.MinFunc([]time.Time{
+				p.loginQueues[key.Target].busyEnd,
+				getLaterTime(requestTime, c.lastReceipt).Add(p.limits.sharingTimeout),
+				getLaterTime(requestTime, c.lastLoginSignalTime).Add(maxSharingFactor * p.limits.sharingTimeout),
+			}, time.Time.Compare))
 		}
 	}
 	return deadline
