@@ -34,8 +34,16 @@ func ReadProcessStatus(processID int) (ProcessStatus, error) {
 		return ProcessStatus{}, fmt.Errorf("%s has the unexpected content %q", path, data)
 	}
 	parentID, err := strconv.Atoi(fields[1])
-	cpuTime := sumClockTicks(fields[11:15]) // utime, stime, cutime and cstime
+	// utime and stime are rounded down to ticks, which exceed what an sshd spends on a push. cutime and cstime follow them.
+	cpuTime := max(sumClockTicks(fields[11:13]), readMainThreadTime(processID)) + sumClockTicks(fields[13:15])
 	return ProcessStatus{ID: processID, ParentID: parentID, Name: text[:nameEnd], CPUTime: cpuTime}, err
+}
+
+// readMainThreadTime returns the exact CPU time of the first thread of a process, or 0 if that has exited.
+func readMainThreadTime(processID int) (cpuTime time.Duration) {
+	data, _ := os.ReadFile(fmt.Sprintf("/proc/%d/schedstat", processID))
+	_, _ = fmt.Sscan(string(data), &cpuTime)
+	return cpuTime
 }
 
 func sumClockTicks(fields []string) (total time.Duration) {
