@@ -72,6 +72,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [storm-tail.md](storm-tail.md): The slowest pushes of a storm with faults
 - [unconfirmed-heads.md](unconfirmed-heads.md): Heads that no confirmation covers
 - [push-cost.md](push-cost.md): What one push costs a server and a client
+- [sftp-requests.md](sftp-requests.md): Fewer SFTP requests, and what they cost
 - [overload.md](overload.md): Overload that feeds itself
 - [small-push.md](small-push.md): The cost of a small push
 - [bytes-per-push.md](bytes-per-push.md): The bytes that every push stores

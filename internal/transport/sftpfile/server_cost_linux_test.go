@@ -53,6 +53,9 @@ func BenchmarkServerCost(b *testing.B) {
 	synced := newExistingAppend("file", strings.Repeat("x", 400))
 	unsynced, large := synced, newExistingAppend("file", strings.Repeat("x", 4400))
 	unsynced.IsUnsynced, large.IsUnsynced = true, true
+	note := newExistingAppend("file0", strings.Repeat("x", 32))
+	earlyNote := note
+	earlyNote.MayPrecedeSync = true
 	var reads []transport.Request
 	for index := range 10 {
 		reads = append(reads, transport.NewReadRequest(fmt.Sprint("file", index), 0, 8))
@@ -88,7 +91,8 @@ func BenchmarkServerCost(b *testing.B) {
 			{"unsynced append", batches{{unsynced}}},
 			{"unsynced append of 4 KB more", batches{{large}}},
 			{"synced append", batches{{synced}}},
-			{"2 synced appends", batches{{synced, synced}}},
+			{"entry and note", batches{{synced, note, read}}},
+			{"entry and note with adjacent fsyncs", batches{{synced, earlyNote, read}}},
 		} {
 			b.Run(cipher+"/"+test.name, func(b *testing.B) {
 				startTime, startCount := sumSchedulerStatistics(b, processIDs)
