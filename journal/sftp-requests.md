@@ -32,7 +32,7 @@ So five batches and three fsyncs cost about twice as much as the 58 requests. Th
 | A short read needs no fstat, unless it ends at a sector's boundary | 1 request for each read whose caller asks for no stat |
 | A small upload shares its write to the channel with the concurrent batches | one SSH packet in the pushes in which the agent had not joined them: 2 of 7 in one trace |
 | The note is written before the entry's fsync, and both fsyncs follow each other | the entry's batch takes 241 to 283 µs instead of 340 to 364. With 16 shared feeds, 259 to 270 instead of 307 to 321 |
-| No probe on storage that has passed one | 27 requests, one fsync and nine operations in one directory, in a first push |
+| No probe on storage that has passed one | 26 requests, one fsync and nine operations in one directory, in a first push |
 
 `bkv-bench storm --small --warm --pushers 150 --no-floor --baseline OLD`, under `chrt --batch 0` on the same file system, gave this CPU time for one push and server, in three runs.
 The new build had all of these changes, and none of those to the push's own operations.
