@@ -16,6 +16,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3-healing.md](format-3-healing.md): Catch-up, return to service, the scrub and salvage of format 3
 - [where-the-time-goes.md](where-the-time-goes.md): Where the time of 3,000 pushes goes, beside its limit, and the end of the overload
 - [three-thousand-labs.md](three-thousand-labs.md): 3,000 labs on separate machines: the question, the runs and the tuning
+- [fleet-after-0.5.md](fleet-after-0.5.md): 3,000 labs on separate machines after release 0.5: the burst, outages, a restore and an empty disk
 - [healing-speed.md](healing-speed.md): The speed of healing at 2 and 20 GB, and each change to it
 - [scrub-period.md](scrub-period.md): How soon maintenance finds damage, and the scrub of a copy
 - [format-3-recovery.md](format-3-recovery.md): Admission, return to service and the copy lease of format 3
