@@ -118,6 +118,7 @@ func (k *keeper) keepConnection(ctx context.Context, target sshconn.Target, onAt
 	var lastErr error
 	followsLease := false
 	for isFirst := true; isFirst || ctx.Err() == nil; isFirst = false {
+		startTime := time.Now()
 		wasConnected, err := k.pool.ensureConnections(ctx, target, followsLease)
 		if ctx.Err() == nil && (isFirst || (err == nil) != (lastErr == nil)) {
 			k.config.OnConnection(target.String(), err)
@@ -134,13 +135,15 @@ func (k *keeper) keepConnection(ctx context.Context, target sshconn.Target, onAt
 			delay = meanDelay/2 + rand.N(meanDelay)
 			delays.Reset()
 		}
+		lasting := k.pool.listLastingConnections(target)
+		hasLoggedIn := slices.ContainsFunc(lasting, func(c *connection) bool { return c.isReady() && c.startTime.After(startTime) })
 		switch {
 		case err != nil:
 			followsLease = false
 			k.pool.waitForConnections(ctx, target, delay, func(lasting []*connection) bool {
 				return slices.ContainsFunc(lasting, (*connection).isReady)
 			})
-		case followsLease && len(k.pool.listLastingConnections(target)) < k.pool.limits.keptCount:
+		case followsLease && !hasLoggedIn && len(lasting) < k.pool.limits.keptCount:
 			_ = reliable.Sleep(ctx, delay) // A failed login is not repeated after each lease.
 		default:
 			followsLease = k.pool.waitForLeaseWithoutStandby(ctx, target, delay)

@@ -12,16 +12,27 @@ import (
 // replaced them at once, the logins would overload the server as well. journal/overload.md has the measurements.
 const (
 	// One failure explains maxExplainedStallCount stalls: those of a connection and of its standby.
-	maxExplainedStallCount = 2
-	maxLoginDelayStepCount = 4
+	maxExplainedStallCount  = 2
+	maxLoginDelayStepCount  = 4
+	maxQuickReplacementTime = time.Second
 
 	minSlowLeaseDuration, maxStandbyDelay = 1500 * time.Millisecond, 30 * time.Second
 )
 
-// recordStall notes that a connection to any server has an overdue acknowledgement. The caller holds p.mutex.
-func (p *Pool) recordStall() {
-	p.stallTimes = append(p.stallTimes, time.Now())
+// recordStall notes that c has an overdue acknowledgement. The caller holds Pool.mutex.
+func (c *connection) recordStall() {
+	p := c.pool
+	c.stallTime = time.Now()
+	p.stallTimes = append(p.stallTimes, c.stallTime)
 	p.stallTimes = p.stallTimes[max(len(p.stallTimes)-maxExplainedStallCount-maxLoginDelayStepCount, 0):]
+}
+
+// explainStall withdraws the stall of c, which has just been abandoned, if that took less than maxQuickReplacementTime. Such a
+// connection was dead, and a busy lab on a bad link loses several within the stall window. The caller holds Pool.mutex.
+func (c *connection) explainStall() {
+	if time.Since(c.stallTime) < maxQuickReplacementTime {
+		c.pool.stallTimes = slices.DeleteFunc(c.pool.stallTimes, c.stallTime.Equal)
+	}
 }
 
 // countUnexplainedStalls returns up to maxLoginDelayStepCount. The caller holds p.mutex.

@@ -75,3 +75,29 @@ func TestStandbyLoginWaitsForTheEndOfCongestion(t *testing.T) {
 		pool.mutex.Unlock()
 	}
 }
+
+func TestQuicklyReplacedConnectionsShowNoCongestion(t *testing.T) {
+	f := newCongestionFixture(t)
+	f.limits.slowLoginTime, f.limits.minProbeTimeout = time.Hour, time.Hour
+	pool := f.newPool(f.proxy.GetOptions())
+	for _, stallDuration := range []time.Duration{-time.Hour, time.Minute} { // The first is quick on any machine.
+		for range maxExplainedStallCount + 1 {
+			MustSucceed(t, f.runOperation(pool, Foreground))
+			f.waitUntilIdle(pool, 1)
+			pool.mutex.Lock()
+			dead := pool.connections[0]
+			dead.recordStall()
+			dead.stallTime = dead.stallTime.Add(-stallDuration)
+			pool.stallTimes[len(pool.stallTimes)-1], dead.lastSignal = dead.stallTime, transport.SignalUnacknowledged
+			dead.tracker.RecordSent([]byte{0, 0, 0, 5, 13, 0, 0, 0, 1}) // SSH_FXP_REMOVE
+			dead.checkReusability()
+			pool.mutex.Unlock()
+			f.waitUntilIdle(pool, 0)
+		}
+		pool.mutex.Lock()
+		if count := pool.countUnexplainedStalls(); (count > 0) != (stallDuration > 0) {
+			t.Errorf("%d stalls are unexplained after replacements that took %s", count, stallDuration)
+		}
+		pool.mutex.Unlock()
+	}
+}

@@ -46,6 +46,7 @@ type connection struct {
 	lastLeaseChange time.Time
 	lastReceipt     time.Time
 	lastRelease     time.Time // zero until a lease has ended
+	stallTime       time.Time // of the last recordStall
 	lastSignal      transport.Signal
 	// queueStart is the start of this login, or of the failed dials before it. lastLoginSignalTime is that of its last signal.
 	queueStart, lastLoginSignalTime time.Time
@@ -135,7 +136,7 @@ func (c *connection) recordSignal(signal transport.Signal) {
 		delete(c.pool.outages, c.key.Target)
 	}
 	if signal == transport.SignalUnacknowledged && c.lastSignal != signal {
-		c.pool.recordStall()
+		c.recordStall()
 	}
 	c.lastSignal = signal
 	if c.lease != nil {
@@ -188,6 +189,9 @@ func (c *connection) attachLease(l *lease) {
 // whose ping is unacknowledged may still recover. The caller holds Pool.mutex.
 func (c *connection) checkReusability() {
 	isLost := c.isReady() && c.lastSignal == transport.SignalUnacknowledged && !c.tracker.HasOnlyPendingStats()
+	if isLost {
+		c.explainStall()
+	}
 	if isLost || !c.tracker.MayBecomeReusable() || c.discardedBytes > maxDiscardedBytes {
 		c.closeWithError(errors.New("the lease ended during an operation"))
 	}

@@ -4,7 +4,9 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -173,5 +175,34 @@ func TestRenewalClosesTheConnectionThatRetiresFirst(t *testing.T) {
 	f.waitUntil("the retiring connection is closed", func() bool { return retiring.lifetime.Err() != nil })
 	if lasting := pool.listLastingConnections(older.key.Target); len(lasting) != 2 || !slices.Contains(lasting, older) {
 		t.Errorf("the agent has %d lasting connections, expected the older one and a new one", len(lasting))
+	}
+}
+
+func TestAgentsOwnAppendNeedsNoReplyAndItsNextRequestNoLogin(t *testing.T) {
+	f := newReturnFixture(t, func(l *limits) { l.drainTimeout = time.Hour })
+	f.pool.setLending(true)
+	first := f.openTransport(f.pool, Foreground)
+	MustSucceed(t, first.Mkdir(t.Context(), "directory"))
+	key := getOnlyKey(f.pool)
+	f.pool.mutex.Lock()
+	f.pool.connections[0].channel.RoundTripTime = time.Hour
+	f.pool.mutex.Unlock()
+	f.isDown.Store(true)
+	route, err := sshconn.ResolveRoute(t.Context(), key.Target, f.pool.options)
+	MustSucceed(t, err)
+	f.pool.startConnection(key, route, nil) // The login of this standby never ends.
+
+	f.proxy.Pause()
+	resume := sync.OnceFunc(f.proxy.Resume)
+	defer resume()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = transport.SendPipeline(ctx, first, []transport.Request{
+		{Operation: transport.OperationAppend, Path: "file", Data: []byte{1}, IsUnsynced: true, SkipsReply: true},
+	})
+	MustSucceed(t, errors.Join(err, first.Close()))
+	time.AfterFunc(2*releaseTimeout, resume)
+	if info, err := f.openTransport(f.pool, Foreground).Stat(ctx, "file"); err != nil || info.Size != 1 {
+		t.Errorf("Stat returned the size %d and the error %v, expected 1 byte", info.Size, err)
 	}
 }

@@ -146,9 +146,8 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 	defer p.mutex.Unlock()
 	requestTime, minWait := time.Now(), releaseTimeout+p.getLoginDelay(key)
 	for relayedSignal := transport.Signal(0); l.lifetime.Err() == nil; {
-		available := p.findAvailable(key)
-		drainTime := p.getDrainTime(key, available)
-		if available != nil && drainTime <= 0 {
+		drainTime := p.getDrainTime(key)
+		if available := p.findAvailable(key); available != nil && (available.isReady() || drainTime <= 0) {
 			available.attachLease(l)
 			return true, nil
 		}
@@ -221,9 +220,9 @@ func (p *Pool) findAvailable(key poolKey) (best *connection) {
 	return best
 }
 
-// getDrainTime returns how much longer to wait for a connection of key that was used after available, which may be nil, and expects the
-// replies to its ended lease. On another connection, a request could overtake the last appends of a push. The caller holds p.mutex.
-func (p *Pool) getDrainTime(key poolKey, available *connection) (remaining time.Duration) {
+// getDrainTime returns how much longer to wait for a connection of key that expects the replies to its ended lease, such as those to
+// the last appends of a push. The caller holds p.mutex.
+func (p *Pool) getDrainTime(key poolKey) (remaining time.Duration) {
 	for _, c := range p.listConnections(key) {
 		if !c.isReady() || c.lastSignal == transport.SignalUnacknowledged || !c.tracker.MayBecomeReusable() {
 			continue
@@ -231,7 +230,7 @@ func (p *Pool) getDrainTime(key poolKey, available *connection) (remaining time.
 		timeout := releaseTimeout + drainRoundTripCount*c.channel.RoundTripTime
 		if c.lease != nil && c.lease.lifetime.Err() != nil {
 			remaining = max(remaining, timeout)
-		} else if c.lease == nil && c.tracker.ExpectsReply() && (available == nil || c.lastRelease.After(available.lastRelease)) {
+		} else if c.lease == nil && c.tracker.ExpectsReply() {
 			remaining = max(remaining, timeout-time.Since(c.lastRelease))
 		}
 	}

@@ -71,3 +71,33 @@ func TestEndOfALeaseStartsOneStandbyLogin(t *testing.T) {
 		t.Errorf("%d checks, expected none after the third, whose login has failed", count)
 	}
 }
+
+func TestLossDuringAStandbysLoginIsFollowedByAnotherLogin(t *testing.T) {
+	f := newReturnFixture(t, func(l *limits) {
+		l.keptCount, l.checkInterval, l.slowLoginTime = getDefaultLimits().keptCount, time.Hour, time.Hour
+	})
+	first := f.openTransport(f.pool, Foreground)
+	MustSucceed(t, first.Mkdir(t.Context(), "directory"))
+	target := getOnlyKey(f.pool).Target
+	lost := f.pool.listLastingConnections(target)[0]
+	f.isDown.Store(true)
+	var checkCount atomic.Int32
+	k := &keeper{pool: f.pool, config: Config{OnConnection: func(string, error) {}}}
+	t.Cleanup(k.goroutines.Wait)
+	k.goroutines.Go(func() { k.keepConnection(t.Context(), target, func() { checkCount.Add(1) }) })
+	f.waitUntil("the first check", func() bool { return checkCount.Load() == 1 })
+	runLeasesUntilDial := func(dialCount int64) {
+		f.waitUntil("the login of a standby", func() bool {
+			f.pool.mutex.Lock()
+			defer f.pool.mutex.Unlock()
+			f.pool.standbyTime, f.pool.connections[0].lastRelease = time.Time{}, time.Now()
+			f.pool.notifyRelease()
+			return f.dialCount.Load() >= dialCount
+		})
+	}
+	runLeasesUntilDial(2)
+	lost.closeWithError(net.ErrClosed)
+	f.isDown.Store(false)
+	f.waitUntil("the second check", func() bool { return checkCount.Load() >= 2 })
+	runLeasesUntilDial(3)
+}
