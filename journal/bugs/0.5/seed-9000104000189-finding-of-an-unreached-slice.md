@@ -6,9 +6,17 @@
 
 **Cause.** `CheckCorruptions` drops such a finding only if `findReached` decides that no move reaches the slice. With records above `RollbackReplay`, 1 MiB by default, a bounded call returns nil in two cases:
 
-- The stored inventory lacks more than that many bytes of records. The seed's sync ends with its read of the inventory, which fits this case. That is a diagnosis from the trace, and no rerun.
+- The stored inventory lacks more than that many bytes of records. The seed's sync ends with its read of the inventory, which fits this case. The seed still fails so at 5d267e08. Its slice is a part of an upload that no move names, which a clone's lookup reads after a `repair --accept-loss` has voided the inventory.
 - A reached slice follows the corrupt one in its pack. The inventory has only the last slice of each pack, so a bounded step does not end that finding either.
 
 **Fix.** None yet. Both cases need a walk beyond the bound of a transfer, and dropping an undecided finding could hide the corruption of saved data. `repair` or `maintain` in the clone that has the finding ends it.
+
+These were considered later, and not built:
+
+| option | why not |
+|---|---|
+| Store with a finding that no move had reached its slice | Only `verify` knows that. The seed's finding comes from a lookup. |
+| Ask the object index, which has an entry for each slice | It is a hint, and still has the slices of broken moves, so neither answer decides. |
+| End the finding after a later pass of the scrub has not listed the slice | It needs no person, but takes up to 40 days at 1.5 TB, and `status` is wrong until then. |
 
 **Tests.** `TestKnownIssueFindingOfAnUnreachedSliceOutlivesASyncOnALargeRemote`, `TestRepairAndFullMaintenanceEndTheFindingOfAnUnreachedSlice`, `TestSyncEndsTheFindingOfAnUnreachedSlice`. They get the unreached slice from a killed push and the finding from `verify`, where the seed has a restore and a sync.
