@@ -29,7 +29,7 @@ func (r Reporter) SendHeartbeat(ctx context.Context, name string, heartbeat back
 	}
 	encoded, _ := json.Marshal(heartbeat) // no field can fail
 	return r.session.RunOperation(ctx, func(ctx context.Context) error {
-		return r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
+		return r.session.Refresh(ctx, func(ctx context.Context, m *replica.Member) error {
 			return m.Files.WriteHeartbeat(ctx, commitlog.GetRefID(name).Digest.String(), encoded)
 		})
 	})

@@ -107,3 +107,15 @@ func TestOpenSSHReportsItsFreeSpace(t *testing.T) {
 		t.Errorf("the space is %+v", space)
 	}
 }
+
+func TestHeartbeatAfterAnAdmissionBlamesNoIntactServer(t *testing.T) {
+	t.Parallel()
+	remote, lab := StartUsedPair(t)
+	remote.ReplaceDisk(1, "")
+	CommitKey(t, lab, "key", "value")
+	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
+	ExpectRepair(t, remote.CloneLazily(), bkv.RepairOptions{Admit: true, Start: true}, nil)
+	if err := lab.SendHeartbeat(t.Context(), "", "main", bkv.ErrPartial); err != nil {
+		t.Errorf("the heartbeat has failed: %v", err)
+	}
+}
