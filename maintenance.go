@@ -2,6 +2,7 @@ package bkv
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/agent"
@@ -79,7 +80,11 @@ func (r *remoteAccess) newMaintenanceRunner(remoteName string) *maintenance.Runn
 		Store:        r.store,
 		TransferLock: tracking.GetLockName(remoteName),
 		RunSession: func(ctx context.Context, run sessionFunc) error {
-			return r.runSession(ctx, remoteName, agent.Background, run)
+			return r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, session backend.Session) error {
+				slog.Debug("maintenance started")
+				defer func() { slog.Debug("maintenance ended", "counters", session.GetCounters()) }()
+				return run(ctx, session)
+			})
 		},
 		RunForegroundSession: func(ctx context.Context, run sessionFunc) error {
 			return r.runSession(ctx, remoteName, agent.Foreground, run)
