@@ -98,6 +98,6 @@ const MaxStartupsDirective = "MaxStartups 4000"
 // GetSFTPDirectives configures an sshd that serves only SFTP, as docs/setup.md does but without its chroot.
 func GetSFTPDirectives() []string {
 	return []string{
-		MaxStartupsDirective, "DisableForwarding yes", "ForceCommand internal-sftp -u 077", "ClientAliveInterval 30", "ClientAliveCountMax 3",
+		MaxStartupsDirective, "DisableForwarding yes", "ForceCommand internal-sftp -u 077", "ClientAliveInterval 20", "ClientAliveCountMax 2",
 	}
 }

@@ -143,13 +143,13 @@ func TestManualSetsUpAPair(t *testing.T) {
 			s.Error("a later repeat of the setup has changed the keys or the settings")
 		}
 		settings := s.runOn("store1", "sshd -T -C user=bkv -f /etc/ssh/bkv_sshd_config; cat /etc/systemd/system/{bkv-sshd.service,ssh.service.d/*} | grep -c ^LimitNOFILE=8192")
-		for _, expected := range []string{"\nmaxstartups 4000:", "\nclientaliveinterval 30\n", "\n2\n"} {
+		for _, expected := range []string{"\nmaxstartups 4000:", "\nclientaliveinterval 20\n", "\n2\n"} {
 			if !strings.Contains(settings, expected) {
 				s.Errorf("the settings lack %q:\n%s", expected, settings)
 			}
 		}
 		s.runOn("store1", `for config in sshd_config bkv_sshd_config; do
-test "$(sshd -T -C user=bkv -f /etc/ssh/$config | grep -cx -e 'clientaliveinterval 30' -e 'clientalivecountmax 3')" = 2; done`)
+test "$(sshd -T -C user=bkv -f /etc/ssh/$config | grep -cx -e 'clientaliveinterval 20' -e 'clientalivecountmax 2')" = 2; done`)
 		s.runOn("workstation", `sed -n 's/^store1/[store1]:2222/p' /mnt/known_hosts > port; cat port >> /mnt/known_hosts
 bkv clone sftp://bkv@store1:2222/srv/bkv/results check --mirror "$STORE2"; bkv -C check get calibration/gains.csv`)
 	})
