@@ -51,7 +51,6 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 	index := transport.Request{Operation: transport.OperationAppend, Path: s.GetPackPath(address.Pack, IndexSuffix), Data: next.EncodeIndex(), IsUnsynced: true}
 	checks := []transport.Request{
 		transport.NewReadRequest(dataPath, address.Offset, slice.MarkerSize),
-		transport.NewReadRequest(dataPath, address.GetEnd()-slice.TrailerSize, slice.TrailerSize),
 		// A rollback seals before it reads, and this append was whole before the stat, so the order of the reads is free.
 		{Operation: transport.OperationStat, Path: s.GetPackPath(address.Pack, SealSuffix), IsOptional: true},
 		transport.NewStatRequest(dataPath),
@@ -101,11 +100,12 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 	if err = cmp.Or(err, group.Wait()); err != nil {
 		return fmt.Errorf("append %s: %w", address, err)
 	} else if options.OnAppend != nil {
-		options.OnAppend(replies[3].Info.ModTime)
+		options.OnAppend(replies[2].Info.ModTime)
 	}
 	// After a pause, a restore in place may have removed the seal of a rollback whose truncate is still in transit.
-	mayBeSealed := !replies[2].IsAbsent || s.Client.HasPausedSince(start)
-	if !bytes.Equal(replies[0].Data, slice.EncodeMarker(address)) || !bytes.Equal(replies[1].Data, slice.EncodeTrailer(address)) || mayBeSealed {
+	mayBeSealed := !replies[1].IsAbsent || s.Client.HasPausedSince(start)
+	// Between the marker at its offset and that size, there is no room for another writer's bytes.
+	if !bytes.Equal(replies[0].Data, slice.EncodeMarker(address)) || replies[2].Info.Size != address.GetEnd() || mayBeSealed {
 		return fmt.Errorf("append %s: %w", address, ErrDisplaced)
 	}
 	return nil

@@ -5,7 +5,8 @@ package packs
 const (
 	forbidsProgress mutation = "the final state is reachable"
 
-	omitsEndCheck         mutation = "the writer does not check both ends"
+	omitsEndCheck         mutation = "the writer checks neither its marker nor the size"
+	omitsSizeCheck        mutation = "the writer checks only its marker"
 	omitsSealCheck        mutation = "the writer ignores the seal"
 	ignoresSyncError      mutation = "the writer ignores a failed fsync"
 	continuesAppend       mutation = "the writer continues an append on a second handle"
@@ -53,7 +54,8 @@ const (
 	writerAppendMarker
 	writerAppendTrailer
 	writerSync
-	writerCheckEnds
+	writerCheckMarker
+	writerCheckSize
 	writerReplaceSideFile
 	writerSyncDirectory
 	writerCheckSeal
@@ -115,9 +117,18 @@ func (p packScope) addWriterSteps(s *packState, index uint8, successors *packSuc
 			action, w.step = "fsync fails", writerReplaceSideFile
 		}
 		w.hasHandleError = false
-	case writerCheckEnds:
-		action = "check both ends"
-		if target.data.getSlices().contains(slice) || p.mutation == omitsEndCheck {
+	case writerCheckMarker:
+		action = "read the marker"
+		if target.data.cells[getOffset(slice)] != getMarker(slice) && p.mutation != omitsEndCheck {
+			w.step = writerReplaceSideFile
+		}
+	case writerCheckSize:
+		action = "read the size"
+		hasEnd := target.data.size == getOffset(slice)+cellsPerSlice
+		if p.readsTrailer {
+			action, hasEnd = "read the trailer", target.data.getSlices().contains(slice)
+		}
+		if hasEnd || p.mutation == omitsEndCheck || p.mutation == omitsSizeCheck {
 			w.step = writerCheckSeal
 		}
 	case writerReplaceSideFile:

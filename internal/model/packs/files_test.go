@@ -152,6 +152,7 @@ type packScope struct {
 	// its content. The healer then seals nothing.
 	usesRangeFiles   bool
 	hasCopiedClone   bool
+	readsTrailer     bool  // the writer reads its trailer instead of the size, as release 0.5 does
 	reusesFailedPack bool  // the owner does not retire the pack after a failed append
 	initialPushCount uint8 // the other clients and the faults of servers wait for this many pushes of the owner
 	limits           faultCounts

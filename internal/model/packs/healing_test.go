@@ -26,6 +26,9 @@ func (p packScope) getName() string {
 	if p.hasCopiedClone {
 		name += ",copiedClone"
 	}
+	if p.readsTrailer {
+		name += ",readsTrailer"
+	}
 	if p.restoreSteps != [2]uint8{} {
 		name += ",timedRestore"
 	}
@@ -58,7 +61,11 @@ func TestReferencedSlicesStayDurable(t *testing.T) {
 		},
 		{
 			scope:     packScope{pushCount: 1, hasCopiedClone: true, rollbackCount: 1, limits: faultCounts{failedWritebacks: 1}},
-			mutations: []mutation{omitsEndCheck, omitsNonce},
+			mutations: []mutation{omitsEndCheck, omitsSizeCheck},
+		},
+		{
+			scope:     packScope{pushCount: 1, hasCopiedClone: true, readsTrailer: true, rollbackCount: 1, limits: faultCounts{failedWritebacks: 1}},
+			mutations: []mutation{omitsNonce},
 		},
 		{
 			scope:     packScope{pushCount: 1, rollbackCount: 2, healerCount: 1, limits: faultCounts{timeouts: 1, outages: 1, corruptions: 1}},
