@@ -22,7 +22,7 @@ func (w *world) restoreBeforeEntry(s *server) (*process, *request) {
 	entry := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) })
 	backup[record] = s.disk.copyFiles()[record]
 	w.restoreServer(s, backup)
-	w.runFor(max(s.downUntil-w.getElapsed(), 0))
+	s.downUntil = w.getElapsed() // After a long outage, the push would end before its entry has arrived.
 	return p, entry
 }
 
