@@ -90,6 +90,13 @@ func (m *Member) getClock() (_ clockOffset, isKnown bool) {
 	return m.clock.getOffset(m.session.getInstant()), true
 }
 
+// hasRecentAgreeingClock reports whether a reading that is younger than maxClockSkew shows the server's clock to agree with the client's.
+func (m *Member) hasRecentAgreeingClock() bool {
+	defer m.Files.lock()()
+	now := m.session.getInstant()
+	return m.clock != nil && now.monotonic.Sub(m.clock.sent.monotonic) < maxClockSkew && m.clock.getOffset(now).agrees()
+}
+
 // HasImpreciseClock reports whether the server's clock is known only from a slow reply, and disagrees with the client's.
 func (m *Member) HasImpreciseClock() bool {
 	clock, isKnown := m.getClock()

@@ -148,9 +148,13 @@ type logRead struct {
 	tailOffset int64
 	// rereadsEntry extends the read back to the base of the known entry, even if that is durable.
 	rereadsEntry bool
+	// omitsStat is for a read that probably reaches the end of the record, and whose caller needs no file time.
+	omitsStat bool
 	// appended is an append that precedes the read in the batch, and nonce is its nonce.
 	appended []byte
 	nonce    codec.ID
+	// mustExist is set for the entry of a ref, which is void without the append that has given it a base.
+	mustExist bool
 }
 
 func (r logRead) listRequests() []transport.Request {
@@ -162,7 +166,16 @@ func (r logRead) listRequests() []transport.Request {
 	if r.rereadsEntry && r.known.isDurable() && r.known.entry.Start > 0 {
 		offset = max(0, r.known.entry.Base.Offset-commitlog.AnchorSize)
 	}
+	if r.omitsStat {
+		return []transport.Request{newLogRead(r.path, offset, end-offset)}
+	}
 	return []transport.Request{newLogRead(r.path, offset, end-offset), newOptionalStat(r.path)}
+}
+
+// reachesEnd reports whether r needs no stat to find the end of a record that has size bytes before r.appended. A short read that
+// ends with a sector may have met a bad one.
+func (r logRead) reachesEnd(size int64) bool {
+	return size > 0 && size < r.known.getReadOffset()+tailReadSize && (size+int64(len(r.appended)))%reliable.SectorSize != 0
 }
 
 // newAppend returns the request for r.appended. An accepted entry shows that its author has synced the directory.
@@ -170,16 +183,24 @@ func (r logRead) newAppend(createsParent bool) transport.Request {
 	exists := !r.known.own.IsZero() || r.known.entry.Start > 0
 	return transport.Request{
 		Operation: transport.OperationAppend, Path: r.path, Data: r.appended, Offset: max(r.known.own.Offset, r.known.entry.End),
-		HasDurableEntry: exists, CreatesParent: createsParent && !exists,
+		MustExist: r.mustExist, HasDurableEntry: exists, CreatesParent: createsParent && !exists,
 	}
 }
 
 // finishRead turns the replies to r.listRequests into a view. It reads more only if they do not include the last accepted entry.
 func (m *ServerFiles) finishRead(ctx context.Context, r logRead, replies []transport.Reply) (view logView, err error) {
-	request, size := r.listRequests()[0], replies[1].Info.Size
-	view = logView{tail: r.known, modTime: replies[1].Info.ModTime, isAbsent: replies[0].IsAbsent}
+	request := r.listRequests()[0]
+	view = logView{tail: r.known, isAbsent: replies[0].IsAbsent}
 	view.extent = commitlog.Extent{Offset: request.Offset, Data: replies[0].Data, UnreadableEnd: replies[0].UnreadableEnd}
-	isAtEnd := int64(len(view.extent.Data)) < request.Length
+	isAtEnd, size := int64(len(view.extent.Data)) < request.Length, view.extent.GetEnd()
+	if !r.omitsStat {
+		size, view.modTime = replies[1].Info.Size, replies[1].Info.ModTime
+	} else if !isAtEnd || len(view.extent.Data) == 0 {
+		if replies, err = m.RunBatch(ctx, 0, newOptionalStat(r.path)); err != nil {
+			return view, err
+		}
+		size = replies[0].Info.Size
+	}
 	if own := r.known.own; !own.IsZero() && !view.extent.HasPosition(own) && (own.Offset > request.Offset || len(view.extent.Data) == 0) {
 		// Another request tells a lost append from a corrupt reply.
 		hasOwn, err := m.hasPosition(ctx, r.path, own)

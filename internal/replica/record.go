@@ -152,9 +152,16 @@ func (m *Member) TakeBase(ctx context.Context, ref commitlog.RefID, needsClock b
 	read := m.newRecordRead(ref)
 	unlock := m.Files.lock()
 	mayReuse := read.known.isDurable() && (!needsClock || m.clock != nil) && !m.records[ref].isShared
+	isPresumed := m.presumption != nil
 	unlock()
+	if mayReuse && isPresumed {
+		record, needsRead, err := m.presumeBase(ctx, ref, read)
+		if mayReuse = needsRead; err != nil || !record.Base.IsZero() {
+			return record, err
+		}
+	}
 	if mayReuse {
-		// The base is older than this operation's Refresh.
+		// The base is older than the last read of the snapshot.
 		record, err := m.ReadRecord(ctx, ref)
 		if err != nil || record.view.hasOpenWindow() {
 			record.Base = record.view.own
@@ -235,12 +242,17 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 ) (Record, error) {
 	writes, stateRead := []transport.Request{read.newAppend(true)}, m.newStateRead()
 	writes[0].DurableDirectory = m.Files.getDurableDirectory(getRefDirectory(ref.IsTag))
+	unlock := m.Files.lock()
+	stateRead.omitsStat = stateRead.reachesEnd(m.stateEnd.Size)
+	unlock()
 	var positions []knownPosition
 	if note != nil {
 		m.waitForWitness(ctx)
-		writes, positions = append(writes, m.Files.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck(true)
+		// The read of the record begins with the anchor of the base, which is usually the clone's latest position.
+		writes, positions = append(writes, m.Files.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck(!m.isLatestPosition(ref, read.known.own))
 	}
-	requests, observeClock := slices.Concat(writes, read.listRequests(), stateRead.listRequests(), listPositionReads(positions)), m.StartClockReading()
+	recordReads, stateReads := read.listRequests(), stateRead.listRequests()
+	requests, observeClock := slices.Concat(writes, recordReads, stateReads, listPositionReads(positions)), m.StartClockReading()
 	for _, probe := range probes {
 		requests = append(requests, probe.Request)
 	}
@@ -253,7 +265,7 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 		}
 	}
 	if len(replies) == 0 && errors.Is(err, fs.ErrNotExist) {
-		// The record's directory has gone. The read reports any loss, and the next attempt creates the directory.
+		// The record or its directory has gone. The read reports any loss, and the next barrier creates both.
 		if _, err = m.ReadRecord(ctx, ref); err == nil && writes[0].CreatesParent {
 			err = m.RestoreLayout(ctx) // a backup has omitted the empty directory above that one
 		}
@@ -266,7 +278,9 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 		probes[index].Reply = reply
 	}
 	replies = replies[len(writes):]
-	observeClock(replies[1].Info.ModTime)
+	if !read.omitsStat {
+		observeClock(replies[1].Info.ModTime)
+	}
 	record, err := m.finishRecordRead(ctx, ref, read, replies)
 	if err != nil {
 		return record, err
@@ -274,11 +288,12 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 	if record.view.hasAppended(read) && record.view.hasOpenWindow() {
 		record.Base = record.view.own
 	}
-	if err = m.finishStateRead(ctx, stateRead, replies[2:]); err == nil && m.hasNewSnapshot() {
+	replies = replies[len(recordReads):]
+	if err = m.finishStateRead(ctx, stateRead, replies); err == nil && m.hasNewSnapshot() {
 		err = ErrChanged
 	}
 	if err == nil && note != nil {
-		err = m.finishCommitCheck(ctx, record, positions, replies[4:])
+		err = m.finishCommitCheck(ctx, record, positions, replies[len(stateReads):])
 	}
 	return record, err
 }
@@ -313,7 +328,7 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 		update.Moves = slices.Clone(update.Moves)
 		update.Moves[len(update.Moves)-1].EarliestTime, _ = m.session.GetTimeBounds() // the base has observed the server's clock
 	}
-	read := logRead{path: m.Files.GetRecordPath(base.Ref), known: base.view.tail, nonce: m.Random.GenerateID()}
+	read := logRead{path: m.Files.GetRecordPath(base.Ref), known: base.view.tail, nonce: m.Random.GenerateID(), mustExist: true}
 	// An accepted entry that no reader can decode would make the ref unusable.
 	payload := update.Encode()
 	_, err := commitlog.DecodeUpdate(payload)
@@ -322,6 +337,7 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 	} else if read.appended, err = commitlog.EncodeEntry(read.nonce, base.Base, payload); err != nil {
 		return base, Void, err
 	}
+	read.omitsStat = read.reachesEnd(base.view.extent.GetEnd()) && m.hasRecentAgreeingClock()
 	isSingle := len(m.session.GetSnapshot().Members) == 1
 	note := &commitlog.Note{Ref: base.Ref, BaseOffset: base.Base.Offset, IsAcknowledged: isSingle}
 	firstNote := note
@@ -411,6 +427,8 @@ func (s *Session) NewMove(head backend.Head, generation int64, records ...Record
 		move.Order = max(move.Order, last.Order+1)
 		if move.Sequence = max(move.Sequence, last.Sequence+1); last.Generation > previous.Generation || previous.Head.IsZero() {
 			previous = last
+		} else if previous.LatestTime == 0 && last.Head == previous.Head && last.Sequence == previous.Sequence {
+			previous.LatestTime = last.LatestTime // On the first server only the confirmation has it, which presumeBase does not read.
 		}
 	}
 	for _, m := range s.Members { // a skipped sequence shows that the record lacks a move of a silent or lost server

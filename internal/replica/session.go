@@ -119,6 +119,10 @@ type Member struct {
 	clock         *clockReading
 	stateModTime  time.Time
 	check         *lossCheck
+	// stateEnd is zero until the session has read "state", or has confirmed its size.
+	stateEnd StateEnd
+	// presumption is set from Session.PresumeUnchanged until the next read of "state".
+	presumption *StateEnd
 }
 
 func newMember(session *Session, url string, state serverState) *Member {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
@@ -74,6 +75,9 @@ func (a *attempt) run(ctx context.Context) error {
 		return err
 	}
 	slog.Debug("push planned")
+	if a.early != nil && len(a.refs) == 1 && !a.IsUploadOnly {
+		a.session.PresumeUnchanged(commitlog.GetRefID(a.refs[0].Name), a.state.StateEnds)
+	}
 	if err := a.session.RefreshForPush(ctx, func(members []*replica.Member) replica.Step {
 		servers := slices.DeleteFunc(slices.Clone(a.servers), func(s *server) bool { return !slices.Contains(members, s.Member) })
 		return a.bypassStalls(servers, a.beginOn, bypassesStall)
@@ -93,6 +97,8 @@ func (a *attempt) run(ctx context.Context) error {
 		return err
 	} else if a.IsUploadOnly {
 		return nil
+	} else if err := a.session.CheckPresumptions(ctx); err != nil {
+		return err
 	}
 	// The checks for a loss have usually run beside the entries. The witness of recordVerdicts needs no reply.
 	hasVerdict := false
@@ -122,6 +128,7 @@ func (a *attempt) run(ctx context.Context) error {
 	}
 	a.sendReceipts(ctx)
 	a.recordVerdicts(ctx)
+	a.uploader.UpdateState(func(*upload.State) { a.state.StateEnds = a.session.ListStateEnds() })
 	return nil
 }
 

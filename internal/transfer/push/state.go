@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
@@ -28,6 +29,8 @@ type state struct {
 	// clone has, and which every server has returned.
 	AbsentSizes [2]int64 `json:",omitzero"`
 	FoundDigest codec.ID `json:",omitzero"`
+	// StateEnds is the result of replica.Session.ListStateEnds after the last push.
+	StateEnds [2]replica.StateEnd `json:",omitzero"`
 
 	stored []byte
 }
