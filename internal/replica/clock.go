@@ -209,7 +209,7 @@ func (m *Member) SettleClocks(ctx context.Context, previous commitlog.Move) {
 	unlock()
 	switch {
 	case !isKnown || own.mayAgree():
-	case own.low > 0 && check != nil && check.read.wait(ctx) == nil && check.witness != nil:
+	case own.low > 0 && check != nil && check.waitForRead(ctx) == nil && check.witness != nil:
 		// If that push's own clock was refuted, its time is only a server's, which cannot confirm itself.
 		if record, err := m.ReadRecord(ctx, check.witness.Ref); err == nil && record.GetMove().ClockLead >= -MaxClockSkew {
 			s.pastTime.Store(getExactTime(record.GetMove()))

@@ -231,8 +231,9 @@ func (m *Member) appendAnchored(ctx context.Context, ref commitlog.RefID, encode
 
 // A Probe is a caller's read that follows an entry in its batch. Reply is that of the last batch that was answered.
 type Probe struct {
-	Request transport.Request
-	Reply   transport.Reply
+	Request    transport.Request
+	Reply      transport.Reply
+	isAnswered bool
 }
 
 var errVanished = errors.New("the record has vanished")
@@ -248,6 +249,9 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 	var positions []knownPosition
 	if note != nil {
 		m.waitForWitness(ctx)
+		witnessProbes, finish := m.joinWitnessRead()
+		defer finish()
+		probes = slices.Concat(probes, witnessProbes)
 		// The read of the record begins with the anchor of the base, which is usually the clone's latest position.
 		writes, positions = append(writes, m.Files.newNoteAppend(ref.GetFeed(), *note, false)), m.listPositionsToCheck(!m.isLatestPosition(ref, read.known.own))
 	}
@@ -275,7 +279,7 @@ func (m *Member) sendAppend(ctx context.Context, ref commitlog.RefID, read logRe
 		return Record{}, err
 	}
 	for index, reply := range replies[len(replies)-len(probes):] {
-		probes[index].Reply = reply
+		probes[index].Reply, probes[index].isAnswered = reply, true
 	}
 	replies = replies[len(writes):]
 	if !read.omitsStat {

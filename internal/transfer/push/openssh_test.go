@@ -39,7 +39,7 @@ func TestPushTakesThreeFsyncsAndFewRequestsOfEachOpenSSHServer(t *testing.T) {
 	author := openClone("author")
 	// A first push also syncs its barrier, and two directories each for its record and its pack.
 	for index, push := range []struct{ valueCount, valueSize, fsyncCount, maxRequestCount int }{
-		{3, 2000, 8, 79}, {3, 2000, 3, 53}, {50, 17_000, 3, 150},
+		{3, 2000, 8, 76}, {3, 2000, 3, 43}, {50, 17_000, 3, 150},
 	} {
 		SaveNewCommit(t, other, fmt.Sprint("other", index))
 		MustSucceed(os.Truncate(logPath, 0))
