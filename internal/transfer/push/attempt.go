@@ -99,6 +99,8 @@ func (a *attempt) run(ctx context.Context) error {
 		return nil
 	} else if err := a.session.CheckPresumptions(ctx); err != nil {
 		return err
+	} else if err := a.repeatRefusedHeads(ctx); err != nil {
+		return err
 	}
 	// The checks for a loss have usually run beside the entries. The witness of recordVerdicts needs no reply.
 	hasVerdict := false

@@ -98,6 +98,36 @@ func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef
 	return err
 }
 
+// repeatRefusedHeads repeats the last move of each branch that contains a head which the other server refuses, unless that move is known
+// to be durable with its note. The push is then partial, and not of unknown outcome. An entry of an earlier epoch may lack its closure.
+func (a *attempt) repeatRefusedHeads(ctx context.Context) error {
+	for _, s := range a.servers {
+		for _, r := range a.refs {
+			current := &s.refs[r.index]
+			if current.isDone || s.GetError() != nil || !a.holdsRefusedHead(s, r) {
+				continue
+			}
+			a.updateOutcome(r, func(o *outcome) { o.hasMoved = true })
+			if err := a.runRound(ctx, []*server{s}, func(ctx context.Context, s *server) error {
+				held, isRepeated := current.record.GetMove(), false
+				record, _, err := s.MoveRef(ctx, current.record, func(record replica.Record) (*commitlog.Update, error) {
+					if isRepeated = record.GetMove().Head == held.Head && record.Epoch == s.GetMembership().Epoch; !isRepeated {
+						return nil, nil
+					}
+					return &commitlog.Update{Name: r.Name, IsRepeat: true, Moves: []commitlog.Move{record.GetMove()}}, nil
+				})
+				if err == nil && isRepeated {
+					current.record, current.isDone = record, true
+				}
+				return err
+			}, waitsForPeer); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // newMove returns the move of r that follows record. That is the other server's, if it has one with the same head and slice.
 func (a *attempt) newMove(r *ref, record, peerRecord replica.Record) commitlog.Move {
 	address, move := a.sending.plan.GetSource(r.Name).Link.Address, peerRecord.GetMove()

@@ -290,3 +290,17 @@ func TestVoidEntryBesideAnUndecidedOneIsRefused(t *testing.T) {
 		writer.expectPush(backend.Refused, writer.commit("second"))
 	})
 }
+
+// The first server's entry has no stored result, as after a kill.
+func TestPushOfAnUnconfirmedHeadToASplitBranchIsPartial(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		writer := f.newLab()
+		writer.save("first")
+		other, head := writer.copyDisk()(), writer.commit("second")
+		openKilled := writer.copyDisk()
+		writer.pushWithout(1, backend.Partial, head)
+		other.pushWithout(0, backend.Partial, other.commit("other"))
+		openKilled().expectPush(backend.Partial, head)
+		expectEqual(t, "the head of the first server", f.readHead(0, mainRef), head.Commit)
+	})
+}
