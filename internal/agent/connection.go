@@ -90,6 +90,7 @@ func (c *connection) runConnection(route *sshconn.Route) error {
 		return c.classifyLoginError(err)
 	}
 	c.channel, c.client = channel, client
+	client.SetStandbyCheck(c.hasStandby)
 	close(c.ready)
 	c.recordLogin()
 	go c.enforceLimits()

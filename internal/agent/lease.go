@@ -30,6 +30,8 @@ func (l *lease) waitForChannel() (sftpfile.Channel, error) {
 		return sftpfile.Channel{}, err
 	}
 	pool, features := l.connection.pool, l.connection.channel.Features
+	// The login may have waited in a queue that has long since drained.
+	features.RoundTripTime = cmp.Or(l.connection.client.GetMinRoundTripTime(), features.RoundTripTime)
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	features.IsBorrowed = pool.isLending // The agent's own transfers need not wait for optional replies either.

@@ -1,6 +1,9 @@
 package transport
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Signal is what a connection shows of its state, apart from the replies to file operations.
 type Signal uint8
@@ -31,6 +34,12 @@ const (
 	// It is repeated whenever a later segment has also stayed unacknowledged.
 	SignalUnacknowledged
 )
+
+// RoundTripTimer is an Observable that knows the round trip of its path.
+type RoundTripTimer interface {
+	// GetRoundTripTime returns the round trip without queues and without the server's work, or 0 if it is unknown.
+	GetRoundTripTime() time.Duration
+}
 
 // Observable is a Transport with one connection, whose state it can report.
 type Observable interface {

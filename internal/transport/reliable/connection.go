@@ -32,10 +32,6 @@ const (
 	maxQuickRaceCount = 6
 	quickRacePeriod   = time.Minute
 
-	// A ping that takes over congestedRoundTripCount round trips gives the suspect retransmissionFactor times the excess.
-	congestedRoundTripCount, retransmissionFactor = 3, 4
-	// maxRetransmissionWait bounds the wait of a standby that has answered for the loss of the suspect's next segment.
-	maxRetransmissionWait = 4 * time.Second
 	// A login that waits for room in the accept queue counts as progress for up to maxQueueFactor retry timeouts.
 	maxQueueFactor = 4
 
@@ -68,8 +64,11 @@ type connection struct {
 	loginEnd                time.Time
 	// hasLoggedIn is false for a connection that the pool had kept.
 	hasLoggedIn bool
-	// repeatedLoss is nil, or is notified of each repetition of transport.SignalUnacknowledged.
-	repeatedLoss chan struct{}
+	// isHeld is set for a candidate that has answered, and has no request while it waits for the suspect's next segment.
+	isHeld bool
+	// repeatedLossTime is that of the last repetition of transport.SignalUnacknowledged, at which lossRepeated is closed and replaced.
+	repeatedLossTime time.Time
+	lossRepeated     chan struct{}
 	// lostWait is that of the connections before this one. If they were only slow, it is as slow, and needs more time.
 	lostWait decayingPeak
 }
@@ -92,7 +91,7 @@ func (n *connection) closeWithError(cause error) error {
 
 // openConnection performs no I/O.
 func (c *Client) openConnection() (_ *connection, err error) {
-	opened := &connection{lostWait: c.health.lostWait}
+	opened := &connection{lostWait: c.health.lostWait, lossRepeated: make(chan struct{})}
 	if opened.transport, err = c.config.Dial(func(byteCount int) { c.recordReply(opened, byteCount) }); err != nil {
 		return nil, err
 	}
@@ -110,6 +109,10 @@ func (c *Client) recordReply(source *connection, byteCount int) {
 	defer c.mutex.Unlock()
 	if byteCount >= minTransferSize {
 		c.lastTransfer = time.Now()
+	}
+	if source == c.stalledStandby {
+		closeUnused(&c.candidate)
+		c.candidate, c.stalledStandby = source, nil
 	}
 	source.lastSignal = 0
 	c.health.recordProgress()
@@ -136,10 +139,8 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 		if source.loginStage < transport.SignalLoginStep {
 			return // A full accept queue drops the first segments of a connection.
 		} else if source.lastSignal == signal {
-			select {
-			case source.repeatedLoss <- struct{}{}:
-			default:
-			}
+			close(source.lossRepeated)
+			source.repeatedLossTime, source.lossRepeated = time.Now(), make(chan struct{})
 			return // It is the same stall, so it does not revoke a candidate's evidence that the host responds.
 		}
 	case transport.SignalQueueFull:
@@ -175,6 +176,10 @@ func (c *Client) getTimeUntilSuspect(waiting *connection) time.Duration {
 	}
 	remaining := getRemaining(waiting.waitStart, replyTimeout)
 	switch {
+	case waiting.isHeld:
+		return maxIdleStep
+	case waiting.lastSignal == transport.SignalUnacknowledged && waiting == c.current:
+		return 0 // The candidate's pings show whether the path is slow now.
 	case waiting.lastSignal == transport.SignalUnacknowledged:
 		return min(minTimeout, maxTimeout, replyTimeout) - time.Since(waiting.silenceStart)
 	case waiting.loginStage == transport.SignalDialing && !c.health.queueStart.IsZero():
@@ -227,8 +232,7 @@ func (c *Client) ensureCandidate() time.Duration {
 		slog.Debug("connection suspect: " + cmp.Or(suspicionCauses[c.current.lastSignal], "silent"))
 		c.raceStart, c.raceDialTime = time.Now(), time.Time{}
 	} else if c.getTimeUntilSuspect(c.candidate) <= 0 {
-		c.recordLoss(c.candidate)
-		c.closeCandidate()
+		c.abandonCandidate()
 	}
 	if c.candidate == nil {
 		var err error
@@ -268,7 +272,7 @@ func (c *Client) recordLoss(suspect *connection) {
 
 // countQuickRace reports whether suspect, which has just lost its race, was dead and not slow. The caller holds c.mutex.
 func (c *Client) countQuickRace(suspect *connection) bool {
-	isSilent := suspect.lastSignal == transport.SignalUnacknowledged || time.Since(suspect.silenceStart) >= signalTimeout
+	isSilent := time.Since(suspect.silenceStart) >= signalTimeout
 	if sendsKeepalives := suspect.loginStage == transport.SignalReady; !sendsKeepalives || !isSilent || time.Since(c.raceStart) > maxQuickRaceTime {
 		return false
 	} else if time.Since(c.health.quickRaceStart) > quickRacePeriod {
@@ -280,9 +284,15 @@ func (c *Client) countQuickRace(suspect *connection) bool {
 
 // closeCandidate ends the race, if there is one. The caller holds c.mutex.
 func (c *Client) closeCandidate() {
-	if c.candidate != nil {
-		_ = c.candidate.closeWithError(errReplaced) // No request depends on the result.
-		c.candidate = nil
+	closeUnused(&c.candidate)
+	closeUnused(&c.stalledStandby)
+}
+
+// closeUnused closes and clears *unused, unless that is nil.
+func closeUnused(unused **connection) {
+	if *unused != nil {
+		_ = (*unused).closeWithError(errReplaced) // No request depends on the result.
+		*unused = nil
 	}
 }
 
@@ -311,42 +321,6 @@ func (c *Client) runRace(candidate *connection) {
 	}
 }
 
-// pingCandidate sends one ping of size bytes, or an empty one if TCP's evidence makes that the last. A slow reply to that shows a congested
-// path, which also explains the suspect's silence, so TCP gets time to retransmit. A needless replacement would add an upload and a login to the load.
-func (c *Client) pingCandidate(candidate *connection, observable transport.Observable, size int) error {
-	c.mutex.Lock()
-	isUnacknowledged, startTime := c.current.lastSignal == transport.SignalUnacknowledged, time.Now()
-	repeatedLoss := make(chan struct{}, 1)
-	c.current.repeatedLoss = repeatedLoss
-	c.mutex.Unlock()
-	if !isUnacknowledged {
-		return observable.Ping(candidate.lifetime, size)
-	} else if err := observable.Ping(candidate.lifetime, 0); err != nil {
-		return err
-	}
-	c.mutex.Lock()
-	queueTime := min(time.Since(startTime), time.Since(candidate.loginEnd)) - congestedRoundTripCount*c.timing.GetRoundTripTime()
-	hasLoggedIn := candidate.hasLoggedIn
-	c.mutex.Unlock()
-	if err := Sleep(candidate.lifetime, min(retransmissionFactor*queueTime, replyTimeout)); err != nil || hasLoggedIn {
-		return err // A login has given TCP ten round trips.
-	}
-	// The path works now, but TCP may be in its backoff after a congestion or a freeze. Only its next segment can tell.
-	for deadline := time.Now().Add(maxRetransmissionWait); time.Now().Before(deadline); {
-		c.mutex.Lock()
-		candidate.restartWait() // It has no request, and so cannot be suspect.
-		c.mutex.Unlock()
-		select {
-		case <-repeatedLoss:
-			return nil
-		case <-candidate.lifetime.Done():
-			return context.Cause(candidate.lifetime)
-		case <-time.After(signalTimeout / 2):
-		}
-	}
-	return nil
-}
-
 // recordRejectedLogin makes a later failure of the server name err.
 func (c *Client) recordRejectedLogin(err error) {
 	c.mutex.Lock()
@@ -359,11 +333,13 @@ func (c *Client) finishRace(candidate *connection, isLastPing bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if suspect := c.current; c.candidate == candidate && (isLastPing || suspect.lastSignal == transport.SignalUnacknowledged) {
-		if !c.countQuickRace(suspect) {
+		// The acknowledgements of a connection that is only slow would have preceded the candidate's reply.
+		if suspect.lastSignal != transport.SignalUnacknowledged && !c.countQuickRace(suspect) {
 			c.recordLoss(suspect)
 		}
 		slog.Debug("connection replaced")
 		c.current, c.candidate, candidate.lostWait = candidate, nil, c.health.lostWait
+		closeUnused(&c.stalledStandby)
 		waitTime := time.Since(suspect.waitStart).Round(time.Millisecond)
 		_ = suspect.closeWithError(fmt.Errorf("no reply for %s, so %w", waitTime, errReplaced))
 	}
@@ -403,8 +379,20 @@ func (c *Client) UseTransport(ctx context.Context, send func(context.Context, tr
 		return failure.Errorf(ErrAbsentOnServer, "%w", err)
 	case IsInterruption(err) && used.lifetime.Err() != nil:
 		return context.Cause(used.lifetime)
+	case IsInterruption(err) && ctx.Err() == nil:
+		c.recordReset(used)
 	}
 	return err
+}
+
+// recordReset ends the stall of a socket that has failed. Its transport reconnects, and needs the standby that a candidate would occupy.
+func (c *Client) recordReset(source *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if source.lastSignal == transport.SignalUnacknowledged {
+		source.lastSignal, source.silenceStart = 0, time.Now()
+		c.checkConnections()
+	}
 }
 
 func (c *Client) acquireConnection() *connection {

@@ -42,7 +42,7 @@ type Features struct {
 	PacketDataSize        int
 	// IsProFTPD is set if the server's version string or an extension matches proFTPDPattern.
 	IsProFTPD bool
-	// RoundTripTime is that of the login, when the path probably had no queue.
+	// RoundTripTime is that of the path without a queue: of the login, or the least that a kept connection has seen.
 	RoundTripTime time.Duration
 	// IsBorrowed is set if an agent owns the connection, which thus delivers what a session has written before its end.
 	IsBorrowed bool

@@ -38,7 +38,7 @@ func (t *Transport) startSession() *session {
 		s.hasPredictableHandles = channel.HasPredictableHandles
 		s.isBorrowed = channel.IsBorrowed
 		s.packetDataSize = channel.PacketDataSize
-		s.maxIdleLatency = channel.RoundTripTime * 3 / 2
+		s.roundTripTime, s.maxIdleLatency = channel.RoundTripTime, channel.RoundTripTime*3/2
 		t.onSignal(transport.SignalReady)
 		close(s.ready)
 		go s.sendBatches(channel)

@@ -34,6 +34,7 @@ type session struct {
 	hasPredictableHandles bool
 	isBorrowed            bool
 	packetDataSize        int
+	roundTripTime         time.Duration
 	// maxIdleLatency is the time within which the reply to a write shows that the path has no queue.
 	maxIdleLatency time.Duration
 

@@ -15,22 +15,8 @@ import (
 )
 
 const (
-	// The time between two checks of a silent connection is about one round trip, within these bounds. It is
-	// at least 1/waitDivisor of the wait so far, since each keepalive costs an overloaded server as much as a request.
-	minCheckInterval = 45 * time.Millisecond
-	maxCheckInterval = 300 * time.Millisecond
-	waitDivisor      = 3
-	// maxProbeTime is the silence after which no further keepalive follows an unanswered one.
-	maxProbeTime = time.Second
-	// minTransferSize exceeds the size of a few keepalive messages, and minUploadSize that of a few small requests.
+	// minTransferSize exceeds the size of a few keepalive messages.
 	minTransferSize = 400
-	minUploadSize   = 2 << 10
-	// minBulkSize exceeds the requests of a small push.
-	minBulkSize = 32 << 10
-
-	// A connection whose first segment stays unacknowledged for minAdmissionTime is outside the server's accept queue.
-	minAdmissionTime = 500 * time.Millisecond
-
 	// keepaliveRequest fits into the smallest packet. A server answers any unknown request with a failure (RFC 4254, section 4).
 	keepaliveRequest = "k@bkv"
 )
@@ -43,6 +29,7 @@ type Connection struct {
 	HostName    string
 	HostAddress net.IP
 
+	socket      net.Conn
 	onSignal    func(transport.Signal)
 	waitStarted chan struct{}
 	// waitStart is when the current wait began, and silenceStart the time of the last receipt if that is later.
@@ -51,8 +38,8 @@ type Connection struct {
 	isLoggedIn, isWaiting, isKeepalivePending atomic.Bool
 	// isUnacknowledged is set while the last signal is transport.SignalUnacknowledged.
 	isUnacknowledged atomic.Bool
-	// lossTime is that of the last such signal. laterSendTime is that of the first segment since, if it is later. Only watchSocket uses them.
-	lossTime, laterSendTime time.Time
+	// hasStandby is nil, or the argument of SetStandbyCheck.
+	hasStandby atomic.Pointer[func() bool]
 	// hasReceived is set by the server's first byte. isIgnored is set if the socket was closed for the lack of any acknowledgement.
 	hasReceived, isIgnored atomic.Bool
 }
@@ -62,6 +49,15 @@ func (c *Connection) SetWaiting(isWaiting bool) {
 	if wasWaiting := c.isWaiting.Swap(isWaiting); isWaiting && !wasWaiting {
 		c.startWait()
 	}
+}
+
+// SetStandbyCheck makes c call hasStandby when an acknowledgement is late. It reports whether an idle connection to the same server
+// exists. A ping on that one measures the present queue without a login, so c then does not wait for TCP's estimate of it.
+func (c *Connection) SetStandbyCheck(hasStandby func() bool) { c.hasStandby.Store(&hasStandby) }
+
+// GetMinRoundTripTime returns the shortest round trip of the last minutes, or 0 if the system does not report it.
+func (c *Connection) GetMinRoundTripTime() time.Duration {
+	return tcp.GetSendState(c.socket).MinRoundTripTime
 }
 
 func (c *Connection) startWait() {
@@ -101,7 +97,7 @@ func (c *Connection) openSocket(ctx context.Context, hostName, port string) (net
 		return nil, err
 	}
 	c.onSignal(transport.SignalConnected)
-	c.HostName, c.HostAddress = hostName, socket.RemoteAddr().(*net.TCPAddr).IP
+	c.socket, c.HostName, c.HostAddress = socket, hostName, socket.RemoteAddr().(*net.TCPAddr).IP
 	go func() {
 		c.watchSocket(ctx, func() tcp.SendState { return tcp.GetSendState(socket) })
 		if c.isUnacknowledged.Load() {
@@ -111,90 +107,6 @@ func (c *Connection) openSocket(ctx context.Context, hostName, port string) (net
 		socket.Close()
 	}()
 	return socket, nil
-}
-
-// watchSocket checks the connection whenever it is silent during a wait, until ctx is done or the server has ignored it.
-func (c *Connection) watchSocket(ctx context.Context, getState func() tcp.SendState) {
-	var transitStart time.Time
-	for interval, startTime := minCheckInterval, time.Now(); ctx.Err() == nil; {
-		if c.isUnacknowledged.Load() && !c.isLoggedIn.Load() && !c.hasReceived.Load() && time.Since(startTime) >= minAdmissionTime {
-			c.isIgnored.Store(true)
-			return
-		}
-		var nextCheck <-chan time.Time
-		if c.isWaiting.Load() || c.isKeepalivePending.Load() {
-			silentTime := time.Since(*c.silenceStart.Load())
-			if silentTime < interval {
-				transitStart, nextCheck = time.Time{}, time.After(interval-silentTime)
-			} else {
-				state := getState()
-				interval = min(max(minCheckInterval, state.RoundTripBound/2, time.Since(*c.waitStart.Load())/waitDivisor), maxCheckInterval)
-				if transitStart = c.checkSocket(state, transitStart); c.isUnacknowledged.Load() { // These checks send nothing.
-					interval = minCheckInterval
-				}
-				nextCheck = time.After(interval)
-			}
-		}
-		select {
-		case <-nextCheck:
-		case <-c.waitStarted:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// checkSocket reports what state shows, and makes sure that the host has something to acknowledge.
-// transitStart, which it returns updated, is since when data has been unacknowledged, or zero.
-func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) time.Time {
-	isInTransit := state.ExpectsAcknowledgement && !transitStart.IsZero()
-	switch {
-	case isInTransit && state.LastAcknowledgement.Before(transitStart):
-		c.checkLoss(state, transitStart)
-		return transitStart
-	case isInTransit && state.QueueLength >= minUploadSize:
-		c.sendSignal(transport.SignalTransfer)
-	case c.isUnacknowledged.Load():
-		c.sendSignal(transport.SignalAlive)
-	}
-	if c.sendProbe(state) || state.ExpectsAcknowledgement {
-		return time.Now()
-	}
-	return time.Time{}
-}
-
-// checkLoss reports that nothing has been acknowledged since transitStart, once that is overdue, and again for each later segment.
-func (c *Connection) checkLoss(state tcp.SendState, transitStart time.Time) {
-	timeout := max(2*minCheckInterval, state.RoundTripBound)
-	if c.laterSendTime.Before(c.lossTime) {
-		c.laterSendTime = state.LastSend
-	}
-	switch {
-	case !c.isUnacknowledged.Load():
-		if time.Since(transitStart) < timeout {
-			return
-		} else if c.isLoggedIn.Load() && state.QueueLength < minBulkSize { // Unless TCP is in its backoff, this is the next segment.
-			go c.SendRequest(keepaliveRequest, false, nil) //nolint:errcheck // Only its acknowledgement matters.
-		}
-	case state.QueueLength >= minBulkSize: // Congestion rarely drops a whole window.
-	case c.laterSendTime.Before(c.lossTime) || time.Since(c.laterSendTime) < state.RoundTripBound*3/4:
-		return
-	}
-	c.lossTime = time.Now()
-	c.sendSignal(transport.SignalUnacknowledged)
-}
-
-// sendProbe sends a keepalive if one is useful, and reports whether it did.
-func (c *Connection) sendProbe(state tcp.SendState) bool {
-	switch {
-	case !c.isLoggedIn.Load():
-		return false
-	case c.SendKeepalive():
-		return true
-	case state.RoundTripBound == 0 || state.QueueLength > 0 || time.Since(*c.silenceStart.Load()) >= maxProbeTime:
-		return false
-	}
-	go c.SendRequest(keepaliveRequest, false, nil) //nolint:errcheck // Only its acknowledgement matters.
-	return true
 }
 
 func (c *Connection) sendSignal(signal transport.Signal) {

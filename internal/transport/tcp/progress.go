@@ -36,8 +36,9 @@ type SendState struct {
 	ExpectsAcknowledgement bool
 	// LastSend includes retransmissions.
 	LastAcknowledgement, LastSend time.Time
-	// RoundTripBound is the time within which nearly every round trip ends, queues included.
-	RoundTripBound time.Duration
+	// RoundTripBound is the time within which nearly every round trip ends, queues included. The kernel updates it only when
+	// data is acknowledged, so it outlasts a queue. MinRoundTripTime is that of the path without a queue, or 0 if it is unknown.
+	RoundTripBound, MinRoundTripTime time.Duration
 }
 
 // GetSendState returns the zero value on systems without TCP_INFO.

@@ -26,6 +26,7 @@ func getSendState(descriptor int) SendState {
 		LastAcknowledgement:    time.Now().Add(maxClockTick - time.Duration(info.Last_ack_recv)*time.Millisecond),
 		LastSend:               time.Now().Add(maxClockTick - time.Duration(info.Last_data_sent)*time.Millisecond),
 		RoundTripBound:         time.Duration(info.Rtt+max(info.Rtt, 4*info.Rttvar)) * time.Microsecond,
+		MinRoundTripTime:       time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 	}
 }
 
