@@ -34,6 +34,8 @@ type socketWatcher struct {
 	// transitStart is since when data has been unacknowledged, or zero. transitTime is the age that a check has last seen.
 	transitStart time.Time
 	transitTime  time.Duration
+	// earlierTime is how long the data that began the transit had already been unacknowledged, or 0 if a probe began it.
+	earlierTime time.Duration
 	// queueTime is when a late acknowledgement last showed a queue, or when the login began. queueDelay is the transitTime of that one.
 	queueTime  time.Time
 	queueDelay time.Duration
@@ -81,14 +83,14 @@ func (w *socketWatcher) getProbeInterval() time.Duration {
 // getLossTimeout returns the time after which unacknowledged data is reported. Without a standby, a wrong report costs a login. With
 // one it costs a ping, so only a queue that cannot have drained yet delays it.
 func (w *socketWatcher) getLossTimeout() time.Duration {
-	timeout, lifetime := w.state.RoundTripBound, estimateLifetime+w.state.RoundTripBound
+	timeout, lifetime, minTimeout := w.state.RoundTripBound, estimateLifetime+w.state.RoundTripBound, w.getIdleTimeout()
 	if hasStandby := w.hasStandby.Load(); hasStandby != nil && (*hasStandby)() {
-		timeout, lifetime = min(timeout, w.queueDelay*3/2), w.queueDelay
+		timeout, lifetime, minTimeout = min(timeout, w.queueDelay*3/2), w.queueDelay, minTimeout-w.earlierTime
 	}
 	if w.transitStart.Sub(w.queueTime) > lifetime {
-		return w.getIdleTimeout()
+		return minTimeout
 	}
-	return max(timeout, w.getIdleTimeout())
+	return max(timeout, minTimeout)
 }
 
 func (w *socketWatcher) endTransit() {
@@ -111,7 +113,9 @@ func (w *socketWatcher) checkSocket() time.Duration {
 	}
 	w.endTransit()
 	if w.sendProbe() || w.state.ExpectsAcknowledgement {
-		w.transitStart = time.Now()
+		if w.transitStart, w.earlierTime = time.Now(), 0; w.state.ExpectsAcknowledgement && w.state.LastAcknowledgement.Before(w.state.LastSend) {
+			w.earlierTime = min(max(time.Since(w.state.LastSend), 0), minCheckInterval)
+		}
 		return w.getIdleTimeout() / 2
 	}
 	return max(w.getProbeInterval()-time.Since(w.probeTime), minCheckInterval)

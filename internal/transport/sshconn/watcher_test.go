@@ -80,3 +80,20 @@ func TestBlackHoleIsReportedWhileSSHDIsStarved(t *testing.T) {
 		}
 	})
 }
+
+func TestLostRequestIsTimedFromItsSegmentOnlyWithAStandby(t *testing.T) {
+	for hasStandby, expected := range map[bool]time.Duration{true: 2 * minCheckInterval, false: 3 * minCheckInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			start := time.Now()
+			c := &Connection{onSignal: func(transport.Signal) { cancel() }}
+			c.SetStandbyCheck(func() bool { return hasStandby })
+			c.SetWaiting(true)
+			c.watchSocket(ctx, func() tcp.SendState { return tcp.SendState{ExpectsAcknowledgement: true, LastSend: start} })
+			if time.Since(start) != expected {
+				t.Errorf("with hasStandby = %t, the loss was reported after %s, expected %s", hasStandby, time.Since(start), expected)
+			}
+		})
+	}
+}
