@@ -40,7 +40,7 @@ func (s *memorySource) Read(ctx context.Context, hash object.Hash) (object.Kind,
 func (*memorySource) NeedsDownload(object.Hash) bool                        { return false }
 func (*memorySource) PrefetchHistory(context.Context, []object.Hash, int64) {}
 
-func (*memorySource) FetchNodes(context.Context, []object.Hash) (map[object.Hash]objectindex.Location, error) {
+func (*memorySource) FetchNodes(context.Context, []object.Hash, int64) (map[object.Hash]objectindex.Location, error) {
 	return nil, nil
 }
 
@@ -211,7 +211,7 @@ type countingSource struct {
 	commitCount int
 }
 
-func (s *countingSource) FetchNodes(_ context.Context, commits []object.Hash) (map[object.Hash]objectindex.Location, error) {
+func (s *countingSource) FetchNodes(_ context.Context, commits []object.Hash, _ int64) (map[object.Hash]objectindex.Location, error) {
 	locations := map[object.Hash]objectindex.Location{}
 	for _, hash := range commits {
 		locations[hash], s.commitCount = objectindex.Location{Length: 100}, s.commitCount+1

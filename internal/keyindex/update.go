@@ -22,6 +22,8 @@ const (
 	maxTaskCount = 64
 	// maxEntryCount ends an update early.
 	maxEntryCount = 512 << 10
+	// bulkBytesPerEntry, times that limit, is the tree nodes of large uploads that are read without lookups. A short key adds about 40 bytes.
+	bulkBytesPerEntry = 128
 )
 
 // A commit beyond smallLimits is compared alone, and one beyond largeLimits is unlisted. largeLimits are part of the format, since a lookup
@@ -33,8 +35,9 @@ const largeNodeLimit = 16 << 10
 // Source has the objects of the remote.
 type Source interface {
 	object.Reader
-	// FetchNodes downloads commits with most of the tree nodes that they add, and returns their locations.
-	FetchNodes(ctx context.Context, commits []object.Hash) (map[object.Hash]objectindex.Location, error)
+	// FetchNodes downloads commits with the tree nodes of their small uploads, and returns their locations. It adds up to bulkSize bytes
+	// of the nodes of the first large uploads.
+	FetchNodes(ctx context.Context, commits []object.Hash, bulkSize int64) (map[object.Hash]objectindex.Location, error)
 }
 
 // Verify reads every run, so that Update replaces those that are corrupt.
@@ -142,7 +145,7 @@ func (b *batch) addCommits(ctx context.Context, source Source, commits []ancestr
 // fetchNodes calls FetchNodes for commits and their parents, and returns the locations of commits.
 func fetchNodes(ctx context.Context, source Source, commits []ancestry.Commit) (map[object.Hash]objectindex.Location, error) {
 	hashes := sliceutil.Map(commits, func(commit ancestry.Commit) object.Hash { return commit.Hash })
-	locations, err := source.FetchNodes(ctx, hashes)
+	locations, err := source.FetchNodes(ctx, hashes, int64(getEntryLimit())*bulkBytesPerEntry)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +157,7 @@ func fetchNodes(ctx context.Context, source Source, commits []ancestry.Commit) (
 			return nil, err
 		}
 	}
-	_, err = source.FetchNodes(ctx, sliceutil.RemoveDuplicates(parents))
+	_, err = source.FetchNodes(ctx, sliceutil.RemoveDuplicates(parents), 0)
 	return locations, err
 }
 
