@@ -78,6 +78,9 @@ func Open(ctx context.Context, server Server) (x *Index, err error) {
 	if x.Index, err = server.OpenAncestry(ctx); err == nil {
 		x.runs, err = objectindex.Open(ctx, server.Transport, server.Path, x.verifyCursor)
 	}
+	if err == nil {
+		x.runs.ReduceMerges()
+	}
 	return x, err
 }
 

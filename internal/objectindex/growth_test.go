@@ -31,6 +31,7 @@ type frequentHash struct {
 // growthModel runs the merge policy on entry counts alone. An offset is a number of commits, as in the key index.
 type growthModel struct {
 	random *rand.Rand
+	policy mergePolicy
 	// uniformCount is the number of each commit's entries with uniform hashes.
 	uniformCount float64
 	frequent     []frequentHash // by prefix
@@ -42,7 +43,7 @@ type growthModel struct {
 
 // newGrowthModel has sharedCount hashes in every commit, and two for each of labCount labs: its directory and its author.
 func newGrowthModel(seed uint64, uniformCount float64, sharedCount, labCount int) *growthModel {
-	m := &growthModel{random: rand.New(rand.NewPCG(seed, 1)), uniformCount: uniformCount}
+	m := &growthModel{random: rand.New(rand.NewPCG(seed, 1)), policy: getDefaultPolicy(), uniformCount: uniformCount}
 	for index := range sharedCount + 2*labCount {
 		m.frequent = append(m.frequent, frequentHash{m.random.Uint64(), 1})
 		if index >= sharedCount {
@@ -76,7 +77,7 @@ func (m *growthModel) addRuns(t *testing.T, runs ...*run) {
 
 // mergeAllDue executes steps until none is due. It adds those of one merge together, since a view for each would take hours.
 func (m *growthModel) mergeAllDue(t *testing.T) {
-	policy := getDefaultPolicy()
+	policy := m.policy
 	for {
 		best, isDue := policy.findDueStep(m.current)
 		if !isDue {
@@ -152,6 +153,17 @@ func TestGrowthWithFrequentHashes(t *testing.T) {
 				t.Error("one of those figures exceeds its limit")
 			}
 		})
+	}
+}
+
+// The default policy writes 2.3 and 2.5 times as much in these cases.
+func TestKeyIndexWritesAtMostTwiceAsMuchOnDay400AsOnDay10(t *testing.T) {
+	t.Parallel()
+	for name, m := range map[string]*growthModel{"20 labs": newGrowthModel(4, 35, 3, 20), "one key a commit": newGrowthModel(5, 1, 1, 50)} {
+		m.policy.sizeRatio = lowWriteSizeRatio
+		if m.addCommits(t, 400*commitsPerDay); m.getDailyMean(400) > 2*m.getDailyMean(10) {
+			t.Errorf("%s: day 400 writes %.0f entries, and day 10 %.0f", name, m.getDailyMean(400), m.getDailyMean(10))
+		}
 	}
 }
 

@@ -25,6 +25,13 @@ func getDefaultPolicy() mergePolicy {
 	return mergePolicy{targetEntryCount: 170_000, minInputCount: 4, sizeRatio: 2, maxFileCount: 128}
 }
 
+// lowWriteSizeRatio is the sizeRatio after Index.ReduceMerges.
+const lowWriteSizeRatio = 1.5
+
+// ReduceMerges makes the upkeep of x rewrite old runs less often, for an index with many frequent hashes and few lookups. It precedes any
+// other use of x.
+func (x *Index) ReduceMerges() { x.policy.sizeRatio = lowWriteSizeRatio }
+
 // getDensity returns the number of entries that r would have if it covered all hashes.
 func (r *run) getDensity() float64 { return math.Ldexp(float64(max(r.entryCount, 1)), r.region.Depth) }
 
