@@ -18,6 +18,9 @@ const (
 	stepMemoryLimit = 200 << 20
 	// serviceMemoryLimit keeps a watcher below 64 MiB.
 	serviceMemoryLimit = 32 << 20
+	// That limit includes the stacks and the runtime's own memory. It rises to serviceHeadroom above the live heap, up to
+	// maxServiceMemoryLimit, or a watcher that heals a server would spend most of its time in the collector.
+	serviceHeadroom, maxServiceMemoryLimit = 26 << 20, 50 << 20
 	// bulkGCPercent trades memory, up to memoryLimit, for fewer collections.
 	bulkGCPercent = 400
 	// tuningDelay spares a short command the tuning, which stops the world.
@@ -90,8 +93,11 @@ func applyMemoryLimit(commandName string) {
 	adjustLimit = func(struct{}) {
 		defer runtime.AddCleanup(new(*byte), adjustLimit, struct{}{})
 		metrics.Read(samples)
-		if liveBytes := int64(samples[0].Value.Uint64()); liveBytes > limit*7/8 {
-			debug.SetMemoryLimit(liveBytes * pipeline.SelectBufferSize[int64](8, 6) / 5)
+		liveBytes := int64(samples[0].Value.Uint64())
+		if limit == serviceMemoryLimit {
+			debug.SetMemoryLimit(max(limit, min(liveBytes+serviceHeadroom, maxServiceMemoryLimit), liveBytes*6/5))
+		} else if liveBytes > limit*7/8 {
+			debug.SetMemoryLimit(liveBytes * 8 / 5)
 		} else if liveBytes < limit/2 {
 			debug.SetMemoryLimit(limit)
 		}
