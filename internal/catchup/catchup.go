@@ -10,13 +10,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -113,6 +113,8 @@ type Copier struct {
 	pacer                  Pacer
 	plannedBytes           int64
 	startedBytes           atomic.Int64
+	// buffers bounds the bytes that the calls of RewriteRun hold.
+	buffers *semaphore.Weighted
 	// release ends the lease heldName. leaseName is the one that the next copy needs. leaseDeadline is zero until the first wait.
 	release             func()
 	heldName, leaseName string
@@ -125,7 +127,7 @@ func New(session *replica.Session, source, target *replica.Member) *Copier {
 	return &Copier{
 		WindowSize: cmp.Or(session.GetSizes().WindowMoveCount, defaultWindowSize), MaxLeaseWait: defaultMaxLeaseWait, leaseName: CopyLease, Blocked: map[commitlog.RefID]error{},
 		session: session, source: source, target: target, isComplete: map[slice.Address]bool{}, isMirrored: map[slice.Address]bool{},
-		copiedHeaders: map[slice.Address]*slice.Header{},
+		copiedHeaders: map[slice.Address]*slice.Header{}, buffers: semaphore.NewWeighted(getMaxBufferedBytes()),
 	}
 }
 
@@ -141,8 +143,9 @@ type backlog struct {
 	moves                      []commitlog.Move
 	readSequence, moveSequence int64
 	readCount                  int
-	// takenCount of moves are in the current window. isOvertaken is set if another client has moved the ref on the target.
-	takenCount  int
+	// takenCount of moves are in the current window, which also copies the slices of the next readAheadCount.
+	takenCount, readAheadCount int
+	// isOvertaken is set if another client has moved the ref on the target.
 	isOvertaken bool
 	// isOutdated is set if an earlier call has read last.
 	isOutdated bool
@@ -180,6 +183,7 @@ func (c *Copier) CatchUp(ctx context.Context, refs []commitlog.RefID) error {
 	c.initialBytes, c.lostCauses = c.CopiedBytes.Load(), Closure{}
 	for initialCount := c.progressCount.Load(); ; {
 		// 1. Find the last common move of each ref.
+		c.tracePhase("plan refs")
 		err := c.planRefs(ctx)
 		if c.HasReadRecords = false; err != nil {
 			return err
@@ -207,16 +211,15 @@ func (c *Copier) runWindow(ctx context.Context) error {
 		return nil
 	}
 	// 2. Take the oldest missed moves of all refs together, since their slices link to each other.
+	c.tracePhase("read moves")
 	var absentRead errgroup.Group
 	absentRead.Go(func() error { return c.loadAbsent(ctx) })
-	takenCount, isLast, err := c.takeWindow(ctx)
-	for err == nil && !isLast && 2*takenCount < c.WindowSize { // The links are idle between two windows.
-		takenCount, isLast, err = c.takeWindow(ctx)
-	}
-	if err = cmp.Or(absentRead.Wait(), err); err != nil {
+	err := c.takeWindow(ctx)
+	if err = cmp.Or(absentRead.Wait(), WrapSourceError(err)); err != nil {
 		return err
 	}
 	// 3. Copy their slices and what those reach, up to the moves that the target has.
+	c.tracePhase("copy slices")
 	roots, weight := c.limitWindow()
 	start := time.Now()
 	closure, deferredWeight, err := c.copyWindow(ctx, roots)
@@ -225,7 +228,8 @@ func (c *Copier) runWindow(ctx context.Context) error {
 	}
 	c.resizeWindow(weight-deferredWeight, time.Since(start))
 	// 4. Append the moves.
-	if err := replica.RunParallel(ctx, c.backlogs, func(ctx context.Context, b *backlog) error { return c.appendWindow(ctx, b, closure) }); err != nil {
+	c.tracePhase("append moves")
+	if err := replica.RunShortRequests(ctx, c.target, c.backlogs, func(ctx context.Context, b *backlog) error { return c.appendWindow(ctx, b, closure) }); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(c.backlogs, func(b *backlog) bool { return b.isOvertaken }) { // A rollback of the target looks the same.
@@ -247,6 +251,13 @@ func (c *Copier) runWindow(ctx context.Context) error {
 		return b.isOvertaken || hasEnded
 	})
 	return nil
+}
+
+// tracePhase is replica.TracePhase, unless the catch-up is part of a push.
+func (c *Copier) tracePhase(phase string) {
+	if c.MaxLeaseWait == 0 {
+		replica.TracePhase(c.session, phase)
+	}
 }
 
 // mustStop applies ShouldStop. Finding earlier copies is no progress. It is safe for concurrent use.
@@ -406,73 +417,6 @@ func (c *Copier) confirmTag(ctx context.Context, record replica.Record) (isConfi
 		return &commitlog.Update{Name: record.Name, IsRepeat: true, Moves: []commitlog.Move{current.GetMove()}}, nil
 	})
 	return isConfirmed, err
-}
-
-// takeWindow reads more moves of each backlog, and takes those that precede the first unread one. It returns their number.
-// Unless isLast is set, another call takes more: it doubles the moves of the ref that has limited this one.
-func (c *Copier) takeWindow(ctx context.Context) (takenCount int, isLast bool, _ error) {
-	slices.SortFunc(c.backlogs, func(a, b *backlog) int { return a.ref.Compare(b.ref) })
-	if err := replica.RunParallel(ctx, c.backlogs, c.readMoves); err != nil {
-		return 0, false, WrapSourceError(err)
-	}
-	horizon := int64(math.MaxInt64) // A wrong time only makes the walk follow more links.
-	for _, b := range c.backlogs {
-		if b.readSequence < b.last.Sequence {
-			horizon = min(horizon, b.moves[len(b.moves)-1].EarliestTime)
-		}
-	}
-	clear(c.isMirrored)
-	for _, b := range c.backlogs {
-		for b.takenCount = len(b.moves); b.takenCount > 0 && b.moves[b.takenCount-1].EarliestTime > horizon; {
-			b.takenCount--
-		}
-		for _, move := range b.moves[:b.takenCount] {
-			c.isMirrored[move.Slice] = move.IsMirrored && c.target.GetError() == nil // a stale member may have lost what it acknowledged
-		}
-		b.readCount, takenCount = min(2*b.takenCount, c.WindowSize), takenCount+b.takenCount
-		c.selectLeasedRef(b.ref.Digest, b.last.Sequence)
-	}
-	return takenCount, horizon == math.MaxInt64, nil
-}
-
-func (c *Copier) readMoves(ctx context.Context, b *backlog) error {
-	count := int64(max(b.readCount, c.WindowSize/len(c.backlogs), 4) - len(b.moves))
-	if count < int64(len(b.moves)) && b.readCount <= len(b.moves) { // A small window takes a few moves of each ref.
-		count = 0
-	}
-	for ; count > 0 && b.readSequence < b.last.Sequence; count *= 2 { // sequences can have gaps
-		end := b.readSequence + min(count, b.last.Sequence-b.readSequence)
-		var read []commitlog.Move
-		for move, err := range c.source.IterateExpectedMoves(ctx, b.ref, end, end-b.readSequence+1) {
-			if err != nil {
-				return err
-			} else if move.Sequence <= b.readSequence {
-				break
-			}
-			if read = append(read, move); move.Sequence == b.readSequence+1 {
-				break
-			}
-		}
-		for _, stored := range slices.Backward(read) {
-			gap, err := ReadGap(ctx, c.source, b.ref, b.moveSequence, stored)
-			if err != nil {
-				return err
-			}
-			if c.target.GetError() == nil && (isRepairMove(stored) || slices.ContainsFunc(gap, isRepairMove)) {
-				for _, move := range gap { // The source has omitted them, perhaps because they were dropped.
-					b.isDropped[move.Sequence] = true
-				}
-			}
-			for _, move := range append(gap, stored) {
-				move.IsMirrored = move.IsMirrored && !c.IsForeign
-				b.moves, b.moveSequence, b.readSequence = append(b.moves, move), move.Sequence, move.Sequence
-			}
-		}
-		if b.readSequence = end; len(b.moves) > 0 {
-			break
-		}
-	}
-	return c.findDroppedMoves(ctx, b)
 }
 
 // appendWindow appends those of the taken moves of b whose closure is complete.

@@ -65,7 +65,7 @@ func (c *Copier) selectUnproven(ctx context.Context, links []slice.Link) ([]slic
 // uploaded before its links are checked, and one commit can be in two slices.
 func SelectUnproven(ctx context.Context, m *replica.Member, absent *Absent, links []slice.Link) ([]slice.Link, error) {
 	var isProven sync.Map
-	err := replica.RunParallel(ctx, links, func(ctx context.Context, link slice.Link) error {
+	err := replica.RunShortRequests(ctx, m, links, func(ctx context.Context, link slice.Link) error {
 		if link.Ref.IsZero() || absent.HasSlice(link.Address) {
 			return nil
 		}
@@ -255,7 +255,14 @@ func (c *Copier) copyRun(ctx context.Context, addresses []slice.Address, headers
 // RewriteRun verifies the consecutive slices at addresses, from the source or else from the target itself, and writes them to the
 // target by a replace. It returns their headers, with nil for a slice without an intact copy. It is safe for concurrent use.
 func (c *Copier) RewriteRun(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
-	data := make([]byte, Run{Addresses: addresses}.GetLength())
+	byteCount := Run{Addresses: addresses}.GetLength()
+	c.target.Files.GetPacks().PrepareCopy(ctx, addresses[0], byteCount)
+	weight := min(byteCount, getMaxBufferedBytes())
+	if err := c.buffers.Acquire(ctx, weight); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer c.buffers.Release(weight)
+	data := make([]byte, byteCount)
 	getRange := func(run Run) []byte { return data[run.Addresses[0].Offset-addresses[0].Offset:][:run.GetLength()] }
 	headers, extents := make([]*slice.Header, len(addresses)), make([]*download.Extent, len(addresses))
 	for _, m := range []*replica.Member{c.source, c.target} {
@@ -272,7 +279,7 @@ func (c *Copier) RewriteRun(ctx context.Context, addresses []slice.Address) ([]*
 				}})
 			}
 		}
-		if err := download.NewReader(c.session, m).Read(ctx, extents); err != nil {
+		if err := download.NewPacedReader(c.session, m).Read(ctx, extents); err != nil {
 			if m == c.source {
 				err = WrapSourceError(err)
 			}

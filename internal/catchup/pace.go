@@ -9,11 +9,13 @@ import (
 )
 
 const (
-	// maxActiveBytes bounds the slices in transit, each of which is in memory about twice. A run counts as at least minRunWeight.
+	// maxActiveBytes bounds the runs that have started. A run counts as at least minRunWeight.
 	maxActiveBytes = 40 << 20
 	minRunWeight   = 128 << 10
 	// smallBufferDivisor reduces both in a process with small buffers.
 	smallBufferDivisor = 2
+	// Such a process holds only smallBufferedBytes of those runs in memory, each about twice. The others check the target meanwhile.
+	smallBufferedBytes = 12 << 20
 	// targetRunDuration is about how long a run may be in transit, beyond the roundTripsPerRun that it takes on an idle link.
 	targetRunDuration = 1500 * time.Millisecond
 	roundTripsPerRun  = 10
@@ -70,6 +72,11 @@ func (p *Pacer) adjustCapacity(weight int64, elapsed time.Duration) {
 		weight *= 2
 	}
 	p.capacity, p.hasReachedTarget = min(max(p.capacity+weight, 0), scaleToBuffers(maxActiveBytes)), p.hasReachedTarget || weight < 0
+}
+
+// getMaxBufferedBytes returns the limit of Copier.buffers.
+func getMaxBufferedBytes() int64 {
+	return pipeline.SelectBufferSize[int64](maxActiveBytes+maxRunSize, smallBufferedBytes)
 }
 
 func scaleToBuffers(size int64) int64 {

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // This file bounds the work between two appends of moves, which are the progress that every client sees.
@@ -29,7 +30,7 @@ const (
 func (c *Copier) planRefs(ctx context.Context) error {
 	var startedCount atomic.Int64
 	start := time.Now()
-	return replica.RunParallel(ctx, c.listUnplanned(), func(ctx context.Context, ref commitlog.RefID) error {
+	return replica.RunShortRequests(ctx, c.source, c.listUnplanned(), func(ctx context.Context, ref commitlog.RefID) error {
 		if startedCount.Add(1) > int64(min(replica.MaxParallelCount, c.WindowSize)) && c.WindowDuration > 0 && time.Since(start) > c.WindowDuration {
 			return nil
 		}
@@ -55,8 +56,16 @@ func (c *Copier) getFirstWindowBytes() int64 {
 	return cmp.Or(c.session.GetSizes().FirstWindow, defaultFirstWindowBytes)
 }
 
+// getMaxWeight returns the weight of the next window, in bytes.
+func (c *Copier) getMaxWeight() int64 {
+	if c.WindowDuration == 0 {
+		return maxWindowBytes
+	}
+	return cmp.Or(c.windowBytes, c.getFirstWindowBytes())
+}
+
 // limitWindow reduces the taken moves to the oldest ones that fit in the window, and at least one. It returns links to their slices,
-// oldest first, and their weight in bytes.
+// oldest first, and the weight of the window in bytes. It also sets the readAheadCount of each backlog.
 func (c *Copier) limitWindow() (roots []slice.Link, weight int64) {
 	type takenMove struct {
 		backlog  *backlog
@@ -66,28 +75,48 @@ func (c *Copier) limitWindow() (roots []slice.Link, weight int64) {
 	for _, b := range c.backlogs {
 		var unixTime int64 // It ascends within a ref, even if a clock was wrong.
 		for _, move := range b.moves[:b.takenCount] {
-			if b.moves[0].Sequence <= b.goal && move.Sequence > b.goal {
+			if b.exceedsGoal(move) {
 				break
 			}
 			unixTime = max(unixTime, move.EarliestTime)
 			taken = append(taken, takenMove{b, unixTime})
 		}
-		b.takenCount = 0
+		b.takenCount, b.readAheadCount = 0, 0
 	}
 	slices.SortStableFunc(taken, func(a, b takenMove) int { return cmp.Compare(a.unixTime, b.unixTime) })
-	limit := int64(maxWindowBytes)
-	if c.WindowDuration > 0 {
-		limit = cmp.Or(c.windowBytes, c.getFirstWindowBytes())
-	}
+	limit := c.getMaxWeight()
 	for _, next := range taken {
-		if weight >= limit {
-			break
+		b := next.backlog
+		if b.readAheadCount == 0 {
+			if weight >= limit {
+				break
+			}
+			weight += b.extendRun(limit - weight)
 		}
-		address := next.backlog.moves[next.backlog.takenCount].Slice
-		roots, weight = append(roots, slice.Link{Address: address}), weight+address.Length+moveWeight
-		next.backlog.takenCount++
+		roots = append(roots, slice.Link{Address: b.moves[b.takenCount].Slice})
+		b.takenCount, b.readAheadCount = b.takenCount+1, b.readAheadCount-1
 	}
 	return roots, weight
+}
+
+// exceedsGoal reports whether move follows a goal that b has not reached yet.
+func (b *backlog) exceedsGoal(move commitlog.Move) bool {
+	return b.moves[0].Sequence <= b.goal && move.Sequence > b.goal
+}
+
+// extendRun sets b.readAheadCount to the first untaken move and those that continue its run, up to maxWeight. It returns their weight.
+// With thousands of refs, a window in the order of time alone would give nearly each small slice a file and an entry of its own.
+func (b *backlog) extendRun(maxWeight int64) (weight int64) {
+	first := b.moves[b.takenCount].Slice
+	end := first.Offset
+	for _, move := range b.moves[b.takenCount:] {
+		isAdjacent := move.Slice.Pack == first.Pack && move.Slice.Offset == end && move.Slice.GetEnd()-first.Offset <= maxRunSize
+		if b.readAheadCount > 0 && (!isAdjacent || weight >= maxWeight || b.exceedsGoal(move)) {
+			break
+		}
+		b.readAheadCount, end, weight = b.readAheadCount+1, move.Slice.GetEnd(), weight+move.Slice.Length+moveWeight
+	}
+	return weight
 }
 
 // resizeWindow follows a window that has completed moves of the given weight. The next one should take c.WindowDuration.
@@ -114,11 +143,25 @@ func (c *Copier) copyWindow(ctx context.Context, roots []slice.Link) (_ Closure,
 	for index, root := range slices.Backward(roots) {
 		w.ranks[root.Address] = index
 	}
+	roots, err := w.copyReadAhead(ctx, roots)
+	if err != nil {
+		return nil, 0, err
+	}
 	closure, err := c.walkClosure(ctx, Walk{SelectLinks: w.selectLinks, Visit: w.visit}, roots)
 	if err != nil {
 		return nil, 0, err
 	}
-	maps.DeleteFunc(c.copiedHeaders, func(address slice.Address, _ *slice.Header) bool { return !w.isDeferred[closure[address]] })
+	remaining := map[slice.Address]*slice.Header{}
+	for _, b := range c.backlogs {
+		for _, move := range b.moves[b.takenCount:] {
+			if header := c.copiedHeaders[move.Slice]; header != nil {
+				remaining[move.Slice] = header
+			}
+		}
+	}
+	maps.DeleteFunc(c.copiedHeaders, func(address slice.Address, _ *slice.Header) bool {
+		return !w.isDeferred[closure[address]] && remaining[address] == nil
+	})
 	for address, cause := range closure {
 		if !cause.IsZero() && !w.isDeferred[cause] {
 			closure[address] = cmp.Or(c.lostCauses[cause], cause)
@@ -132,6 +175,38 @@ func (c *Copier) copyWindow(ctx context.Context, roots []slice.Link) (_ Closure,
 		}
 	}
 	return closure, deferredWeight, nil
+}
+
+// copyReadAhead copies roots together with the slices of the moves that continue their runs. It then takes those moves, and adds them to
+// roots, up to the first that links to anything but its predecessor. That one may reach moves of other refs that no window has had yet.
+func (w *windowWalk) copyReadAhead(ctx context.Context, roots []slice.Link) ([]slice.Link, error) {
+	links := slices.Clone(roots)
+	for _, b := range w.backlogs {
+		for _, move := range b.moves[b.takenCount:][:b.readAheadCount] {
+			if _, isRanked := w.ranks[move.Slice]; !isRanked {
+				w.ranks[move.Slice], links = len(links), append(links, slice.Link{Address: move.Slice})
+			}
+		}
+	}
+	if len(links) == len(roots) {
+		return roots, nil
+	}
+	links, err := w.selectLinks(ctx, links)
+	if err == nil {
+		addresses := sliceutil.Map(links, func(link slice.Link) slice.Address { return link.Address })
+		slices.SortFunc(addresses, CompareLocations)
+		_, err = w.visit(ctx, slices.Compact(addresses))
+	}
+	for _, b := range w.backlogs {
+		for _, move := range b.moves[b.takenCount:][:b.readAheadCount] {
+			header, previous := w.copiedHeaders[move.Slice], b.moves[b.takenCount-1].Slice
+			if header == nil || slices.ContainsFunc(header.Links, func(link slice.Link) bool { return link.Address != previous }) {
+				break
+			}
+			roots, b.takenCount = append(roots, slice.Link{Address: move.Slice}), b.takenCount+1
+		}
+	}
+	return roots, err
 }
 
 func (w *windowWalk) selectLinks(ctx context.Context, links []slice.Link) ([]slice.Link, error) {

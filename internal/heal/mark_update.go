@@ -67,6 +67,8 @@ type markUpdate struct {
 	// lost is the union of the members' files of lost marks, and stored has each of those.
 	lost   markSet
 	stored [2][]commitlog.Mark
+	// listings are those of runPass, or nil.
+	listings [2]replica.RecordListing
 }
 
 // newMarkUpdate returns nil unless every member answers. budget may be nil.
@@ -168,27 +170,23 @@ func (u *markUpdate) runPass(ctx context.Context, pass markPass) error {
 	if err := u.open(ctx); err != nil {
 		return err
 	}
-	var listed [2]map[commitlog.RefID]int64
 	if err := u.runOn(ctx, u.members, func(ctx context.Context, m *replica.Member) (err error) {
-		listed[m.GetIndex()], err = listRecordSizes(ctx, m)
-		u.shouldStop(int64(len(listed[m.GetIndex()])) * listedFileSize)
+		u.listings[m.GetIndex()], err = replica.ListAllRecords(ctx, m)
+		u.shouldStop(int64(len(u.listings[m.GetIndex()])) * listedFileSize)
 		return err
 	}); err != nil {
 		return err
 	}
-	maps.Copy(listed[0], listed[1])
-	for _, marks := range []markSet{u.marks, u.lost} {
-		for key := range marks {
-			listed[0][key.ref] = 0
-		}
-	}
-	refs, environment := sortRefs(listed[0]), u.session.Config.Environment
+	refs := slices.Concat(sortRefs(u.listings[0]), sortRefs(u.listings[1]), listMarkedRefs(u.marks.listSorted()), listMarkedRefs(u.lost.listSorted()))
+	slices.SortFunc(refs, commitlog.RefID.Compare)
+	refs, environment := slices.Compact(refs), u.session.Config.Environment
 	pass.Pause = environment.LockTimeout * time.Duration(1+len(refs)/cmp.Or(environment.Sizes.SweptItemCount, sweptItemsPerTimeout))
 	start, _ := slices.BinarySearchFunc(refs, pass.NextRef, commitlog.RefID.Compare)
+	getBatchSize := u.newBatchSizer(cmp.Or(environment.Sizes.MarkBatchCount, defaultMarkBatchCount))
 	for refs = refs[start:]; ; {
 		batch := refs
 		if u.duration > 0 {
-			batch = refs[:min(len(refs), cmp.Or(environment.Sizes.MarkBatchCount, defaultMarkBatchCount))]
+			batch = refs[:min(len(refs), getBatchSize())]
 		}
 		if err := u.updateRefs(ctx, batch); err != nil {
 			return err
@@ -263,7 +261,7 @@ func (u *markUpdate) updateRefs(ctx context.Context, refs []commitlog.RefID) err
 	selected := maps.Clone(u.marks)
 	maps.DeleteFunc(selected, func(key markKey, mark commitlog.Mark) bool { return !isSelected(key, mark) })
 	if err := u.runOn(ctx, u.members, func(ctx context.Context, m *replica.Member) error {
-		records, err := readRecords(ctx, m, refs)
+		records, err := readListedRecords(ctx, m, refs, u.listings[m.GetIndex()])
 		for _, record := range records {
 			u.readHeads.Store(memberRef{m, record.Ref}, record.GetMove().Head)
 		}

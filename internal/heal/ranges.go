@@ -42,10 +42,11 @@ type packFilter func(source, target packstore.Pack) bool
 // compareDirectories lists the pack directories names on target and on the other member. selectPack may be nil.
 func (t *task) compareDirectories(ctx context.Context, target *replica.Member, names []string, selectPack packFilter) (comparison, error) {
 	var mutex sync.Mutex
-	result, source := comparison{listings: map[string]packstore.Directory{}}, target.GetPeer().Files.GetPacks()
-	err := replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
+	var packs []packListings
+	result := comparison{listings: map[string]packstore.Directory{}}
+	err := replica.RunShortRequests(ctx, target, names, func(ctx context.Context, name string) error {
 		// A push writes to both servers at once, so the later listing is the target's.
-		sourcePacks, err := source.ListDirectory(ctx, name)
+		sourcePacks, err := target.GetPeer().Files.GetPacks().ListDirectory(ctx, name)
 		if err != nil {
 			return catchup.WrapSourceError(err)
 		}
@@ -54,44 +55,35 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 			return err
 		}
 		mutex.Lock()
+		defer mutex.Unlock()
 		result.listings[name] = targetPacks
 		for packID, other := range sourcePacks {
 			result.fileCount += len(targetPacks[packID].Paths) + len(other.Paths)
+			packs = append(packs, packListings{packID, other, targetPacks[packID]})
 		}
-		mutex.Unlock()
-		// At 1.5 TB a directory has 25 packs, and each takes at least two round trips.
-		return replica.RunParallel(ctx, sourcePacks.ListIDs(), func(ctx context.Context, packID codec.ID) (err error) {
-			own, other := targetPacks[packID], sourcePacks[packID]
-			if selectPack != nil && !selectPack(other, own) {
-				return nil
-			}
-			if own.IsSealed || own.DataSize != other.DataSize {
-				if own, err = target.Files.GetPacks().ExcludeDisplaced(ctx, packID, own); err != nil {
-					return err
-				}
-			}
-			ranges := append(other.ListRangesBeyond(own), listRivalRanges(other)...)
-			if selectPack == nil {
-				differing, err := listDifferingRanges(ctx, target, other, own)
-				if err != nil {
-					return err
-				}
-				ranges = append(ranges, differing...)
-			}
-			for _, lacking := range ranges {
-				addresses, err := source.ListSlices(ctx, packID, other, lacking)
-				if errors.Is(err, fs.ErrNotExist) { // A power loss or `remote gc` has removed an unsaved file since the listing.
-					err = target.GetPeer().Files.CheckDirectory(ctx)
-				}
-				if err != nil {
-					return catchup.WrapSourceError(err)
-				}
-				mutex.Lock()
-				result.missing = append(result.missing, addresses...)
-				mutex.Unlock()
-			}
+		return nil
+	})
+	if err != nil {
+		return result, err
+	}
+	slices.SortFunc(packs, func(a, b packListings) int { return bytes.Compare(a.id[:], b.id[:]) })
+	var uncovered []slice.Address
+	err = replica.RunShortRequests(ctx, target, packs, func(ctx context.Context, listed packListings) error {
+		if selectPack != nil && !selectPack(listed.source, listed.target) {
 			return nil
-		})
+		}
+		addresses, err := comparePack(ctx, target, listed, selectPack == nil)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, address := range addresses {
+			// No push writes to a stale member, so only a listed file can have the slice.
+			if isStale(target) && !listed.target.Overlaps(address) {
+				uncovered = append(uncovered, address)
+			} else {
+				result.missing = append(result.missing, address)
+			}
+		}
+		return err
 	})
 	slices.SortFunc(result.missing, catchup.CompareLocations)
 	if err != nil {
@@ -104,20 +96,57 @@ func (t *task) compareDirectories(ctx context.Context, target *replica.Member, n
 	result.missing = slices.DeleteFunc(slices.Compact(result.missing), c.Absent.HasSlice)
 	headers, err := catchup.FindWholeSlices(ctx, t.session, target, result.missing, func(slice.Address) bool { return true })
 	candidates := result.missing
-	result.missing = nil
+	result.missing = slices.DeleteFunc(uncovered, c.Absent.HasSlice)
 	for index, header := range headers {
 		if header == nil {
 			result.missing = append(result.missing, candidates[index])
 		}
 	}
+	slices.SortFunc(result.missing, catchup.CompareLocations)
+	result.missing = slices.Compact(result.missing)
 	return result, err
+}
+
+// packListings is one pack on a target and on its source.
+type packListings struct {
+	id             codec.ID
+	source, target packstore.Pack
+}
+
+// comparePack returns the slices of the source that target may lack. comparesBytes adds those of listDifferingRanges.
+func comparePack(ctx context.Context, target *replica.Member, listed packListings, comparesBytes bool) (missing []slice.Address, err error) {
+	own, other := listed.target, listed.source
+	if own.IsSealed || own.DataSize != other.DataSize {
+		if own, err = target.Files.GetPacks().ExcludeDisplaced(ctx, listed.id, own); err != nil {
+			return nil, err
+		}
+	}
+	ranges := append(other.ListRangesBeyond(own), listRivalRanges(other)...)
+	if comparesBytes {
+		differing, err := listDifferingRanges(ctx, target, other, own)
+		if err != nil {
+			return nil, err
+		}
+		ranges = append(ranges, differing...)
+	}
+	for _, lacking := range ranges {
+		addresses, err := target.GetPeer().Files.GetPacks().ListSlices(ctx, listed.id, other, lacking)
+		if errors.Is(err, fs.ErrNotExist) { // A power loss or `remote gc` has removed an unsaved file since the listing.
+			err = target.GetPeer().Files.CheckDirectory(ctx)
+		}
+		if err != nil {
+			return nil, catchup.WrapSourceError(err)
+		}
+		missing = append(missing, addresses...)
+	}
+	return missing, nil
 }
 
 // listDirectories is compareDirectories for a target without a source.
 func listDirectories(ctx context.Context, target *replica.Member, names []string) (comparison, error) {
 	var mutex sync.Mutex
 	result := comparison{listings: map[string]packstore.Directory{}}
-	err := replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
+	err := replica.RunShortRequests(ctx, target, names, func(ctx context.Context, name string) error {
 		directory, err := target.Files.GetPacks().ListDirectory(ctx, name)
 		mutex.Lock()
 		defer mutex.Unlock()

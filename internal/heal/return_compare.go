@@ -66,6 +66,7 @@ func (t *task) completeFiles(ctx context.Context, m *replica.Member, progress *r
 		isLost, err = t.reachesUnreadable(ctx, m, progress)
 	}
 	if err == nil && !isLost && progress.HadPacks && progress.HashReason == "" {
+		replica.TracePhase(t.session, "hash newest")
 		isLost, err = t.hashNewest(ctx, m, c, progress)
 	}
 	if err != nil || !isLost {
@@ -89,7 +90,10 @@ func (t *task) forEachDirectoryBatch(ctx context.Context, m *replica.Member, nam
 	if t.duration == 0 {
 		batchSize *= 8 // The copies of each batch take about 15 round trips.
 	}
-	for batch := range slices.Chunk(names[start:], batchSize) {
+	getBatchSize := t.newBatchSizer(batchSize)
+	for remaining := names[start:]; len(remaining) > 0; {
+		batch := remaining[:min(getBatchSize(), len(remaining))]
+		remaining = remaining[len(batch):]
 		if *next = batch[0]; batch[0] != names[start] {
 			if err := progress.store(ctx, m); err != nil {
 				return err
@@ -110,16 +114,19 @@ func (t *task) forEachDirectoryBatch(ctx context.Context, m *replica.Member, nam
 func (t *task) completeDirectories(ctx context.Context, m *replica.Member, c *catchup.Copier, names []string, progress *returnProgress, isExpired func() bool) error {
 	result, err := t.compareDirectories(ctx, m, names, nil)
 	initialBytes, listings := c.CopiedBytes.Load(), result.listings
-	for missing, size := result.missing, int64(minCopyBatchSize); err == nil && len(missing) > 0; size = min(2*size, maxCopyBatchSize) {
+	for missing := result.missing; err == nil && len(missing) > 0; {
+		size := max(t.copyBatchSize, minCopyBatchSize)
 		if isExpired() && c.CopiedBytes.Load() > initialBytes {
 			return catchup.ErrStopped
 		} else if t.duration == 0 {
 			size = math.MaxInt64 / 2
 		}
 		batch := takePacks(missing, size)
-		missing = missing[len(batch):]
+		if missing = missing[len(batch):]; len(missing) > 0 {
+			t.copyBatchSize = min(2*size, maxCopyBatchSize)
+		}
 		var unreadable []slice.Address
-		unreadable, err = t.hashShortPacks(ctx, m, c, slices.Clone(batch), &progress.returnHash)
+		unreadable, err = t.hashShortPacks(ctx, m, c, slices.Clone(batch), listings, &progress.returnHash)
 		headers := make([]*slice.Header, len(batch))
 		if err == nil {
 			err = t.rewriteSlices(ctx, m, c, batch, headers)

@@ -41,10 +41,13 @@ func (t *task) getReturnHashSize() int64 {
 }
 
 // hashShortPacks hashes on m the slices that precede the first of missing in each pack, and returns those without an intact copy.
-func (t *task) hashShortPacks(ctx context.Context, m *replica.Member, c *catchup.Copier, missing []slice.Address, progress *returnHash,
+// listings are those of m. A pack that ends with a whole copy has only missed the pushes since the catch-up, and is not short.
+func (t *task) hashShortPacks(ctx context.Context, m *replica.Member, c *catchup.Copier, missing []slice.Address, listings map[string]packstore.Directory,
+	progress *returnHash,
 ) (unreadable []slice.Address, _ error) {
 	firsts := slices.DeleteFunc(slices.CompactFunc(missing, func(a, b slice.Address) bool { return a.Pack == b.Pack }), func(first slice.Address) bool {
-		if !progress.HadPacks || first.Offset == 0 || progress.ShortPackBytes >= t.getReturnHashSize() {
+		if !progress.HadPacks || first.Offset == 0 || progress.ShortPackBytes >= t.getReturnHashSize() ||
+			listings[packstore.GetDirectoryName(first.Pack)][first.Pack].EndsWithCopyAt(first.Offset) {
 			return true
 		}
 		progress.ShortPackBytes += first.Offset
@@ -128,7 +131,7 @@ func listNewestMoves(ctx context.Context, m *replica.Member, absent *catchup.Abs
 		cursors = append(cursors, &cursor{ref: record.Ref, sequence: record.GetMove().Sequence})
 	}
 	for readCount := 4; len(cursors) > 0 && err == nil; readCount *= 4 {
-		err = replica.RunParallel(ctx, cursors, func(ctx context.Context, c *cursor) error {
+		err = replica.RunShortRequests(ctx, m, cursors, func(ctx context.Context, c *cursor) error {
 			c.moves, c.missedBytes = nil, 0
 			for move, err := range m.IterateExpectedMoves(ctx, c.ref, c.sequence, int64(readCount)) {
 				if c.sequence = move.Sequence - 1; err != nil {

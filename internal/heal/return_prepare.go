@@ -144,7 +144,8 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 		c.ShouldStop, batchSize = isExpired, min(max(maxBatchSize/firstBatchDivisor, 2), maxBatchSize)
 		defer func() { c.ShouldStop = nil }()
 	}
-	for ; ; batchSize = min(2*batchSize, maxBatchSize) {
+	for getMaxBatchSize := t.newBatchSizer(maxBatchSize); ; batchSize *= 2 {
+		batchSize = min(batchSize, getMaxBatchSize())
 		batch := refs[:min(batchSize, len(refs))]
 		found, err := t.prepareRecords(ctx, m, c, batch, origin, progress)
 		if err != nil {

@@ -19,15 +19,18 @@ const syncFileName = "synced"
 
 const minCheckedCopySize = 16 << 10
 
-// WriteCopy durably stores data, which is the consecutive slices at addresses: one as a side file, and several as a range file.
-// The name determines the content, so it is safe at any time and for any client. onInterruption is that of reliable.Client.ReplaceWhile.
-func (s Store) WriteCopy(ctx context.Context, addresses []slice.Address, data []byte, onInterruption func() error) error {
-	// A replace sends its data before it learns that the directory is missing.
-	if directory := path.Dir(s.GetSidePath(addresses[0])); len(data) >= minCheckedCopySize {
+// PrepareCopy precedes a WriteCopy of byteCount bytes from first on. A replace sends its data before it learns that the directory is missing.
+func (s Store) PrepareCopy(ctx context.Context, first slice.Address, byteCount int64) {
+	if directory := path.Dir(s.GetSidePath(first)); byteCount >= minCheckedCopySize {
 		if _, err := s.Client.Stat(ctx, directory); errors.Is(err, fs.ErrNotExist) {
 			_ = s.Client.Mkdir(ctx, directory) // The replace reports any failure.
 		}
 	}
+}
+
+// WriteCopy durably stores data, which is the consecutive slices at addresses: one as a side file, and several as a range file.
+// The name determines the content, so it is safe at any time and for any client. onInterruption is that of reliable.Client.ReplaceWhile.
+func (s Store) WriteCopy(ctx context.Context, addresses []slice.Address, data []byte, onInterruption func() error) error {
 	if len(addresses) == 1 {
 		return s.WriteSideFile(ctx, addresses[0], data)
 	}

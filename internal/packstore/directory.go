@@ -50,6 +50,17 @@ type Pack struct {
 	IsSealed     bool
 }
 
+// Overlaps reports whether a file of p covers any byte of the slice at address.
+func (p Pack) Overlaps(address slice.Address) bool {
+	return slices.ContainsFunc(p.Files, func(file File) bool { return file.From < address.GetEnd() && address.Offset < file.To })
+}
+
+// EndsWithCopyAt reports whether p has no byte from offset on, and a side file or range file ends there.
+func (p Pack) EndsWithCopyAt(offset int64) bool {
+	return slices.ContainsFunc(p.Files, func(file File) bool { return !file.IsData() && file.To == offset }) &&
+		!slices.ContainsFunc(p.Files, func(file File) bool { return file.To > offset })
+}
+
 // Directory is the listing of one pack directory.
 type Directory map[codec.ID]Pack
 

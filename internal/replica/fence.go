@@ -78,16 +78,11 @@ func (m *Member) FenceRecords(ctx context.Context, refs []commitlog.RefID) error
 
 // FenceAllRecords voids every entry that is in transit to m, and syncs every entry that has landed.
 func FenceAllRecords(ctx context.Context, m *Member) error {
-	var refs []commitlog.RefID
-	for _, isTag := range []bool{false, true} {
-		listed, err := m.Files.ListRecords(ctx, isTag)
-		if err != nil {
-			return err
-		}
-		refs = slices.AppendSeq(refs, maps.Keys(listed))
+	listing, err := ListAllRecords(ctx, m)
+	if err != nil {
+		return err
 	}
-	slices.SortFunc(refs, commitlog.RefID.Compare)
-	return m.FenceRecords(ctx, refs)
+	return m.FenceRecords(ctx, slices.SortedFunc(maps.Keys(listing), commitlog.RefID.Compare))
 }
 
 // listReturning returns the members that are stale in the current snapshot, and in service in next.
@@ -104,6 +99,7 @@ func (s *Session) fenceReturning(ctx context.Context, members []*Member) error {
 	if len(members) == 0 {
 		return nil
 	}
+	TracePhase(s, "fence records")
 	err := s.RunOn(ctx, members, FenceAllRecords)
 	if ctx.Err() != nil || errors.Is(err, ErrChanged) {
 		return err

@@ -130,10 +130,18 @@ func (m *Member) GetCachedRecord(ref commitlog.RefID) Record {
 
 // ReadRecord returns the current record of ref. That takes one round trip, or two if the record is absent or has grown by several entries.
 func (m *Member) ReadRecord(ctx context.Context, ref commitlog.RefID) (Record, error) {
+	return m.ReadListedRecord(ctx, ref, transport.FileInfo{})
+}
+
+// ReadListedRecord is ReadRecord after ListRecords has returned listed for ref. A record that has not grown since takes one request.
+func (m *Member) ReadListedRecord(ctx context.Context, ref commitlog.RefID, listed transport.FileInfo) (Record, error) {
 	read := m.newRecordRead(ref)
+	if listed.Size > 0 {
+		read.tailOffset = listed.Size - listedTailSize
+	}
 	// A barrier does not sync an entry whose own fsync has failed, and a killed author reports no failure.
 	read.rereadsEntry = ctx.Value(entryCheckKey{}) == ref || !read.known.isOwnEntry && !read.known.entry.IsConfirmed && read.known.arrivalTime == 0
-	replies, err := m.Files.RunBatch(ctx, 0, read.listRequests()...)
+	replies, err := m.Files.readListedTail(ctx, read, listed)
 	if err != nil {
 		return Record{}, err
 	}

@@ -18,6 +18,9 @@ const (
 // typicalPushSize is the bytes that a push adds to a record: a barrier, an entry, a confirmation, and perhaps a receipt.
 const typicalPushSize = 464
 
+// maxSkippedMoveCount later moves are read and skipped, instead of a search that takes two or three round trips.
+const maxSkippedMoveCount = 32
+
 // readEntries returns the accepted entries that start in [start, end), oldest first.
 func (m *ServerFiles) readEntries(ctx context.Context, ref commitlog.RefID, start, end int64) (entries []Entry, _ error) {
 	accepted, arrivalTimes, err := m.readAcceptedEntries(ctx, ref, start, end)
@@ -155,15 +158,17 @@ func (m *Member) IterateExpectedMoves(ctx context.Context, ref commitlog.RefID, 
 		if record.GetMove().Sequence < maxSequence {
 			record, err = m.ReadRecord(ctx, ref)
 		}
-		var last Entry
-		if err == nil {
+		last, count := record.Entry, expectedCount
+		if skippedCount := record.GetMove().Sequence - maxSequence; expectedCount > 0 && skippedCount <= maxSkippedMoveCount {
+			count += max(skippedCount, 0)
+		} else if err == nil {
 			last, _, err = m.Files.SearchEntries(ctx, ref, record.Entry, getFirstSequence, maxSequence)
 		}
 		if err != nil {
 			yield(commitlog.Move{}, err)
 			return
 		}
-		firstSize := min(max(min(expectedCount, maxScanSize)*typicalPushSize, 2*probeSize), maxScanSize)
+		firstSize := min(max(min(count, maxScanSize)*typicalPushSize, 2*probeSize), maxScanSize)
 		for entry, err := range m.Files.iterateEntries(ctx, ref, last, firstSize) {
 			if err != nil {
 				yield(commitlog.Move{}, err)

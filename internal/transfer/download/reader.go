@@ -116,6 +116,14 @@ func NewReader(session *replica.Session, members ...*replica.Member) *Reader {
 	return newReader(session, newServers(members))
 }
 
+// NewPacedReader is NewReader for a caller that bounds the bytes in transit itself. It requests up to maxBatchSize bytes at once, without
+// first measuring the link.
+func NewPacedReader(session *replica.Session, m *replica.Member) *Reader {
+	r := NewReader(session, m)
+	r.servers[0].windowSize.Store(4 * maxBatchSize)
+	return r
+}
+
 func newReader(session *replica.Session, servers []*server) *Reader {
 	if len(servers) == 2 && (servers[0].hasFailed.Load() || servers[0].isSlow.Load()) && !servers[1].hasFailed.Load() {
 		servers = []*server{servers[1], servers[0]}
