@@ -54,6 +54,8 @@ func newSubcommands() []*cobra.Command {
 		newCheckCommand(),
 		newWorkloadCommand("heal", "Damage one server while labs push, time its healing, and check every value",
 			healing.Run, &healing.Options{}, addHealFlags),
+		newWorkloadCommand("heal-fleet", "Time each phase of the healing of a server with thousands of branches, while the labs push",
+			healing.RunFleet, &healing.FleetOptions{}, (*healing.FleetOptions).AddFlags),
 		newWorkloadCommand("age", "Generate a pair of servers aged by pushes and daily merges",
 			aging.Generate, &aging.Options{}, addAgeFlags),
 		newWorkloadCommand("daily", "Time the daily commands of labs and analysts on an aged pair, over SFTP",

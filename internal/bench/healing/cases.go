@@ -94,16 +94,25 @@ func (w *workload) replaceSecond(ctx context.Context, directory string) error {
 	return bench.WaitUntil(ctx, time.Minute, func() error { return os.RemoveAll(previous) })
 }
 
+// measurePacks returns the size of the files of the packs in a server's root.
+func measurePacks(root string) (byteCount int64, _ error) {
+	paths, _ := filepath.Glob(filepath.Join(root, "store-*", "packs")) // the pattern is valid
+	for _, path := range paths {
+		size, err := bench.MeasureDirectory(path)
+		if byteCount += size; err != nil {
+			return 0, err
+		}
+	}
+	return byteCount, nil
+}
+
 // describeCopy adds the size of the packs in directory, and their rate, to result.
 func (w *workload) describeCopy(result *measurement, directory string) error {
 	var sizes [2]int64
 	for index, root := range []string{w.roots[0], directory} {
-		paths, _ := filepath.Glob(filepath.Join(root, "store-*", "packs")) // the pattern is valid
-		for _, path := range paths {
-			size, err := bench.MeasureDirectory(path)
-			if sizes[index] += size; err != nil {
-				return err
-			}
+		var err error
+		if sizes[index], err = measurePacks(root); err != nil {
+			return err
 		}
 	}
 	rate := float64(min(sizes[0], sizes[1])) / result.end.Sub(result.start).Seconds()
