@@ -76,6 +76,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [push-cost.md](push-cost.md): What one push costs a server and a client
 - [sftp-requests.md](sftp-requests.md): Fewer SFTP requests, and what they cost
 - [overload.md](overload.md): Overload that feeds itself
+- [login-storms.md](login-storms.md): The logins after a server's return
 - [small-push.md](small-push.md): The cost of a small push
 - [bytes-per-push.md](bytes-per-push.md): The bytes that every push stores
 - [stored-values.md](stored-values.md): Values that the server already has
