@@ -23,8 +23,8 @@ const (
 	clockTick = 1100 * time.Millisecond
 )
 
-// clockOffset bounds a server's clock minus the client's.
-type clockOffset struct{ low, high time.Duration }
+// clockOffset bounds a server's clock minus the client's. That clock can exceed high by the resolution of its file times.
+type clockOffset struct{ low, high, resolution time.Duration }
 
 func (c clockOffset) getWidth() time.Duration { return c.high - c.low }
 
@@ -49,10 +49,14 @@ type clockReading struct {
 
 // getOffset returns the offset at now. Its bounds hold whether the wall clock has been set since, or the machine has been suspended.
 func (r *clockReading) getOffset(now instant) clockOffset {
-	step := r.received.getStep(now)
+	step, resolution := r.received.getStep(now), time.Duration(0)
+	if r.modTime.Nanosecond() == 0 {
+		resolution = time.Second
+	}
 	return clockOffset{
 		r.modTime.Sub(r.received.wall) - step,
 		r.modTime.Sub(r.sent.wall) - min(r.sent.getStep(r.received), 0) - min(step, 0),
+		resolution,
 	}
 }
 
@@ -181,7 +185,7 @@ func getExactTime(move commitlog.Move) int64 {
 func (s *Session) boundTime(previous commitlog.Move) (earliest, latest int64) {
 	clocks, now := append(s.listServerClocks(), clockOffset{}), s.now()
 	if clocks[0].agrees() {
-		clocks = []clockOffset{{clocks[0].getAgreedOffset(), clocks[0].getAgreedOffset()}}
+		clocks = []clockOffset{{low: clocks[0].getAgreedOffset(), high: clocks[0].getAgreedOffset()}}
 	}
 	pastTime := max(getExactTime(previous), s.pastTime.Load())
 	if remaining := slices.DeleteFunc(slices.Clone(clocks), func(clock clockOffset) bool {
@@ -233,14 +237,13 @@ func (s *Session) GetArrivalTime(move commitlog.Move, isOwnMove bool) int64 {
 		return commitlog.UnknownTime
 	}
 	// A clock that agrees can still be slow, and a date's tolerance is used up by the rounding of times to seconds.
-	if clocks := s.listServerClocks(); len(clocks) > 0 && clocks[0].agrees() {
-		latest = max(latest, s.now().Add(clocks[0].high).Unix())
+	var serverTime int64
+	for _, clock := range s.listServerClocks() {
+		serverTime = max(serverTime, s.now().Add(clock.high+clock.resolution).Unix())
 	}
 	// Move.BoundTime may subtract the lead from such a time, and must not get less than a server's.
-	if move.ClockLead > MaxClockSkew && latest >= move.EarliestTime+move.ClockLead {
-		for _, clock := range s.listServerClocks() {
-			latest = max(latest, s.now().Add(clock.high).Unix()+move.ClockLead)
-		}
+	if latest = max(latest, serverTime); move.ClockLead > MaxClockSkew && latest >= move.EarliestTime+move.ClockLead {
+		latest = max(latest, serverTime+move.ClockLead)
 	}
 	return max(latest, 1)
 }

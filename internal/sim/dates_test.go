@@ -13,8 +13,8 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 )
 
-// dateTolerance is the documented precision of BRANCH@{DATE}, and the second to which a move's time is rounded.
-const dateTolerance = 3 * time.Second
+// dateTolerance is the documented precision of BRANCH@{DATE}.
+const dateTolerance = 2 * time.Second
 
 // checkHistoryQueries reads the reflog in c, and the heads at dates around a few moves.
 func (w *world) checkHistoryQueries(c *client) {

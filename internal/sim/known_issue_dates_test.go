@@ -9,11 +9,15 @@ import (
 	"github.com/cuvela/bkv/internal/knownissue"
 )
 
-// expectKnownFailure runs script on a remote with one saved push of lab, and without background maintenance. script returns the
-// failure of the bug bugID, which must contain reason. Any violation fails the test.
+// expectKnownFailure is runAfterFirstPush for a script that returns the failure of the bug bugID, which must contain reason.
 func expectKnownFailure(t *testing.T, bugID, reason string, serverCount int, script func(w *world, lab *client) error) {
 	t.Helper()
-	var failure error
+	knownissue.ExpectFailure(t, bugID, reason, runAfterFirstPush(t, serverCount, script))
+}
+
+// runAfterFirstPush runs script on a remote with one saved push of lab, and without background maintenance. Any violation fails the test.
+func runAfterFirstPush(t *testing.T, serverCount int, script func(w *world, lab *client) error) (failure error) {
+	t.Helper()
 	result := runWorld(t, 0, nil, func(w *world) {
 		w.killsBackgroundSteps = true
 		w.createRemote(serverCount)
@@ -24,7 +28,7 @@ func expectKnownFailure(t *testing.T, bugID, reason string, serverCount int, scr
 	if result.Violation != "" {
 		t.Fatal(result.Violation)
 	}
-	knownissue.ExpectFailure(t, bugID, reason, failure)
+	return failure
 }
 
 // checkLastCommitIsAfter returns an error if c resolves the shared branch at date to the last commit, which every server has accepted
@@ -41,24 +45,6 @@ func (w *world) checkLastCommitIsAfter(c *client, date time.Time, tolerance time
 		return nil
 	})
 	return failure
-}
-
-func TestKnownIssueRoundingGivesAHeadOverTwoSecondsEarly(t *testing.T) {
-	expectKnownFailure(t, "N12", "accepted over 2s later", 1, func(w *world, lab *client) (failure error) {
-		w.servers[0].clockResolution, lab.clockOffset = time.Second, -1990*time.Millisecond
-		for phase := time.Duration(0); phase < time.Second && failure == nil; phase += 100 * time.Millisecond {
-			date := time.Now().Truncate(time.Second).Add(10 * time.Second)
-			w.runFor(time.Until(date.Add(time.Second + phase)))
-			p := w.startPush(lab, 1)
-			entry := w.holdRequest(p, isCommitAppend)
-			w.hangDisk(entry.server, max(time.Until(date.Add(2100*time.Millisecond)), time.Millisecond))
-			w.deliverRequest(entry, delivery{})
-			w.requireStatus(p, bkv.PushSaved)
-			w.runFor(time.Minute)
-			failure = w.checkLastCommitIsAfter(lab, date, 2*time.Second)
-		}
-		return failure
-	})
 }
 
 func TestKnownIssueTwoSlowClocksRefuteTheRightClockOfAnAuthor(t *testing.T) {

@@ -47,3 +47,23 @@ func TestDateOfASlightlySlowClientIsWithinTolerance(t *testing.T) {
 		t.Fatal(failure)
 	}
 }
+
+func TestRoundingGivesNoHeadOverTwoSecondsEarly(t *testing.T) {
+	if err := runAfterFirstPush(t, 1, func(w *world, lab *client) (failure error) {
+		w.servers[0].clockResolution, lab.clockOffset = time.Second, -1990*time.Millisecond
+		for phase := time.Duration(0); phase < time.Second && failure == nil; phase += 100 * time.Millisecond {
+			date := time.Now().Truncate(time.Second).Add(10 * time.Second)
+			w.runFor(time.Until(date.Add(time.Second + phase)))
+			p := w.startPush(lab, 1)
+			entry := w.holdRequest(p, isCommitAppend)
+			w.hangDisk(entry.server, max(time.Until(date.Add(2100*time.Millisecond)), time.Millisecond))
+			w.deliverRequest(entry, delivery{})
+			w.requireStatus(p, bkv.PushSaved)
+			w.runFor(time.Minute)
+			failure = w.checkLastCommitIsAfter(lab, date, 2*time.Second)
+		}
+		return failure
+	}); err != nil {
+		t.Error(err)
+	}
+}
