@@ -42,7 +42,7 @@ const (
 	Key, Prefix Term = "k", "p"
 	// Author precedes the author of a commit that is no merge.
 	Author Term = "a"
-	// unlisted marks a commit whose other terms are omitted.
+	// unlisted marks a commit that each query compares: one whose other terms are omitted, or a foreign merge.
 	unlisted Term = "u"
 )
 
@@ -68,8 +68,10 @@ type Server struct {
 // Index is the key index of a server, with the version of the ancestry index that numbers its commits. It is not safe for concurrent use.
 type Index struct {
 	*ancestry.Index
-	server Server
-	runs   *objectindex.Index
+	// QueryPeer, unless it is nil, is Remote.QueryKeys for the other server.
+	QueryPeer func(ctx context.Context, query func(context.Context, *Index) error) (isAnswered bool)
+	server    Server
+	runs      *objectindex.Index
 }
 
 // Open returns an empty index if the server has none.
@@ -114,8 +116,8 @@ type Candidate struct {
 	location objectindex.Location
 }
 
-// Find returns, by position, the ancestors of heads that may have one of terms, and the set of all their ancestors.
-func (x *Index) Find(ctx context.Context, heads []object.Hash, terms ...Term) ([]Candidate, *ancestry.Ancestors, error) {
+// findCandidates is Find without the peer.
+func (x *Index) findCandidates(ctx context.Context, heads []object.Hash, terms []Term) ([]Candidate, *ancestry.Ancestors, error) {
 	cursor := x.runs.GetCursor()
 	limit := min(cursor.Offset/4, maxLag)
 	if cursor.Offset == 0 || x.GetCommitCount()-cursor.Offset > limit {

@@ -98,6 +98,8 @@ func (l *termList) addCommit(ctx context.Context, source Source, hash object.Has
 	}
 	if len(roots) < 2 {
 		addTerm(Author + Term(commit.Author))
+	} else if commit.IsForeignMerge() {
+		addTerm(unlisted)
 	}
 	previous := ""
 	isWithinLimits, err = tree.VisitChangedKeys(ctx, source, commit.Tree, roots, limits.nodeCount, func(key string) bool {

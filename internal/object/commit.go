@@ -68,3 +68,6 @@ func ReadCommit(ctx context.Context, reader Reader, hash Hash) (*Commit, error) 
 	}
 	return commit, nil
 }
+
+// IsForeignMerge reports whether c is a merge that bkv has not made, whose tree thus need not follow the three-way rule.
+func (c *Commit) IsForeignMerge() bool { return len(c.Parents) > 1 && len(c.MergeRecord) == 0 }

@@ -88,6 +88,21 @@ func (r *Resolver) removeUnselected(ctx context.Context, filter LogFilter, candi
 	return slices.DeleteFunc(candidates, func(c keyindex.Candidate) bool { return !c.IsListed && !isSelected[c.Hash] }), nil
 }
 
+// selectEvents returns those of candidates that write key, or that are foreign merges.
+func (r *Resolver) selectEvents(ctx context.Context, key string, candidates []keyindex.Candidate) ([]keyindex.Candidate, error) {
+	unlisted := slices.DeleteFunc(slices.Clone(candidates), func(c keyindex.Candidate) bool { return c.IsListed })
+	err := r.Objects.Prefetch(ctx, listHashes(unlisted))
+	for index := 0; index < len(candidates) && err == nil; index++ {
+		if !candidates[index].IsListed {
+			candidates[index].IsListed, err = r.isForeignMerge(ctx, candidates[index].Hash)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.removeUnselected(ctx, LogFilter{Key: &key}, candidates)
+}
+
 // splitBatches sorts candidates by descending generation, and divides them between generations. The first batch has about firstCount, or
 // all if that is not positive, and each further one four times as many.
 func splitBatches(candidates []keyindex.Candidate, firstCount int) (batches [][]keyindex.Candidate) {
@@ -191,7 +206,7 @@ func (r *Resolver) readIndexedVersions(ctx context.Context, key string, heads []
 	r.Objects.QueryKeys(ctx, func(ctx context.Context, index *keyindex.Index) error {
 		writers, ancestors, err := index.Find(ctx, heads, keyindex.Key+keyindex.Term(key))
 		if err == nil {
-			writers, err = r.removeUnselected(ctx, LogFilter{Key: &key}, writers)
+			writers, err = r.selectEvents(ctx, key, writers)
 		}
 		var starts []ancestry.RunStart
 		if err == nil && len(writers) > 0 {

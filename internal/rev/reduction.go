@@ -21,7 +21,7 @@ import (
 // errUnexpectedValue means that a merge has dropped a write although no other write was concurrent with it.
 var errUnexpectedValue = errors.New("a commit lacks the value of its latest write")
 
-// event is a commit that writes a key, or a merge whose parents have two concurrent latest events. Any other commit has one latest event
+// event is a commit that writes a key, a foreign merge, or a merge whose parents have two concurrent latest events. Any other commit has one latest event
 // among its ancestors, and a three-way merge gives it that event's value. So the events suffice to trace the key.
 type event struct {
 	number   int

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/segment"
@@ -112,6 +113,11 @@ func (r *Resolver) walkVersions(ctx context.Context, key string, heads []Hash) (
 		if current.Time.IsZero() {
 			current.Time = parentTime
 		}
+		if !isWriter && len(current.Parents) > 1 {
+			if isWriter, err = r.isForeignMerge(ctx, current.Hash); err != nil && !isGap {
+				return nil, err
+			}
+		}
 		finder.addCommit(ancestry.RunStart{Ref: getRef(index), Parents: sliceutil.Map(current.parentIndexes, getRef)}, isWriter)
 	}
 	if hasGap {
@@ -127,6 +133,11 @@ func (r *Resolver) walkVersions(ctx context.Context, key string, heads []Hash) (
 		return versions, r.prefetchValues(ctx, values)
 	}
 	return reduced, err
+}
+
+func (r *Resolver) isForeignMerge(ctx context.Context, hash Hash) (bool, error) {
+	commit, err := object.ReadCommit(ctx, r.Objects, hash)
+	return err == nil && commit.IsForeignMerge(), err
 }
 
 // unreadableError says why a version has no cells, fields or lines.

@@ -46,18 +46,39 @@ func (d *Downloader) QueryKeys(ctx context.Context, query func(context.Context, 
 		return false
 	}
 	r, _, err := d.start(ctx)
-	for index := 0; err == nil && !isAnswered && index < len(r.servers); index++ {
-		err = r.run(ctx, r.servers[index], func(ctx context.Context) error {
-			opened, err := d.OpenKeyIndex(ctx, r.servers[index].member)
-			if err == nil {
-				err = query(ctx, opened)
-			}
-			if isAnswered = err == nil; ctx.Err() != nil || errors.Is(err, failure.ErrUnreachable) {
-				return err
-			}
-			return nil // The server still has its objects.
-		})
+	if err != nil {
+		return false
 	}
+	for index, s := range r.servers {
+		isContradicted := false
+		isAnswered = d.queryServerKeys(ctx, r, s, func(ctx context.Context, opened *keyindex.Index) error {
+			if index+1 < len(r.servers) && !r.servers[index+1].hasFailed.Load() {
+				opened.QueryPeer = func(ctx context.Context, query func(context.Context, *keyindex.Index) error) bool {
+					return d.queryServerKeys(ctx, r, r.servers[index+1], query)
+				}
+			}
+			err := query(ctx, opened)
+			isContradicted = errors.Is(err, keyindex.ErrContradicted)
+			return err
+		})
+		if isAnswered || isContradicted || ctx.Err() != nil {
+			break
+		}
+	}
+	return isAnswered
+}
+
+func (d *Downloader) queryServerKeys(ctx context.Context, r *Reader, s *server, query func(context.Context, *keyindex.Index) error) (isAnswered bool) {
+	_ = r.run(ctx, s, func(ctx context.Context) error { // r records the failure
+		opened, err := d.OpenKeyIndex(ctx, s.member)
+		if err == nil {
+			err = query(ctx, opened)
+		}
+		if isAnswered = err == nil; ctx.Err() != nil || errors.Is(err, failure.ErrUnreachable) {
+			return err
+		}
+		return nil // The server still has its objects.
+	})
 	return isAnswered
 }
 

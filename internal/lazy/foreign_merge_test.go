@@ -11,15 +11,28 @@ import (
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-// A merge with an edited tree keeps only one of the two writes of its parent. A second such merge restores the other write.
-func TestKnownIssueLazyLogOmitsAMergeThatDropsAWrite(t *testing.T) {
+func TestLazyLogHasAForeignMergeThatDropsAWrite(t *testing.T) {
 	t.Parallel()
+	if err := compareLogsAfterEditedMerges(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueLazyLogOmitsAForeignMergeWithAMergeRecord(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "N11", "has 1 of 2 commits", compareLogsAfterEditedMerges(t, true))
+}
+
+// A merge with an edited tree keeps only one of the two writes of its parent. A second such merge restores the other write.
+func compareLogsAfterEditedMerges(t *testing.T, keepsRecords bool) error {
 	ctx, f := t.Context(), startKeyFleet(t, 0)
 	f.pushSteps(100)
 	mergeWithTree := func(other string, source bkv.Hash) {
 		MustReturn(f.author.Merge(ctx, []string{other}, bkv.MergeOptions{}))
 		f.rewriteHead(func(commit *object.Commit) {
-			commit.Tree, commit.MergeRecord = MustReturn(object.ReadCommit(ctx, GetStore(f.author), source)).Tree, nil
+			if commit.Tree = MustReturn(object.ReadCommit(ctx, GetStore(f.author), source)).Tree; !keepsRecords {
+				commit.MergeRecord = nil
+			}
 		})
 	}
 	MustReturn(f.author.SwitchToNewBranch(ctx, "side", "main"))
@@ -39,9 +52,8 @@ func TestKnownIssueLazyLogOmitsAMergeThatDropsAWrite(t *testing.T) {
 
 	filter := bkv.LogFilter{Prefixes: []string{"gains/"}}
 	expected, actual := CollectItems(f.author.LogFiltered(ctx, filter, "main")), CollectItems(f.OpenClone(true).LogFiltered(ctx, filter, "main"))
-	var failure error
 	if !reflect.DeepEqual(actual, expected) {
-		failure = fmt.Errorf("the lazy log has %d of %d commits", len(actual), len(expected))
+		return fmt.Errorf("the lazy log has %d of %d commits", len(actual), len(expected))
 	}
-	knownissue.ExpectFailure(t, "N11", "has 1 of 2 commits", failure)
+	return nil
 }
