@@ -1,8 +1,26 @@
-# N17, N18: results that depend on the order of merges (open)
+# N17, N18: results that depend on the order of merges
 
-- **Found by** the review of the fault tests, and listed by the independent check of 9dcd9345.
-- **N17.** Two heads write one value, and a third deletes it after merging only the first. If the equal writes were merged before, the deletion wins without a conflict.
-  The merge would have to read the own commits of a step with one base, for every key that it replaces. A conflict there would also hit labs that write the same date
-  each day. No fix was built. `TestKnownIssueDeletionAfterEqualWritesDependsOnTheMergeOrder` shows it.
-- **N18.** Under `log`, of two different moves only one side's order stays. No record is lost. bkv's own merges give two branches different orders, with the same bytes as two moves,
-  so a conflict would stop labs that only append, and another order would change the hashes of right merges. No fix was built. `TestKnownIssueLogKeepsOneOfTwoMoves` shows it.
+**Found by** the review of the fault tests, and listed by the independent check of 9dcd9345.
+
+## N17, open
+
+Two heads write one value, and a third deletes it after merging only the first. If the equal writes were merged before, the deletion wins without a conflict.
+The other order keeps the second write, which the manual promises, so only the first can become a conflict.
+
+I built that for two heads with one base: a step conflicted if it replaced a value that a run of the other side's own commits had also written. N17's test then passed, but
+
+- two labs that write the same date conflicted as soon as one wrote the next date before pulling, which is the same history with a replacement for the deletion;
+- 14 of the other 93 tests of package `merge` failed, among them the comparisons with the brute-force and version 2 models, so right merges became conflicts; and
+- each pull had to look up every key of the lab in both ends of every run of the fleet, where it now reads none.
+
+The change was not kept. `TestKnownIssueDeletionAfterEqualWritesDependsOnTheMergeOrder` shows the bug.
+
+## N18, fixed for merges
+
+- **How it showed.** Under `log`, of two different moves only one side's order stayed. No record was lost.
+- **Wrong argument.** It was listed as a limit, because bkv's own merges give two branches different orders with the same bytes. The values are the same, but the histories are not: a move on purpose is an ordinary commit.
+- **Fix.** `refuseDroppedMoves` makes a conflict if the runs of two heads have moved records, and the result reverses such a move. It reads the history only if the result lacks some side's order, and the smaller side first.
+  One head's move against an order from merges stays formatting, since a conflict there would stop labs that only append.
+- **Cost.** Below the noise: 12 labs that append to a log of 5,000 lines and merge daily took 93 and 103 s of CPU for 12 days, against 96 to 100 s in three runs.
+- **What remains.** `import`, `revert` and `cherry-pick` apply the rule without a history. `TestKnownIssueLogKeepsOneOfTwoMoves` shows that.
+- **Test.** `TestTwoMovesInALogConflictUnlessMergesHaveMadeThem`.
