@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv/internal/objectindex"
@@ -29,5 +31,26 @@ func TestWrongEntriesOfOneKeyIndexChangeNoAnswer(t *testing.T) {
 		MustSucceed(os.RemoveAll(directory))
 		MustSucceed(openIndex().Add(ctx, objectindex.Cursor{}, cursor, []objectindex.Entry{{}}))
 		f.compareAnswers(fmt.Sprint("wrong entries on server ", serverIndex))
+	}
+}
+
+func TestKeyIndexAnswersBesideASilentPeer(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), startKeyFleet(t, 0)
+	f.pushSteps(100)
+	f.rebuildIndexes()
+	var isSilent atomic.Bool
+	clone := f.WithRequestHook(1, func(ctx context.Context, request transport.Request, send func(transport.Request) error) error {
+		if isSilent.Load() {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		return send(request)
+	}).OpenClone(true)
+	isSilent.Store(true)
+	for _, key := range tableKeys {
+		if actual, expected := CollectItems(clone.LogKey(ctx, key, "main")), CollectItems(f.author.LogKey(ctx, key, "main")); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the log of %s has %d commits, expected %d", key, len(actual), len(expected))
+		}
 	}
 }

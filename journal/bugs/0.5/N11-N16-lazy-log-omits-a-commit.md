@@ -14,6 +14,6 @@
 
 - **Cause.** A query trusted one server's index.
 - **Fix.** It reads both concurrently, and walks the history if one lists a commit that the other excludes. Each is computed separately, so a memory fault changes only one. A lazy import, which asks the index whether a file is new, gets the same check.
-- **Cost.** For `log --key` with 99 results, 123 requests and 172 KB, against 83 and 146 KB. A query also contacts the second server, and waits until a silent one is detected.
+- **Cost.** For `log --key` with 99 results, 123 requests and 172 KB, against 83 and 146 KB. A query also contacts the second server, and waits once until a silent one is detected, which took 0.5 s in a test.
 - **What remains.** Two forged indexes, or a wrong one without a peer. No commit has a digest of the index, and adding one would change hashes, so only a walk could show an omission.
-- **Test.** `TestWrongEntriesOfOneKeyIndexChangeNoAnswer`.
+- **Tests.** `TestWrongEntriesOfOneKeyIndexChangeNoAnswer`, `TestKeyIndexAnswersBesideASilentPeer`.
