@@ -10,8 +10,8 @@ import (
 
 	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/lazy"
-	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/segment"
