@@ -33,6 +33,8 @@ type AppendOptions struct {
 	IsConcurrent bool
 	// Sizer, if not nil, receives the result of the transfer.
 	Sizer *WriteSizer
+	// Index, unless empty, is appended to the pack's index file. It is slice.Slice.EncodeIndex of one or more slices.
+	Index []byte
 	// OnAppend, if not nil, receives the modification time of the pack after an acknowledged append.
 	OnAppend func(modTime time.Time)
 }
@@ -48,7 +50,10 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 		IsBulk: true, BytesPerSecond: options.BytesPerSecond, WindowSize: options.WindowSize,
 	}}
 	// The index file is derived, so a failure of its append is ignored.
-	index := transport.Request{Operation: transport.OperationAppend, Path: s.GetPackPath(address.Pack, IndexSuffix), Data: next.EncodeIndex(), IsUnsynced: true}
+	var indexAppends []transport.Request
+	if len(options.Index) > 0 {
+		indexAppends = []transport.Request{{Operation: transport.OperationAppend, Path: s.GetPackPath(address.Pack, IndexSuffix), Data: options.Index, IsUnsynced: true}}
+	}
 	checks := []transport.Request{
 		transport.NewReadRequest(dataPath, address.Offset, slice.MarkerSize),
 		// A rollback seals before it reads, and this append was whole before the stat, so the order of the reads is free.
@@ -56,7 +61,7 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 		transport.NewStatRequest(dataPath),
 	}
 	if s.Client.CanPipeline() {
-		requests = slices.Concat(requests, []transport.Request{index}, checks)
+		requests = slices.Concat(requests, indexAppends, checks)
 	}
 	var group errgroup.Group
 	if isNew {
@@ -88,12 +93,12 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 		}
 	} else if len(replies) > 0 && len(requests) == 1 {
 		group.Go(func() error {
-			_, _ = s.Client.RunBatch(ctx, 0, index)
+			_, _ = s.Client.RunBatch(ctx, 0, indexAppends...)
 			return nil
 		})
 	}
-	if len(replies) > len(checks)+1 {
-		replies = replies[2:]
+	if len(replies) == 1+len(indexAppends)+len(checks) {
+		replies = replies[1+len(indexAppends):]
 	} else if len(replies) > 0 {
 		replies, err = s.Client.RunBatch(ctx, 0, checks...)
 	}
