@@ -184,8 +184,6 @@ type Sizes struct {
 	AncestryCommitCount int
 	// MarkBatchCount is the number of refs whose marks a bounded step updates between two checks of its limits.
 	MarkBatchCount int
-	// IndexBatch is the size from which the pushes to a pair append their headers and tables to the index file of their pack.
-	IndexBatch int
 	// MaxStepDuration shortens the time limit of each part of a bounded step.
 	MaxStepDuration time.Duration
 }

@@ -67,8 +67,8 @@ func TestDisplacedSliceIsServedByItsSideFile(t *testing.T) {
 	runOnEachTransport(t, func(t *testing.T, store Store, root string) {
 		first := newSlice(t, 1, 0, GenerateBytes(1, 3<<20)) // several segments
 		second, rival := newSlice(t, 2, first.Address.GetEnd(), []byte("equal")), newSlice(t, 3, first.Address.GetEnd(), []byte("equal"))
-		MustSucceed(t, store.Append(t.Context(), first, AppendOptions{WindowSize: 64 << 10, Index: first.EncodeIndex()}))
-		MustSucceed(t, store.Append(t.Context(), second, AppendOptions{Index: second.EncodeIndex()}))
+		MustSucceed(t, store.Append(t.Context(), first, AppendOptions{WindowSize: 64 << 10}))
+		MustSucceed(t, store.Append(t.Context(), second, AppendOptions{}))
 		index, err := os.ReadFile(filepath.Join(root, store.GetPackPath(testPackID, IndexSuffix)))
 		if err != nil || !bytes.Equal(index, append(first.EncodeIndex(), second.EncodeIndex()...)) {
 			t.Errorf("the index file has %d bytes, expected both headers and tables: %v", len(index), err)

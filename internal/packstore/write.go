@@ -33,8 +33,6 @@ type AppendOptions struct {
 	IsConcurrent bool
 	// Sizer, if not nil, receives the result of the transfer.
 	Sizer *WriteSizer
-	// Index, unless empty, is appended to the pack's index file. It is slice.Slice.EncodeIndex of one or more slices.
-	Index []byte
 	// OnAppend, if not nil, receives the modification time of the pack after an acknowledged append.
 	OnAppend func(modTime time.Time)
 }
@@ -50,10 +48,7 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 		IsBulk: true, BytesPerSecond: options.BytesPerSecond, WindowSize: options.WindowSize,
 	}}
 	// The index file is derived, so a failure of its append is ignored.
-	var indexAppends []transport.Request
-	if len(options.Index) > 0 {
-		indexAppends = []transport.Request{{Operation: transport.OperationAppend, Path: s.GetPackPath(address.Pack, IndexSuffix), Data: options.Index, IsUnsynced: true}}
-	}
+	index := transport.Request{Operation: transport.OperationAppend, Path: s.GetPackPath(address.Pack, IndexSuffix), Data: next.EncodeIndex(), IsUnsynced: true}
 	checks := []transport.Request{
 		transport.NewReadRequest(dataPath, address.Offset, slice.MarkerSize),
 		// A rollback seals before it reads, and this append was whole before the stat, so the order of the reads is free.
@@ -61,7 +56,7 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 		transport.NewStatRequest(dataPath),
 	}
 	if s.Client.CanPipeline() {
-		requests = slices.Concat(requests, indexAppends, checks)
+		requests = slices.Concat(requests, []transport.Request{index}, checks)
 	}
 	var group errgroup.Group
 	if isNew {
@@ -93,12 +88,12 @@ func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOpti
 		}
 	} else if len(replies) > 0 && len(requests) == 1 {
 		group.Go(func() error {
-			_, _ = s.Client.RunBatch(ctx, 0, indexAppends...)
+			_, _ = s.Client.RunBatch(ctx, 0, index)
 			return nil
 		})
 	}
-	if len(replies) == 1+len(indexAppends)+len(checks) {
-		replies = replies[1+len(indexAppends):]
+	if len(replies) > len(checks)+1 {
+		replies = replies[2:]
 	} else if len(replies) > 0 {
 		replies, err = s.Client.RunBatch(ctx, 0, checks...)
 	}

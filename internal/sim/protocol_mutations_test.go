@@ -29,7 +29,7 @@ func TestChecksCatchEachMutation(t *testing.T) {
 			{"slice: trust an unacknowledged append", "^I[35]: ",
 				"internal/transfer/upload/write.go", "if errors.Is(err, transport.ErrNoSpace) ||", "if validLength == address.Offset { return true, nil }"},
 			{"slice: trust an acknowledged append without its checks", "^I[235]: ",
-				packs + "write.go", "if len(replies) == 1+len(indexAppends)+len(checks) {", "if len(replies) > 0 { return group.Wait() }"},
+				packs + "write.go", "if len(replies) > len(checks)+1 {", "if len(replies) > 0 { return group.Wait() }"},
 			{"rollback: truncate without a seal", "^I2: .* not durably sealed",
 				packs + "rollback.go", "func Seal", "return nil"},
 			{"rollback: truncate the whole pack", "^I2: .* which an accepted move reaches",

@@ -34,7 +34,6 @@ var lowThresholds = map[string][]int64{
 	"FirstWindow":         {1, 2 << 10},
 	"PreparedRefCount":    {1, 2},
 	"MarkBatchCount":      {1, 3},
-	"IndexBatch":          {1, 1 << 10},
 	"ScrubBytesPerSecond": {10},
 	"MaxStepDuration":     {int64(100 * time.Millisecond), int64(time.Second)},
 }

@@ -165,7 +165,7 @@ func (f *fleet) writeSlice(name string, links []slice.Link, records []slice.Reco
 	next.SetLocation(last.Pack, last.GetEnd())
 	for _, index := range f.servers {
 		packs := f.session.Members[index].Files.GetPacks()
-		if packs.Append(f.t.Context(), next, packstore.AppendOptions{Index: next.EncodeIndex()}) != nil {
+		if packs.Append(f.t.Context(), next, packstore.AppendOptions{}) != nil {
 			MustSucceed(f.t, packs.WriteSideFile(f.t.Context(), next.Address, next.Data))
 		}
 	}

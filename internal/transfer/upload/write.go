@@ -38,8 +38,6 @@ type write struct {
 	written     *WrittenSlice
 	// pack is nil for a part, which has a pack of its own.
 	pack *OpenPack
-	// index is packstore.AppendOptions.Index.
-	index []byte
 	// results receives one value for each target.
 	results   chan writeResult
 	startTime time.Time
@@ -70,12 +68,10 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 	defer u.mutex.Unlock()
 	if isPart {
 		w.slice.SetLocation(u.GenerateID(), 0)
-		w.index = w.slice.EncodeIndex()
 	} else {
 		w.pack = u.selectPack()
 		w.slice.SetLocation(w.pack.ID, w.pack.Length)
 		w.pack.Length = w.slice.Address.GetEnd()
-		w.index = u.batchIndex(w.slice)
 		// After a kill, the next command must not append at this offset. A restore can remove the seal of a late truncate to it.
 		if !u.hasStoredAppend {
 			u.state.Pack, u.hasStoredAppend = *u.pack, true
@@ -111,20 +107,6 @@ func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *w
 		}()
 	}
 	return w, nil
-}
-
-// defaultIndexBatchSize is one page, which a server's disk writes for the shortest append too.
-const defaultIndexBatchSize = 4 << 10
-
-// batchIndex returns what to append to the index file with next, the last slice of the open pack, and keeps the rest for a later push.
-// It defers nothing for a slice that goes to one server, where that file has the only other copy of the header. The caller holds u.mutex.
-func (u *Uploader) batchIndex(next *slice.Slice) []byte {
-	index := slices.Concat(u.pack.PendingIndex, next.EncodeIndex())
-	isMirrored := len(u.targets) == maxServerCount && !slices.ContainsFunc(u.targets, func(t *target) bool { return t.getError() != nil })
-	if u.pack.PendingIndex = nil; isMirrored && len(index) < u.Sizes.IndexBatch && u.pack.Length < u.Sizes.Pack {
-		u.pack.PendingIndex, index = index, nil
-	}
-	return index
 }
 
 // acquireWindow returns once w is the first write in the queue of t, and size bytes fit beside the writes in progress. A record that is
@@ -168,7 +150,7 @@ func (u *Uploader) writeOn(t *target, w *write) (isAppended bool, _ error) {
 	if err != nil {
 		return false, err
 	} else if validLength == address.Offset {
-		options := packstore.AppendOptions{BytesPerSecond: u.initialRate, Sizer: t.sizer, Index: w.index, OnAppend: t.StartClockReading()}
+		options := packstore.AppendOptions{BytesPerSecond: u.initialRate, Sizer: t.sizer, OnAppend: t.StartClockReading()}
 		if options.IsConcurrent = w.pack == nil || w.hasParts; !options.IsConcurrent {
 			options.WindowSize = GetWindowSize(len(w.slice.Data))
 		}
