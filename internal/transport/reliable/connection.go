@@ -62,6 +62,8 @@ type connection struct {
 	// waitStart is when the wait for progress began, and silenceStart the wait for any response.
 	waitStart, silenceStart time.Time
 	loginEnd                time.Time
+	// earlierSilence is that of the server before waitStart.
+	earlierSilence time.Duration
 	// hasLoggedIn is false for a connection that the pool had kept.
 	hasLoggedIn bool
 	// isHeld is set for a candidate that has answered, and has no request while it waits for the suspect's next segment.
@@ -74,7 +76,7 @@ type connection struct {
 }
 
 func (n *connection) restartWait() {
-	n.waitStart = time.Now()
+	n.waitStart, n.earlierSilence = time.Now(), 0
 	n.silenceStart = n.waitStart
 }
 
@@ -208,13 +210,13 @@ func (c *Client) checkConnections() {
 		c.current.restartWait()
 	}
 	c.lastCheck = time.Now()
-	remaining := c.getTimeUntilSuspect(c.current)
+	remaining, waitTime := c.getTimeUntilSuspect(c.current), time.Since(c.current.waitStart)
 	switch {
 	case c.current.requestCount == 0:
 		c.closeCandidate()
 		c.checkTimer.Stop()
 		return
-	case time.Since(c.current.waitStart) >= c.config.RetryTimeout:
+	case c.recordSilence(c.current.earlierSilence+waitTime) || waitTime >= c.config.RetryTimeout:
 		c.reopenConnection(c.newTimeoutError(errNoReply))
 	case remaining > 0:
 		c.closeCandidate()
@@ -401,6 +403,7 @@ func (c *Client) acquireConnection() *connection {
 	used := c.current
 	if used.requestCount++; used.requestCount == 1 {
 		used.restartWait()
+		used.earlierSilence = c.getEarlierSilence()
 		c.checkConnections()
 	}
 	return used

@@ -32,6 +32,7 @@ type health struct {
 	// progressTime is when the server last progressed. pauseStart and pauseEnd are the last two such times that were minPauseDuration
 	// apart. All are of the wall clock, which also runs while the machine is suspended.
 	progressTime, pauseStart, pauseEnd time.Time
+	silence                            silence
 	// lastError is the latest transient error since it progressed, or nil.
 	lastError error
 	// replyWait estimates the longest wait that ends in progress, and lostWait the longest after which a
@@ -48,6 +49,7 @@ type health struct {
 
 func (h *health) recordProgress() {
 	h.state, h.silenceStart, h.lastError = stateResponding, time.Now(), nil
+	h.silence = silence{}
 	now := h.silenceStart.Round(0)
 	if now.Sub(h.progressTime) >= minPauseDuration {
 		h.pauseStart, h.pauseEnd = h.progressTime, now

@@ -114,29 +114,6 @@ func (b *Backoff) recordWriteFailure(cause error) bool {
 	return b.writeFailureCount > immediateRetryCount && time.Since(b.firstWriteFailure) >= minTime
 }
 
-// IdleTimer ends a wait for a reply after the retry timeout. It adds up the steps that its caller
-// meant to wait, not elapsed time, so that a pause of the process does not count.
-type IdleTimer struct {
-	client          *Client
-	idleTime, limit time.Duration
-}
-
-// StartIdleTimer returns an IdleTimer whose limit is the retry timeout plus allowance.
-func (c *Client) StartIdleTimer(allowance time.Duration) *IdleTimer {
-	return &IdleTimer{client: c, limit: c.config.RetryTimeout + allowance}
-}
-
-// Add records a step of waiting, and returns an error if the limit has passed without progress.
-func (t *IdleTimer) Add(step time.Duration, hasProgressed bool) error {
-	if t.idleTime += step; hasProgressed {
-		t.idleTime = 0
-	}
-	if t.idleTime >= t.limit {
-		return t.client.newTimeoutError(errNoReply)
-	}
-	return nil
-}
-
 func (c *Client) newTimeoutError(cause error) error {
 	return failure.Errorf(failure.ErrUnreachable, "no progress for %s: %w", c.config.RetryTimeout, cause)
 }

@@ -7,9 +7,11 @@
 **Cause.** After an append had timed out, its side file and each queued part got a new timeout. After the second server had timed out, the receipt on the first got a new one.
 
 **Fix.** A timeout of an append fails that server. A receipt, which only narrows a date, gets a quarter of the timeout.
-This is no shared deadline. Over SFTP a large upload was measured at 2.0 timeouts. Without a pipeline, as over HTTP, an entry still gets five attempts of half the timeout: 2.8 timeouts in all, in simulated time.
-If both servers become silent at the first entry, the push takes 4.5 timeouts (`TestKnownIssueEntryToSilentServersOutlastsTheRetryTimeout`).
+That left 2.0 timeouts for a large upload over SFTP, and 3.5 to 4.5 if both servers became silent at the first entry, since every further request still began a new timeout.
 
-**Cost.** None.
+All requests to a server now share one. The client records how long requests have waited without any progress, and a request that starts within 4 s continues that wait. The monitor's pings of the second
+server count too, so the two timeouts overlap. A large upload over SFTP now fails after 1.2 timeouts.
 
-**Tests.** `TestPushToSilentServersWaitsForNoFurtherRequestAfterATimeout`.
+**Cost.** After a timeout, each further request of that command gives a returning server only an eighth of the timeout to respond.
+
+**Tests.** `TestPushToSilentServersWaitsForNoFurtherRequestAfterATimeout`, `TestEntryToSilentServersTakesOneRetryTimeout`, `TestRequestContinuesTheWaitOfAnUnansweredOne`.
