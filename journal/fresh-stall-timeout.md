@@ -49,6 +49,7 @@ Each row includes those above it. The ranges are over the four rounds with fault
 - Without the reset's rule, 2 or 3 of 15 resets took 4.6 to 5.8 s in each round of 300 pushers.
 - **A freeze.** One server dropped all packets for 1 s during 100 pushes, in three rounds. 19 live connections were replaced before, and 35 afterwards; the slowest unfaulted push took 2.5 to 2.9 s before, and 2.3 to 2.6 s afterwards.
   25 of those were in one round, probably because the first ping had preceded the freeze. A ping that is twice as slow now starts the wait again. Only a unit test covers that.
+- **A freeze of 2.5 s,** during 80 pushes in three rounds, caused 8 false `partial`s and 54 logins before, and none and 32 afterwards. 42 and 37 live connections were replaced. The later build also has the pool's new queue of logins.
 - **After a slow push** and 15 idle seconds, a push with a black hole takes 0.50 s instead of 4.6 s, and 0.40 s without the slow push.
 - **Watchers.** 40 watchers made 10 commits a second, and one sync in twenty had a fault. The p99 went from 0.64 to 0.51 s, and the slowest from 1.10 to 0.68 s. The later build also has unrelated changes.
   With a standby, a lost request is since timed from its segment instead of from the first check, which gains 35 ms. 30 instead of 7 of 90 standard pushes then start a race.
@@ -69,7 +70,8 @@ These were judged by the kernel's documented behaviour, and not measured.
 ## Still open
 
 - A lab without a standby that meets a fault during congestion takes 3 to 5 s, since the pool delays its login. That is the protection against login storms, and applies for up to 30 s after the lab's previous fault in a storm.
-- A standard push with a fault ends 0.1 to 0.4 s after its peers, as it sends its upload again. 100 such pushes at 833 Mbit/s had a p99 of 1.6 to 1.8 times the floor, at a load of 130.
+- A standard push with a fault ends 0.1 to 0.4 s after its peers, as it sends its upload again. 100 such pushes at 833 Mbit/s had a p99 of 1.6 to 1.8 times the floor, against 2.0 before, at a load of 130. Without a fault they took 1.3 times the floor, so detection alone cannot reach 1.25.
+- A firewall that passes only handshakes (N34) gives the same signals as a full accept queue, behind which a login must be able to wait 70 s. A shorter limit needs other evidence.
 
 ## Wrong guesses
 
