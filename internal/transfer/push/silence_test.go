@@ -35,4 +35,3 @@ func TestEntryToSilentServersTakesOneRetryTimeout(t *testing.T) {
 		}
 	})
 }
-
