@@ -101,3 +101,23 @@ func TestQuicklyReplacedConnectionsShowNoCongestion(t *testing.T) {
 		pool.mutex.Unlock()
 	}
 }
+
+func TestOnlyALongForegroundLeaseDelaysTheStandby(t *testing.T) {
+	f := newCongestionFixture(t)
+	for class, isDelayExpected := range map[Class]bool{Foreground: true, Background: false} {
+		pool := f.newPool(f.proxy.GetOptions())
+		leased := f.openTransport(pool, class)
+		_, err := leased.Stat(t.Context(), ".")
+		MustSucceed(t, err)
+		pool.mutex.Lock()
+		pool.connections[0].lastLeaseChange = time.Now().Add(-minSlowLeaseDuration)
+		pool.mutex.Unlock()
+		MustSucceed(t, leased.Close())
+		f.waitUntilIdle(pool, 1)
+		pool.mutex.Lock()
+		if isDelayed := !pool.standbyTime.IsZero(); isDelayed != isDelayExpected {
+			t.Errorf("a long lease of the class %d delays the standby: %t, expected %t", class, isDelayed, isDelayExpected)
+		}
+		pool.mutex.Unlock()
+	}
+}

@@ -171,7 +171,9 @@ func (c *connection) attachLease(l *lease) {
 		l.replyWriter.CloseWithError(context.Cause(l.lifetime))
 		c.pool.mutex.Lock()
 		defer c.pool.mutex.Unlock()
-		c.pool.recordLease(time.Since(c.lastLeaseChange))
+		if c.key.Class == Foreground { // Maintenance takes long on an idle server too.
+			c.pool.recordLease(time.Since(c.lastLeaseChange))
+		}
 		c.lease, c.lastLeaseChange, c.lastRelease = nil, time.Now(), time.Now()
 		c.checkReusability()
 		isLeased := func(other *connection) bool { return other.lease != nil }
