@@ -69,7 +69,14 @@ func (t *task) newRewritingVisitor(m *replica.Member, c *catchup.Copier) visitor
 
 // rewriteSlices writes to m each of addresses whose header is nil, and sets the header unless the slice is lost.
 func (t *task) rewriteSlices(ctx context.Context, m *replica.Member, c *catchup.Copier, addresses []slice.Address, headers []*slice.Header) error {
-	pacer := catchup.Pacer{RoundTripTime: m.Client.GetTiming().MinLatency}
+	return t.rewritePacedSlices(ctx, m, c, &catchup.Pacer{}, addresses, headers)
+}
+
+// rewritePacedSlices is rewriteSlices with the pacer of earlier calls, which has measured the link.
+func (t *task) rewritePacedSlices(ctx context.Context, m *replica.Member, c *catchup.Copier, pacer *catchup.Pacer, addresses []slice.Address,
+	headers []*slice.Header,
+) error {
+	pacer.RoundTripTime = m.Client.GetTiming().MinLatency
 	return pacer.ForEachRun(ctx, catchup.SplitRuns(addresses, func(index int) bool { return headers[index] != nil }), func(run catchup.Run) error {
 		written, err := c.RewriteRun(ctx, run.Addresses)
 		copy(headers[run.Index:], written)

@@ -107,7 +107,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 	}
 	// A slice that a move names has its own turn. Without a time limit, reading all records is the cheapest way to know those.
 	named := storeWalk{member: m, absent: c.Absent, isQueued: map[codec.ID]bool{}}
-	if err == nil && t.duration == 0 {
+	if err == nil && t.duration == 0 && progress.Sequence > 0 {
 		var records []replica.Record
 		if records, err = readRecords(ctx, m, refs); err == nil {
 			err = named.queueMoves(ctx, records)

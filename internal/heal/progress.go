@@ -24,6 +24,8 @@ const (
 	copyFileName = "copy"
 	// minReportedMoveCount is the backlog below which a file would cost more than the copy.
 	minReportedMoveCount = 64
+	// comparingPercent is the progress of a stale member that has been caught up, and whose files are being compared.
+	comparingPercent = 99
 )
 
 // newProgressWriter returns the catchup.Copier.AfterWindow of one catch-up of m. A failed request only leaves an older estimate.
@@ -71,6 +73,11 @@ func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result
 	if copiedCount := progress.StartCount - progress.MissedCount; copiedCount > 0 {
 		result.ReplicatedPercent = int(100 * copiedCount / progress.StartCount)
 		result.RemainingSeconds = int64(progress.Time.Sub(progress.StartTime).Seconds() * float64(progress.MissedCount) / float64(copiedCount))
+	} else if err == nil && progress.StartCount == 0 && isStale(m) {
+		var position returnProgress
+		if position, err = readDerivedFile[returnProgress](ctx, m, returnFileName); position.Epoch == m.GetMembership().Epoch && position.NextDirectory != "" {
+			result.ReplicatedPercent = comparingPercent
+		}
 	}
 	return result, err
 }

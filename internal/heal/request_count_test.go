@@ -76,3 +76,20 @@ func TestReturnSearchesAndHashesNothingForPushesSinceItsCatchUp(t *testing.T) {
 		expectAtMost(t, "the reads of packs on the restored server", readCount.Load(), 8*(branchCount+1))
 	})
 }
+
+func TestStatusShowsAFillAsNearlyCompleteWhileItsFilesAreCompared(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.adjustSizes(func(sizes *backend.Sizes) { sizes.DirectoryBatchCount = 1 })
+		f.saveBranches(4, valueSize)
+		f.ReplaceDisk(1, "")
+		f.repair(bkv.RepairOptions{Start: true}, nil)
+		r, percent := f.withRequestDelay(func(int, transport.Request) {}), 0
+		for stepCount := 0; stepCount < 50 && !f.isInService(1); stepCount++ {
+			percent = f.readProgress(1).ReplicatedPercent
+			MustReturn(runSingleStep(t.Context(), r, time.Millisecond))
+		}
+		if percent != 99 || !f.isInService(1) {
+			t.Errorf("ReplicatedPercent before the last step is %d, expected 99 and then a return to service", percent)
+		}
+	})
+}

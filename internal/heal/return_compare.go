@@ -27,6 +27,10 @@ type returnComparison struct {
 	// Unreadable are slices of the listings that have no intact copy. Search is the walk that tells whether a move reaches one.
 	Unreadable []slice.Address
 	Search     hashPass
+
+	// copyBatchSize, or 0, and pacer are those of the next copies of completeDirectories.
+	copyBatchSize int64
+	pacer         catchup.Pacer
 }
 
 const (
@@ -115,7 +119,7 @@ func (t *task) completeDirectories(ctx context.Context, m *replica.Member, c *ca
 	result, err := t.compareDirectories(ctx, m, names, nil)
 	initialBytes, listings := c.CopiedBytes.Load(), result.listings
 	for missing := result.missing; err == nil && len(missing) > 0; {
-		size := max(t.copyBatchSize, minCopyBatchSize)
+		size := max(progress.copyBatchSize, minCopyBatchSize)
 		if isExpired() && c.CopiedBytes.Load() > initialBytes {
 			return catchup.ErrStopped
 		} else if t.duration == 0 {
@@ -123,13 +127,13 @@ func (t *task) completeDirectories(ctx context.Context, m *replica.Member, c *ca
 		}
 		batch := takePacks(missing, size)
 		if missing = missing[len(batch):]; len(missing) > 0 {
-			t.copyBatchSize = min(2*size, maxCopyBatchSize)
+			progress.copyBatchSize = min(2*size, maxCopyBatchSize)
 		}
 		var unreadable []slice.Address
 		unreadable, err = t.hashShortPacks(ctx, m, c, slices.Clone(batch), listings, &progress.returnHash)
 		headers := make([]*slice.Header, len(batch))
 		if err == nil {
-			err = t.rewriteSlices(ctx, m, c, batch, headers)
+			err = t.rewritePacedSlices(ctx, m, c, &progress.pacer, batch, headers)
 		}
 		if err == nil {
 			progress.Unreadable = sliceutil.RemoveDuplicates(slices.Concat(progress.Unreadable, unreadable, selectUnreadable(batch, headers)))

@@ -95,8 +95,8 @@ func (s Store) readLastAddress(ctx context.Context, packID codec.ID, size int64)
 // followMarkers returns the whole slices of file that start in selected, which begins with one, and the offset that follows them.
 // If that is inside selected, isTorn tells an incomplete slice there from a mismatch.
 func (s Store) followMarkers(ctx context.Context, packID codec.ID, file File, selected Range) (whole []slice.Address, end int64, isTorn bool, err error) {
-	// One read covers the markers of many small slices.
-	const smallReadSize = 256 << 10
+	// One read covers the markers of many small slices. In a long range the reads grow, since each takes a round trip.
+	const minReadSize, maxReadSize = 256 << 10, 1 << 20
 	var data []byte
 	end, rereadOffset := selected.From, int64(-1)
 	for readSize := int64(slice.MarkerSize); end < selected.To; {
@@ -117,8 +117,8 @@ func (s Store) followMarkers(ctx context.Context, packID codec.ID, file File, se
 		} else if address.GetEnd() > file.To {
 			return whole, end, true, nil
 		}
-		whole, end, data, readSize = append(whole, address), address.GetEnd(), data[min(address.Length, int64(len(data))):], smallReadSize
-		if address.Length > smallReadSize/4 {
+		whole, end, data = append(whole, address), address.GetEnd(), data[min(address.Length, int64(len(data))):]
+		if readSize = min(max(end-selected.From, minReadSize), maxReadSize); address.Length > minReadSize/4 {
 			readSize = slice.MarkerSize
 		}
 	}
