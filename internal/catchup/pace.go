@@ -15,7 +15,7 @@ const (
 	// smallBufferDivisor reduces both in a process with small buffers.
 	smallBufferDivisor = 2
 	// Such a process holds only smallBufferedBytes of those runs in memory, each about twice. The others check the target meanwhile.
-	smallBufferedBytes = 12 << 20
+	smallBufferedBytes = 10 << 20
 	// targetRunDuration is about how long a run may be in transit, beyond the roundTripsPerRun that it takes on an idle link.
 	targetRunDuration = 1500 * time.Millisecond
 	roundTripsPerRun  = 10

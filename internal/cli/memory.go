@@ -20,7 +20,7 @@ const (
 	serviceMemoryLimit = 32 << 20
 	// That limit includes the stacks and the runtime's own memory. It rises to serviceHeadroom above the live heap, up to
 	// maxServiceMemoryLimit, or a watcher that heals a server would spend most of its time in the collector.
-	serviceHeadroom, maxServiceMemoryLimit = 26 << 20, 50 << 20
+	serviceHeadroom, maxServiceMemoryLimit = 26 << 20, 48 << 20
 	// bulkGCPercent trades memory, up to memoryLimit, for fewer collections.
 	bulkGCPercent = 400
 	// tuningDelay spares a short command the tuning, which stops the world.

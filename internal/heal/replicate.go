@@ -10,13 +10,14 @@ import (
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-// movesPerSecond bounds the moves that a bounded step reads ahead by what a fast link copies.
-const movesPerSecond = 800
+// movesPerSecond bounds the moves that a bounded step reads ahead by what a fast link copies. A watcher has memory for fewer.
+const movesPerSecond, smallMovesPerSecond = 800.0, 500.0
 
 // backgroundWindowCount is the windows of a step for which nobody waits. The start of a step takes about 25 round trips.
 const backgroundWindowCount = 6
@@ -43,7 +44,7 @@ func (t *task) catchUpAndReport(ctx context.Context, m *replica.Member, refs []c
 		}
 	}
 	if c.WindowDuration = 0; t.duration > 0 {
-		c.WindowSize = min(c.WindowSize, max(int(movesPerSecond*t.duration/time.Second), 256))
+		c.WindowSize = min(c.WindowSize, max(int(pipeline.SelectBufferSize(movesPerSecond, smallMovesPerSecond)*t.duration.Seconds()), 256))
 		windowCount := 2
 		if c.WindowDuration = max(t.duration/2, 1); t.mayWait {
 			windowCount = backgroundWindowCount

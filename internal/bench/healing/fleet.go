@@ -139,7 +139,7 @@ func (w *fleetWorkload) restoreState(ctx context.Context, hasBackup bool) error 
 
 func (w *fleetWorkload) runCase(ctx context.Context, name string) error {
 	client := w.NewClient("healer-" + name)
-	if err := w.restoreState(ctx, name == "backup"); err != nil {
+	if err := errors.Join(os.RemoveAll(w.GetPath("healer-"+name)), w.restoreState(ctx, name == "backup")); err != nil {
 		return err
 	} else if err := bench.InitOnBranch(ctx, client, w.urls, "healer"); err != nil {
 		return err
