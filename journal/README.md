@@ -22,6 +22,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3-recovery.md](format-3-recovery.md): Admission, return to service and the copy lease of format 3
 - [inventory-and-gaps.md](inventory-and-gaps.md): Lost entries, vanished packs, simultaneous salvages, and the healing that stays weaker than 0.4
 - [return-to-service.md](return-to-service.md): What a return to service hashes, and other faults of the membership
+- [fleet-healing.md](fleet-healing.md): Where the time goes in the healing of 3,000 branches, and each change to it
 - [bounded-healing.md](bounded-healing.md): Windows, goals and leases: steps that always make progress
 - [fenced-return.md](fenced-return.md): The fenced return to service, fences that do not accumulate, and seeding
 - [provisional-entries.md](provisional-entries.md): One predicate for durable entries
