@@ -58,6 +58,12 @@ about two connections a second on each server, and held at most 214 instead of 2
 - **Unsaved labs first, explicitly.** After 3 minutes at Zipf rates, about three quarters of the labs have an unsaved commit, so no order gains much.
 - **Other sshd settings.** `MaxStartups 4000` and the fixed backlog suffice. Only `ClientAliveInterval` changed: with a fault in 5% of the syncs, dead connections that stayed for two minutes raised a server's count to 6,138.
 
+## Still open
+
+The cluster's fill of an empty disk ended with all labs sending 2 GB of backlogs at the link's limit. They replaced 5,336 connections in 90 s, and one server held **7,538**, presumably because that link dropped the resets.
+The lease's holder took 71 MiB. That build preceded the [new detection of stalls](../docs/failure-detection.md) and the shorter `ClientAliveInterval`, and the case has not been run since.
+If it remains, a standby should wait in proportion to a slow transfer, as it does after a slow login. The rise to 12 logins a second during that fill matches the renewals, 14 minutes after each server's last restart.
+
 ## From commit to saved
 
 `bkv-bench watchers --packet-link standard --connection-fault-rate 0.05`, on the same busy machine. Rows with one number of watchers and one seed are comparable, and each is one run.
@@ -71,8 +77,12 @@ about two connections a second on each server, and held at most 214 instead of 2
 | and a quick replacement is no sign of congestion | 40; 40 | 0.187 | 0.89 |
 | the same | 12; 25 | 0.184 | 0.88 |
 | and a lease prefers a connection that expects replies to one that is logging in | 12; 25 | 0.172 | 0.65 |
+| all of that, with the final detection; four runs of three seeds | 12; 25 | 0.17 to 0.22 | 1.02, 0.65, 0.63, 0.78 |
+| and only a slow transfer delays the standby, not a maintenance step; the same seeds | 12; 25 | 0.18 to 0.22 | 1.19, 0.54, 0.55, 0.53 |
 
-The busiest labs decide the p99, and they kept losing their standby. Three black holes in 10 s counted as congestion. Taking the standby also made the sync after each fault attach to the new standby's login, which only a trace showed.
+The first three pairs of the last two rows ran at the same time. The fourth run of the last row is a repetition: its first attempt ended with only `context canceled`, for an unknown reason. **So the target of 0.5 s is still missed here.**
+
+The busiest labs decide the p99, and they kept losing their standby. Three black holes in 10 s counted as congestion, and a maintenance step as a slow transfer. Taking the standby also made the sync after each fault attach to the new standby's login, which only a trace showed.
 
 A sync with a black hole now takes 0.43 s: 0.14 s until the stall, 0.08 s for the standby's ping and TCP's next segment, two round trips for the side file, and two for the entries. A commit that waits behind another sync adds up to 0.13 s.
 What remains above that are two faults within one login. About one sync in ten also spends one or two round trips on whether a step is due. That stays, since it moves the p99 only where it meets a fault.
