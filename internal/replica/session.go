@@ -56,14 +56,14 @@ type Session struct {
 
 	counters *counters
 	// stored is the content of the state file, and storedServers are its servers, also those of other URLs.
-	stored          []byte
-	storedServers   []serverState
-	storedFindings  []finding
-	storedSnapshot  commitlog.Snapshot
-	storedTagCount  int
-	storedLossCount int
-	former          formerServer
-	forbidsFlags    bool
+	stored            []byte
+	storedServers     []serverState
+	storedFindings    []finding
+	storedSnapshot    commitlog.Snapshot
+	storedTagCount    int
+	durableSnapshotID codec.ID
+	former            formerServer
+	forbidsFlags      bool
 	// ignoresMoveNotices is set by IgnoreMoveNotices.
 	ignoresMoveNotices bool
 	// attempt has the background requests of the current attempt at an operation, and writes those that outlive it.

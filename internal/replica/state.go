@@ -203,7 +203,7 @@ func loadSession(config backend.Config) (*Session, error) {
 		}
 		s.Members = append(s.Members, m)
 	}
-	s.storedTagCount, s.storedLossCount, s.storedSnapshot = s.countSeenTags(), len(s.snapshot.Losses), s.snapshot
+	s.storedTagCount, s.durableSnapshotID, s.storedSnapshot = s.countSeenTags(), s.snapshot.ID, s.snapshot
 	return s, nil
 }
 
@@ -220,13 +220,14 @@ func (s *Session) countSeenTags() (count int) {
 
 // SaveState stores State and what the session knows of its servers, unless the session is not exclusive. The end of each operation
 // calls it. The write is durable with isDurable, and if the seen tags have changed, of which the clone has no other record.
-// So it is after a return to service, which `gc` would otherwise take for a new loss after a power loss of the clone.
+// So it is with each new snapshot. After a power loss of the clone, `gc` would take a return to service for a new loss, and an admission
+// could lack the last copy of the members and settings.
 func (s *Session) SaveState(isDurable bool) error {
 	if !s.Config.IsExclusive || s.Config.Files == nil {
 		return nil
 	}
 	s.mutex.Lock()
-	stored, tagCount, lossCount := storedState{State: s.State, snapshot: s.snapshot, former: s.former}, s.countSeenTags(), len(s.snapshot.Losses)
+	stored, tagCount, snapshotID := storedState{State: s.State, snapshot: s.snapshot, former: s.former}, s.countSeenTags(), s.snapshot.ID
 	for _, m := range s.Members {
 		timing := m.Client.GetTiming()
 		if latency := timing.MinLatency; errors.Is(m.failure, failure.ErrUnreachable) {
@@ -243,13 +244,13 @@ func (s *Session) SaveState(isDurable bool) error {
 	}
 	encoded := stored.encode(len(s.stored))
 	s.mutex.Unlock()
-	if isDurable = isDurable || tagCount != s.storedTagCount || lossCount != s.storedLossCount; !isDurable && bytes.Equal(encoded, s.stored) {
+	if isDurable = isDurable || tagCount != s.storedTagCount || snapshotID != s.durableSnapshotID; !isDurable && bytes.Equal(encoded, s.stored) {
 		return nil
 	}
 	if err := writeState(s.Config, encoded, isDurable); err != nil {
 		return err
 	}
-	s.stored, s.storedTagCount, s.storedLossCount = encoded, tagCount, lossCount
+	s.stored, s.storedTagCount, s.durableSnapshotID = encoded, tagCount, snapshotID
 	return nil
 }
 
