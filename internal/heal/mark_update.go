@@ -190,6 +190,8 @@ func (u *markUpdate) runPass(ctx context.Context, pass markPass) error {
 		}
 		if err := u.updateRefs(ctx, batch); err != nil {
 			return err
+		} else if err := u.queueDifferences(ctx, batch); err != nil {
+			return err
 		}
 		refs = refs[len(batch):]
 		if pass.IsRunning = len(refs) > 0; pass.IsRunning {
