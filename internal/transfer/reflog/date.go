@@ -78,7 +78,7 @@ func (r Reader) FindHeadAtDate(ctx context.Context, name string, date backend.Da
 		}
 		var doubt doubt
 		if head, doubt, err = r.combineEstimates(ctx, usable, bounds); err == nil {
-			err = r.addRecoveredHeads(ctx, name, usable[0], bounds, &doubt)
+			err = r.addRecoveredHeads(ctx, name, usable, bounds, &doubt)
 		}
 		if err != nil || doubt.cause == "" {
 			return err
@@ -334,10 +334,14 @@ func (r Reader) findGap(estimates []*estimate, current commitlog.Move, date inte
 	return "a commit that the servers have lost", hasLossBetween(r.session.GetSnapshot().Losses, current.Order, nextOrder, date)
 }
 
-// addRecoveredHeads adds to result the recovered branches of name that fork right after the move of found. Every server had lost
-// those pushes, and the branch had moved on before a repair.
-func (r Reader) addRecoveredHeads(ctx context.Context, name string, found *estimate, date interval, result *doubt) error {
-	if found.next.Head.IsZero() || !hasLossBetween(r.session.GetSnapshot().Losses, 0, math.MaxInt64, interval{date.earliest, math.MaxInt64}) {
+// addRecoveredHeads adds to result the recovered branches of name that show a gap after the move of the first of estimates. One that
+// forks there has pushes that every server had lost. One that contains the next move shows that only one side of a divergence may be left.
+func (r Reader) addRecoveredHeads(ctx context.Context, name string, estimates []*estimate, date interval, result *doubt) error {
+	found, losses := estimates[0], r.session.GetSnapshot().Losses
+	mayHaveForked := hasLossBetween(losses, 0, math.MaxInt64, interval{date.earliest, math.MaxInt64})
+	mayHaveDiverged := found.next.Kind == commitlog.MovePush && !found.next.IsMirrored && found.next.Head == estimates[len(estimates)-1].next.Head &&
+		slices.ContainsFunc(losses, func(loss commitlog.Loss) bool { return loss.HadIntactPeer && loss.Order > found.next.Order })
+	if found.next.Head.IsZero() || !mayHaveForked && !mayHaveDiverged {
 		return nil
 	}
 	records, err := found.member.ReadRefs(ctx, backend.Patterns{backend.BranchPrefix + "recovered/*"})
@@ -353,7 +357,7 @@ func (r Reader) addRecoveredHeads(ctx context.Context, name string, found *estim
 				contains[index], err = history.Contains(ctx, found.member, record, bound.Head, bound.Generation)
 			}
 		}
-		if history.Close(); contains[0] && !contains[1] || failure.IsUnavailable(err) {
+		if history.Close(); mayHaveForked && contains[0] && !contains[1] || mayHaveDiverged && contains[1] || failure.IsUnavailable(err) {
 			err = failure.Ignore(err, failure.ErrCorrupt)
 			result.addCandidates(gapCause, found.current.Head, record.GetMove().Head)
 		}
