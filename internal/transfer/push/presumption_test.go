@@ -89,3 +89,33 @@ func TestNoResultOfAPushRestsOnTheSizeOfTheState(t *testing.T) {
 		})
 	}
 }
+
+// Both servers have been restored and repaired, so the clone's base is lost with its epoch.
+func TestPushReportsNoLossOfAnEpochThatItHasOnlyPresumed(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		padStates := func() {
+			for _, server := range f.Servers {
+				EditFile(MustReturn(filepath.Glob(filepath.Join(server.Root, "*", replica.StatePath)))[0], func(data []byte) []byte {
+					return append(data, bytes.Repeat([]byte{' '}, 1000-len(data))...)
+				})
+			}
+		}
+		writer := f.newLab()
+		writer.save("kept")
+		backups := []string{f.Servers[0].Backup(), f.Servers[1].Backup()}
+		padStates()
+		writer.save("lost")
+		writer.save("lost too")
+		for index, server := range f.Servers {
+			server.RollBack(backups[index])
+		}
+		f.updateSnapshot(func(next *commitlog.Snapshot) {
+			for index := range next.Members {
+				next.Members[index].Epoch[0]++
+				next.Members[index].EpochCount++
+			}
+		})
+		padStates()
+		writer.expectPush(backend.Saved, writer.commit("second"))
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
@@ -122,7 +123,11 @@ func (p *Pusher) Run(ctx context.Context, request Request) (Result, error) {
 			return err
 		}
 		defer last.close()
-		return last.run(ctx)
+		// A loss may be that of an epoch which has ended, and which the attempt has only presumed.
+		if err = last.run(ctx); errors.Is(err, failure.ErrServerLost) && errors.Is(p.session.CheckPresumptions(ctx), replica.ErrChanged) {
+			return replica.ErrChanged
+		}
+		return err
 	}
 	runOperation := p.session.RunOperation
 	if request.SkipsFailed {
