@@ -22,7 +22,7 @@ fsspec's `open(compression=...)` has the same reliance on the garbage collector,
 
 | option | result |
 |---|---|
-| Stage an unclosed file at a clean exit | Rejected then, since a program that catches its failure also exits cleanly. See [below](#files-that-are-never-closed). |
+| Stage an unclosed file at a clean exit | Not built. A program that catches its failure also exits cleanly, and a commit before the exit would lack the file. |
 | Stage a gzip stream that Python has ended | The finalizer of a text wrapper ends it too, without a Python frame, so a truncated value would be staged. |
 | `close` always raises an error of its own | Not built. `fsspec.open` and pandas call `close` from `__exit__`, so it would replace the program's exception, even `KeyboardInterrupt`. |
 | `close` raises the active exception again | Chosen. A wrapper propagates what it would have propagated, and an `except` clause cannot end as a success. `sys.exit(0)` and the ends of generators and loops get `DiscardedWriteError`. |
@@ -41,19 +41,20 @@ Making every unclosed file an error broke programs that release 0.5 served, such
 | Keep the opener's frames, and read how they ended | A frame keeps its variables, and so the file, alive. Not built. |
 | Stage at the next request or the exit, once the outcome is known | It would also end RA6, but `bkv commit` in a subprocess would silently lack the file. Not built. |
 | `sys.settrace` | It works from 3.10, but slows every call while a file is open, and displaces debuggers and coverage. Not built. |
-| **`sys.monitoring` records which functions an exception has reached** | Chosen, in `callers.py`. An unclosed file behaves as if its opener had used `with`. Whatever that cannot prove stays an error, so Python 3.10 and 3.11 behave as before. |
+| `sys.monitoring` records which functions an exception has reached | Built in 42c10cd1, and undone. An unclosed file behaved as if its opener had used `with`, from Python 3.12. |
+| **Discard it, with an error** | Chosen. It is the same on every Python version, and never silent. |
 
-The same record ends two wrong results: a failure between gzip members, and the `rm` by which a failed `COPY` removes its output.
-DuckDB drops its files before it raises, so a file that is dropped within the call that opened it still needs the checks of `archives.py`.
+**Wrong guess: the interpreter's events show whether a write has failed.** They show that some exception passed some function. `RAISE` came too late for a failed `pickle.dump`, so that attempt added `C_RAISE`.
+Neither came in time for a call with wrong arguments, so it excluded empty files. It passed its own tests, and an independent test then found [six more faults](bugs/0.5/RA7-inferred-outcome-of-unclosed-files.md), among them a silent loss and a staged partial value.
+Each would have needed another case. This was the mechanism's second regression, so the inference is gone. It had also made 300,000 caught exceptions take 0.18 s instead of 0.04 s of CPU time.
 
-**Wrong guess: `RAISE` precedes every finalizer.** A failed `pickle.dump(value, files.open(...))` releases its arguments first, and its partial value was staged. `C_RAISE` comes earlier, and needs the event `CALL` in the opener's callers.
-A call with wrong arguments has neither event in time, so an empty unclosed file is never staged.
+These parts need no inference, and remain:
 
-**Cost,** in CPU time of one run on a busy machine. 300,000 caught exceptions take 0.18 s instead of 0.04 s after the first write. 6 million calls in a caller of `open` take 0.28 s instead of 0.26 s.
-
-**A forked worker** ends by `os._exit`. A finalizer of `multiprocessing` runs before the worker's threads have ended, and misses a plain fork. So the first write wraps `os._exit`.
-
-**A cache** uploads its file by `put`, also after a failure. That `put` now raises if an exception is leaving a `with` block. Refusing it during any exception would also refuse a handler's own report.
+- **A forked worker** ends by `os._exit`. A finalizer of `multiprocessing` runs before the worker's threads have ended, and misses a plain fork. So the first write wraps `os._exit`.
+  The wrapper only replaces a status of 0, and neither closes nor stages a file: a watchdog calls `os._exit` while other threads hold locks.
+- **`open` checks its text options first,** so an unknown encoding leaves no file unclosed.
+- **A failed `COPY` keeps its key.** DuckDB removes its output by the same `rm` as a program does. Returning without the deletion is a wrong answer for the program, and deleting loses the value for DuckDB.
+  So `rm` of an open file whose key has an earlier value discards the file and raises, and DuckDB ignores that error. The cost is that a program which means to delete the key calls `rm` twice, or closes first.
 
 ## Not solved
 
@@ -61,6 +62,6 @@ A call with wrong arguments has neither event in time, so an empty unclosed file
 |---|---|
 | RA6 | A successful and a failed partitioned, compressed `COPY` make the same sequence of `isdir`, `mkdir`, `open`, `write` and finalizers, and both end their streams. The exception follows the last of them. Only the rejected delay, or an undo of a staged value, could use it. |
 | PY1 | The file system of bkv gets no call of `open` or `put` at all. |
-| OU3, a cache's file that is closed in `finally` | The cache calls nothing at `open`, so the age of the exception is unknown. |
+| OU3, a cache | It calls nothing at `open`, and uploads by an ordinary `put`, also after a failure. Refusing `put` during any exception would also refuse a handler's own report. |
 | OU3, pyarrow's compressor | Its destructor calls `close` after the handler, exactly as a program does that keeps its file. |
 | A pool's task | The pool discards its workers' exit statuses. |

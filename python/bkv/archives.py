@@ -51,11 +51,6 @@ _CHECKS_BY_MAGIC: dict[bytes, Callable[[IO[bytes]], bool]] = {
 }
 
 
-def is_concatenable(is_complete: Callable[[IO[bytes]], bool] | None) -> bool:
-    """Return whether the start of a longer file can pass `is_complete`."""
-    return is_complete is not zipfile.is_zipfile
-
-
 def find_completeness_check(path: str, first_write: memoryview) -> Callable[[IO[bytes]], bool] | None:
     """Return the function that tells whether the file `path` that starts with `first_write` is complete, if its end is known."""
     if _EXPORT_SCRIPT_PATTERN.search(path):

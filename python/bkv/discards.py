@@ -4,18 +4,20 @@ The next request to the repository raises DiscardedWriteError. If there is none,
 """
 
 import atexit
+import contextlib
 import ctypes
 import functools
-import io
 import os
 import sys
 import traceback
 import weakref
+from collections.abc import Callable
 from typing import Any, NoReturn
 
 from .errors import DiscardedWriteError
 
 _EXIT_STATUS = 1
+_EXIT_MESSAGE = f"bkv: the exit status is {_EXIT_STATUS}, because a write was discarded"
 
 # Finalizers run at any time and in any thread, so these are used only by atomic operations, without a lock.
 _messages_by_directory: dict[str, list[str]] = {}
@@ -58,36 +60,22 @@ def _set_exit_status(status: int) -> None:
     library.__cxa_atexit(library.fflush, None, None)
 
 
-def _close_writers_at_exit() -> bool:
-    """Return whether a discard is unreported."""
-    for writer in list(_writers_by_id.values()):
-        writer.close_at_exit()
-    if _messages_by_directory:
-        print(f"bkv: the exit status is {_EXIT_STATUS}, because a write was discarded", file=sys.stderr, flush=True)
-    return bool(_messages_by_directory)
+def _exit_after_check(exit_immediately: Callable[[int], NoReturn], status: int) -> NoReturn:
+    """Replace the status 0 if a write is lost. This takes no lock, since os._exit also ends a process whose threads are blocked."""
+    writers = [reference() for reference in _writers_by_id.valuerefs()]
+    open_paths = [writer.path for writer in writers if writer is not None and not writer.closed and not writer.is_discarded]
+    if status == 0 and (open_paths or _messages_by_directory):
+        status = _EXIT_STATUS
+        lines = [f"bkv: {path} is not staged, because its file was not closed before os._exit\n" for path in open_paths]
+        with contextlib.suppress(OSError):
+            os.write(2, "".join([*lines, _EXIT_MESSAGE, "\n"]).encode(errors="backslashreplace"))
+    exit_immediately(status)
 
 
 @functools.cache
 def _wrap_immediate_exit() -> None:
     """A forked worker ends by os._exit, which runs no callback."""
-    exit_immediately = os._exit
-
-    def exit_after_check(status: int) -> NoReturn:
-        try:
-            status = _EXIT_STATUS if _close_writers_at_exit() else status
-        except BaseException:
-            status = _EXIT_STATUS
-        exit_immediately(status)
-
-    os._exit = exit_after_check
-
-
-def _release_global_files() -> None:
-    """The shutdown of the interpreter would finalize the files of the main module in any order, and too late for a request."""
-    variables = vars(sys.modules["__main__"])
-    for name in [name for name, value in variables.items() if isinstance(value, io.IOBase)]:
-        if any(not writer.closed for writer in _writers_by_id.values()):
-            del variables[name]
+    os._exit = functools.partial(_exit_after_check, os._exit)
 
 
 class _ExitCheck:
@@ -101,9 +89,11 @@ class _ExitCheck:
     def __del__(self) -> None:
         if not self.is_enabled:
             return
-        _release_global_files()
-        if _close_writers_at_exit():
+        for writer in list(_writers_by_id.values()):
+            writer.close()
+        if _messages_by_directory:
             _set_exit_status(_EXIT_STATUS)
+            print(_EXIT_MESSAGE, file=sys.stderr)
 
 
 atexit.register(_ExitCheck().enable)

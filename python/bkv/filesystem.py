@@ -21,10 +21,9 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate, isfilelike, tokenize
 
 from . import copies
-from .callers import is_upload_of_failed_block
 from .errors import DiscardedWriteError, Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
-from .writer import ValueWriter, WriterTransaction, report_failed_upload
+from .writer import ValueWriter, WriterTransaction
 
 Info = dict[str, Any]
 
@@ -510,8 +509,6 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, maxdepth: int | None = None, **options: Any
     ) -> None:
         """Like `bkv import`, skip metadata, symbolic links and special files below `lpath`, and stage all other files or none."""
-        if is_upload_of_failed_block():
-            report_failed_upload(rpath)
         local = copies.SourceFileSystem()
         plan = copies.plan_copies(local, _convert_local_paths(lpath), copies.convert_paths(rpath), recursive, maxdepth, self.isdir)
         roots_by_argument = {
@@ -597,8 +594,9 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     def rm_file(self, path: str) -> None:
         if not self.isfile(path):
             raise _create_absence_error(path)
-        if (writer := self._find_open_writer(path)) is not None:
+        if (writer := self._find_open_writer(path)) is not None and not writer.is_discarded:
             writer.is_discarded = True  # As on a disk, it still accepts writes.
-            if writer.callers.is_opening_call_running():
-                return  # A failed COPY of DuckDB removes its own output, which has not replaced the value.
+            if self._get_type(path) == "file":
+                # A failed COPY of DuckDB makes this call to remove its output, which has not replaced the value. It ignores the error.
+                raise OSError(errno.EBUSY, "The open file is discarded, but the key keeps its earlier value; call rm again", path)
         self.stage_changes({path: None})

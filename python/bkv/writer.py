@@ -8,20 +8,19 @@ import tempfile
 import traceback
 import warnings
 from collections.abc import Callable
-from typing import IO, Any, NoReturn
+from typing import IO, Any
 
 from fsspec.core import OpenFiles
 from fsspec.spec import AbstractBufferedFile
 from fsspec.transaction import Transaction
 
-from .archives import find_completeness_check, is_concatenable
-from .callers import Callers
+from .archives import find_completeness_check
 from .discards import count_finalizers, record_discard, register_writer
 from .errors import DiscardedWriteError, InvalidError
 
 Compressor = Callable[..., IO[bytes]]
 
-_UNCLOSED_REASON = "its file was never closed, and may be incomplete"
+_UNCLOSED_REASON = "its file was not closed before its garbage collection or the exit"
 
 
 def _list_active_exceptions() -> list[BaseException]:
@@ -53,13 +52,6 @@ def _is_propagated_by_open_files(exception: BaseException) -> bool:
     )
 
 
-def report_failed_upload(paths: object) -> NoReturn:
-    """Raise the active exception again, like `close`."""
-    exception = _list_active_exceptions()[0]
-    message = f"{paths} is not staged, because its file was closed during the exception {type(exception).__name__}"
-    raise DiscardedWriteError(message) if _is_normal_termination(exception) else exception
-
-
 def _compress_file(content: IO[bytes], compressor: Compressor) -> IO[bytes]:
     compressed = tempfile.TemporaryFile()
     # Some compressors close their output, so they get a descriptor of their own.
@@ -73,16 +65,14 @@ class ValueWriter(AbstractBufferedFile):
     """Stages its value when it is closed, or when the fsspec transaction ends.
 
     Text wrappers, `fsspec.open`, pandas and pyarrow call `close` after a failure too, without passing the exception.
-    So `close` discards the value if it runs during an exception that is newer than the file.
-    An unclosed file is staged if no exception has reached its `callers`, and those or `find_completeness_check` show that it is complete.
+    So `close` discards the value if it runs during an exception or a finalizer that is newer than the file.
+    An unclosed file is staged only if `find_completeness_check` shows that its writer has ended it before any failure.
     No discard lets the program continue as after a success: `close` raises, and a finalizer calls `record_discard`.
     """
 
     def __init__(self, filesystem: Any, path: str, autocommit: bool, compressor: Compressor | None) -> None:
         self.content: IO[bytes] = io.BytesIO()
         self.is_discarded = False
-        self.callers = Callers()
-        self._is_wrapper_finalized = False
         self._compressor = compressor
         self._earlier_exceptions = _list_active_exceptions()
         self._earlier_finalizer_count = count_finalizers()
@@ -120,7 +110,7 @@ class ValueWriter(AbstractBufferedFile):
         return None if any(exception is other for other in self._earlier_exceptions) else exception
 
     def _is_in_finalizer(self) -> bool:
-        return self._is_wrapper_finalized or count_finalizers() > self._earlier_finalizer_count
+        return count_finalizers() > self._earlier_finalizer_count
 
     def close(self) -> None:
         if self.is_discarded:
@@ -129,7 +119,7 @@ class ValueWriter(AbstractBufferedFile):
             return
         exception = self._find_new_exception()
         if self._is_in_finalizer():
-            self._close_unclosed(self.callers.has_dropped_file_normally())
+            self._close_in_finalizer(self._is_complete if exception is None else None)
         elif exception is not None:
             self._discard_during_exception(exception)
             # A wrapper's `__exit__` thus propagates its own exception, and an `except` clause cannot end as a success.
@@ -138,20 +128,9 @@ class ValueWriter(AbstractBufferedFile):
         else:
             self._stage_if_complete(lambda content: True)
 
-    def close_at_exit(self) -> None:
-        """Whatever still refers to the file may buffer a part of it."""
-        if not self.closed and not self.is_discarded:
-            self._close_unclosed(is_dropped_normally=False)
-
-    def _close_unclosed(self, is_dropped_normally: bool) -> None:
-        if os.getpid() != self._owner_pid or (self.loc == 0 and self.callers.has_opening_call_failed()):
-            self.discard()  # The parent process has the file, or the program has got the exception instead of it.
-            return
-        # A call with wrong arguments releases them before it raises, so an empty file proves nothing.
-        is_complete = (lambda content: True) if is_dropped_normally and self.loc > 0 else self._is_complete
-        has_failed = self._find_new_exception() is not None or (self.callers.has_met_exception() and is_concatenable(is_complete))
+    def _close_in_finalizer(self, is_complete: Callable[[IO[bytes]], bool] | None) -> None:
         try:
-            if is_complete and not has_failed and self._stage_if_complete(is_complete):
+            if is_complete and self._stage_if_complete(is_complete):
                 return
             reason = _UNCLOSED_REASON
         except Exception as error:
@@ -209,7 +188,8 @@ class ValueWriter(AbstractBufferedFile):
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizers of io.TextIOWrapper and io.BufferedWriter, which have no Python frame, call this before `close`."""
-        self._is_wrapper_finalized = True
+        if not self.closed and not self.is_discarded:
+            self._discard_and_record(_UNCLOSED_REASON)
 
     def __exit__(self, exception_type: type[BaseException] | None, exception: BaseException | None, *details: object) -> None:
         if exception is not None and not self.closed and not self.is_discarded:

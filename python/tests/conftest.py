@@ -6,11 +6,13 @@ from pathlib import Path
 import bkv
 import pytest
 
-needs_monitoring = pytest.mark.skipif(sys.version_info < (3, 12), reason="an earlier Python does not report exceptions to a library")
-
 
 def run_bkv(directory: Path | str, *arguments: str) -> str:
     return subprocess.run(["bkv", "-C", str(directory), *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def run_program(repository: bkv.Repository, code: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([sys.executable, "-c", code], cwd=repository.path, capture_output=True, text=True, check=False)
 
 
 def commit_values(repository: bkv.Repository, values: dict[str, bytes], message: str = "Change values") -> str:
@@ -25,6 +27,7 @@ def clone_lazily(repository: bkv.Repository, directory: Path) -> Path:
     """Push `repository` to a new remote under `directory`, and return the path of a lazy clone."""
     run_bkv(directory, "remote", "init", "server")
     run_bkv(repository.path, "remote", "add", "origin", str(directory / "server"))
+    run_bkv(repository.path, "remote", "config", "origin", "min-free-space", "0")  # The test's disk may be nearly full.
     run_bkv(repository.path, "push")
     run_bkv(repository.path, "maintain")
     run_bkv(directory, "clone", "--lazy", "server", "lazy")

@@ -2,7 +2,6 @@ import contextlib
 import gc
 import gzip
 import io
-import operator
 import os
 import random
 import tempfile
@@ -19,7 +18,7 @@ import pandas
 import pyarrow.parquet
 import pytest
 from bkv.filesystem import BkvFileSystem
-from conftest import commit_values, needs_monitoring
+from conftest import commit_values
 from fsspec.implementations.zip import ZipFileSystem
 
 pytestmark = pytest.mark.usefixtures("recwarn")  # No filter hides the warnings of discarded files.
@@ -60,11 +59,6 @@ def expect_reported_discard(files: BkvFileSystem, path: str) -> None:
         files.exists(path)
 
 
-def raise_after_write(file: Any, content: bytes | str) -> None:
-    file.write(content)
-    raise ZeroDivisionError
-
-
 @each_opener
 @each_mode
 @each_compression
@@ -83,10 +77,9 @@ def test_only_a_block_without_an_exception_is_staged(files: BkvFileSystem, opene
 @each_opener
 @each_mode
 @each_compression
-def test_unclosed_file_of_a_failed_write_is_not_staged(files: BkvFileSystem, opener: Opener, mode: str, compression: str | None) -> None:
+def test_unclosed_file_is_not_staged(files: BkvFileSystem, opener: Opener, mode: str, compression: str | None) -> None:
     with pytest.warns(RuntimeWarning, match="not staged"):
-        with contextlib.suppress(ZeroDivisionError):
-            raise_after_write(opener(files, mode, compression).__enter__(), b"part" if mode == "wb" else "part")
+        opener(files, mode, compression).__enter__().write(b"part" if mode == "wb" else "part")
         gc.collect()
     expect_reported_discard(files, ":a")
     expect_nothing_staged(files)
@@ -97,29 +90,9 @@ def test_no_filter_hides_a_discarded_file(files: BkvFileSystem, action: Literal[
     with warnings.catch_warnings(record=True) as shown:
         warnings.simplefilter(action)
         for _ in range(2):
-            with contextlib.suppress(ZeroDivisionError):
-                raise_after_write(files.open(":a", "w"), "unclosed")
+            files.open(":a", "w").write("unclosed")
     assert sum(":a is not staged" in str(warning.message) for warning in shown) == 2
     expect_reported_discard(files, ":a")
-
-
-@needs_monitoring
-@each_mode
-@each_compression
-def test_unclosed_file_of_a_successful_write_is_staged(files: BkvFileSystem, mode: str, compression: str | None) -> None:
-    files.open(":a", mode, compression=compression).write(b"new" if mode == "wb" else "new")
-    assert files.open(":a", compression=compression).read() == b"new"
-
-
-@needs_monitoring
-@each_mode
-def test_unclosed_file_of_pandas_is_staged_unless_the_write_fails(files: BkvFileSystem, mode: str) -> None:
-    with contextlib.suppress(ZeroDivisionError):
-        pandas.DataFrame({"gain": [1, Unprintable()]}).to_csv(files.open(":a", mode))
-    expect_reported_discard(files, ":a")
-    expect_nothing_staged(files)
-    pandas.DataFrame({"gain": [1]}).to_csv(files.open(":a", mode), index=False)
-    assert files.cat(":a") == b"gain\n1\n"
 
 
 def test_unclosed_file_in_a_reference_cycle_is_not_staged(files: BkvFileSystem) -> None:
@@ -145,7 +118,9 @@ def test_unclosed_files_of_a_failed_duckdb_copy_are_not_staged(files: BkvFileSys
     expect_nothing_staged(files)
 
 
-@needs_monitoring
+@pytest.mark.xfail(
+    strict=True, raises=bkv.DiscardedWriteError, reason="the finalizer of a text wrapper ends a gzip stream as its method close does"
+)
 def test_closed_compressor_stages_its_unclosed_file(files: BkvFileSystem) -> None:
     with gzip.open(files.open(":b", "wb"), "wt") as stream:
         stream.write("complete")
@@ -179,11 +154,7 @@ def test_failed_parquet_write_is_not_staged(files: BkvFileSystem) -> None:
     with pytest.raises(pyarrow.ArrowException):
         pandas.DataFrame({"gain": [{}]}).to_parquet("bkv://:a", storage_options=files.storage_options)
     table = pyarrow.table({"gain": [1]})
-    writer = pyarrow.parquet.ParquetWriter(":a", table.schema, filesystem=files)
-    with pytest.raises(ValueError):
-        writer.write_table(table)
-        writer.write_table(pyarrow.table({"other": [1]}))
-    del writer
+    pyarrow.parquet.ParquetWriter(":a", table.schema, filesystem=files).write_table(table)
     expect_reported_discard(files, ":a")
     expect_nothing_staged(files)
     table.to_pandas().to_parquet("bkv://:a", storage_options=files.storage_options)
@@ -250,30 +221,16 @@ def test_failed_write_of_several_keys_stages_none(files: BkvFileSystem, tmp_path
     expect_nothing_staged(files)
 
 
-def write_within_one_call(files: BkvFileSystem, content: bytes) -> None:
-    """Open, write and drop the key "b" in one call of native code, as DuckDB does whether or not it will raise."""
-    list(map(operator.methodcaller("write", content), map(files.open, [":b"], ["wb"])))
-
-
-@needs_monitoring
-@pytest.mark.parametrize("codec", ["gzip", "zstd"])
-def test_failure_between_whole_members_is_not_staged(files: BkvFileSystem, codec: str) -> None:
-    with contextlib.suppress(ZeroDivisionError):
-        raise_after_write(files.open(":a", "wb"), pyarrow.compress(b"part", codec, asbytes=True))
-    expect_reported_discard(files, ":a")
-    expect_nothing_staged(files)
-
-
 @pytest.mark.parametrize("codec", ["gzip", "zstd"])
 def test_unclosed_compressed_file_is_staged_only_if_it_is_complete(files: BkvFileSystem, codec: str) -> None:
     generator = random.Random(1)
     for size in (0, 100, 1000, 300_000):
         content = pyarrow.compress(generator.randbytes(size) + bytes(size), codec, asbytes=True)
         for length in {4, 5, len(content) - 1, *(generator.randrange(len(content)) for _ in range(20))}:
-            write_within_one_call(files, content[:length])
+            files.open(":b", "wb").write(content[:length])
         expect_reported_discard(files, ":b")
         expect_nothing_staged(files)
-        write_within_one_call(files, content)
+        files.open(":b", "wb").write(content)
         assert files.cat(":b") == content
         files.rm(":b")
 
@@ -284,8 +241,6 @@ def test_closed_zip_file_system_is_staged(files: BkvFileSystem) -> None:
         archive.pipe("gain", b"1")
         if is_closed:
             archive.close()
-        with pytest.raises(ZeroDivisionError):
-            str(Unprintable())
         del archive
         gc.collect()
         if not is_closed:
@@ -305,8 +260,7 @@ def test_file_of_a_finalizer_is_staged_if_that_closes_it(files: BkvFileSystem) -
     class Report:
         def __del__(self) -> None:
             files.pipe(":closed", b"report")
-            with contextlib.suppress(ZeroDivisionError):
-                raise_after_write(files.open(":unclosed", "wb"), b"part")
+            files.open(":unclosed", "wb").write(b"part")
 
     Report()
     expect_reported_discard(files, ":unclosed")
@@ -366,45 +320,28 @@ def test_failed_partitioned_duckdb_copy_is_not_staged(files: BkvFileSystem) -> N
     expect_nothing_staged(files)
 
 
-@each_mode
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-@pytest.mark.parametrize("function", [fsspec.open, fsspec.open_files])
-def test_failed_write_through_a_cache_is_not_staged(files: BkvFileSystem, function: Any, cache: str, mode: str) -> None:
-    url = f"{cache}::bkv://:a"
-    try:
-        with function(url, mode, bkv=files.storage_options) as file:
-            raise_after_write(file[0] if function is fsspec.open_files else file, b"part" if mode == "wb" else "part")
-    except (ZeroDivisionError, TypeError):  # The files of `open_files` are always binary.
-        expect_nothing_staged(files)
-        with fsspec.open(url, "wb", bkv=files.storage_options) as file:
-            file.write(b"report")
-    assert files.cat(":a") == b"report"
-
-
-@pytest.mark.skipif(pandas.__version__ < "3", reason="an earlier pandas accepts no chained URL")
-@pytest.mark.parametrize("method", ["to_csv", "to_parquet"])
-def test_failed_pandas_write_through_a_cache_is_not_staged(files: BkvFileSystem, method: str) -> None:
-    table = pandas.DataFrame({"gain": [1, Unprintable()] if method == "to_csv" else [{}]})
-    with pytest.raises((ZeroDivisionError, pyarrow.ArrowException)):
-        getattr(table, method)("simplecache::bkv://:a", storage_options={"bkv": files.storage_options})
-    expect_nothing_staged(files)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cache makes the same calls for a file that a handler has opened")
-def test_file_of_a_cache_that_is_closed_in_a_finally_clause_is_not_staged(files: BkvFileSystem) -> None:
-    file = fsspec.filesystem("simplecache", fs=files).open(":a", "wb")
-    with pytest.raises(ZeroDivisionError):
-        try:
-            raise_after_write(file, b"part")
-        finally:
-            file.close()
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the cache uploads its file by a call of put, which an exception handler may also make"
+)
+def test_failed_write_through_a_cache_is_not_staged(files: BkvFileSystem) -> None:
+    with pytest.raises(ZeroDivisionError), fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file:
+        file.write(b"part")
+        raise ZeroDivisionError
     expect_nothing_staged(files)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the destructor of pyarrow's compressor calls close, and has no Python frame")
 def test_unclosed_pyarrow_compressor_is_not_staged(files: BkvFileSystem) -> None:
+    pyarrow.CompressedOutputStream(pyarrow.PythonFile(files.open(":a", "wb"), mode="w"), "gzip").write(b"part")
+    expect_nothing_staged(files)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="whole members are a complete file, like those that DuckDB leaves unclosed")
+def test_failure_between_whole_members_is_not_staged(files: BkvFileSystem) -> None:
     with contextlib.suppress(ZeroDivisionError):
-        raise_after_write(pyarrow.CompressedOutputStream(pyarrow.PythonFile(files.open(":a", "wb"), mode="w"), "gzip"), b"part")
+        files.open(":a", "wb").writelines(gzip.compress(bytes(1 // divisor)) for divisor in (1, 0))
+    with contextlib.suppress(bkv.DiscardedWriteError):
+        files.exists(":a")
     expect_nothing_staged(files)
 
 
@@ -416,12 +353,19 @@ def test_failed_duckdb_copy_without_a_temporary_file_keeps_the_key(files: BkvFil
     expect_nothing_staged(files)
 
 
+def test_removal_of_a_key_that_is_being_overwritten_needs_a_second_call(files: BkvFileSystem) -> None:
+    with files.open(":a", "wb") as file:
+        file.write(b"new")
+        with pytest.raises(OSError, match="call rm again"):
+            files.rm(":a")
+        expect_nothing_staged(files)
+        files.rm(":a")
+    assert not files.exists(":a")
+
+
 @pytest.mark.parametrize("protocol", ["file", "bkv"])
-@pytest.mark.parametrize("is_overwrite", [False, True])
-def test_removed_open_file_stays_absent(files: BkvFileSystem, tmp_path: Path, protocol: str, is_overwrite: bool) -> None:
+def test_removed_open_file_stays_absent(files: BkvFileSystem, tmp_path: Path, protocol: str) -> None:
     filesystem, path = (files, ":b") if protocol == "bkv" else (fsspec.filesystem("file"), str(tmp_path / "b"))
-    if is_overwrite:
-        filesystem.pipe(path, b"old")
     with filesystem.open(path, "wb") as file:
         file.write(b"new")
         assert filesystem.isfile(path)

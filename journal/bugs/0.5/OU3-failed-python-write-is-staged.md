@@ -9,6 +9,6 @@
 **Fix.** `close` discards the value during a newer exception or in a finalizer. An fsspec transaction, `put`, `pipe` and `copy` stage all keys or none.
 See [the design](../../python-failed-writes.md), and docs/known-issues.md for the cases that remain.
 
-**Cost.** A program that never closes its file can get an error and no value. `copy` needs temporary space for all of its values.
+**Cost.** A program that never closes its file now gets an error and no value. `copy` needs temporary space for all of its values.
 
 **Tests.** python/tests/test_failed_writes.py.
