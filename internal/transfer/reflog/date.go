@@ -335,13 +335,17 @@ func (r Reader) findGap(estimates []*estimate, current commitlog.Move, date inte
 }
 
 // addRecoveredHeads adds to result the recovered branches of name that show a gap after the move of the first of estimates. One that
-// forks there has pushes that every server had lost. One that contains the next move shows that only one side of a divergence may be left.
+// forks there has pushes that every server had lost. One that contains that move or the next may be all that is left of a divergence.
 func (r Reader) addRecoveredHeads(ctx context.Context, name string, estimates []*estimate, date interval, result *doubt) error {
 	found, losses := estimates[0], r.session.GetSnapshot().Losses
 	mayHaveForked := hasLossBetween(losses, 0, math.MaxInt64, interval{date.earliest, math.MaxInt64})
-	mayHaveDiverged := found.next.Kind == commitlog.MovePush && !found.next.IsMirrored && found.next.Head == estimates[len(estimates)-1].next.Head &&
-		slices.ContainsFunc(losses, func(loss commitlog.Loss) bool { return loss.HadIntactPeer && loss.Order > found.next.Order })
-	if found.next.Head.IsZero() || !mayHaveForked && !mayHaveDiverged {
+	mayBeOneSided := func(own, other move) bool {
+		return own.Kind == commitlog.MovePush && !own.IsMirrored && own.Head == other.Head &&
+			slices.ContainsFunc(losses, func(loss commitlog.Loss) bool { return loss.HadIntactPeer && loss.Order > own.Order })
+	}
+	last := estimates[len(estimates)-1]
+	isDoubtful := [2]bool{mayBeOneSided(found.current, last.current), mayBeOneSided(found.next, last.next)}
+	if found.next.Head.IsZero() || !mayHaveForked && isDoubtful == [2]bool{} {
 		return nil
 	}
 	records, err := found.member.ReadRefs(ctx, backend.Patterns{backend.BranchPrefix + "recovered/*"})
@@ -357,7 +361,7 @@ func (r Reader) addRecoveredHeads(ctx context.Context, name string, estimates []
 				contains[index], err = history.Contains(ctx, found.member, record, bound.Head, bound.Generation)
 			}
 		}
-		if history.Close(); mayHaveForked && contains[0] && !contains[1] || mayHaveDiverged && contains[1] || failure.IsUnavailable(err) {
+		if history.Close(); mayHaveForked && contains[0] && !contains[1] || isDoubtful[0] && contains[0] || isDoubtful[1] && contains[1] || failure.IsUnavailable(err) {
 			err = failure.Ignore(err, failure.ErrCorrupt)
 			result.addCandidates(gapCause, found.current.Head, record.GetMove().Head)
 		}

@@ -12,8 +12,10 @@
 | Date the healing merge from the fork | Both servers get that move, so the dates would be refused while the intact one still knows them. A conflict leaves no merge. |
 | **The reader asks the `recovered/` branch, which the return keeps for the diverged head** | Chosen. It needs no write, and covers the records that release 0.5 has healed. |
 
-**Fix.** A date is refused if its next move on every usable server is not mirrored, precedes a return to service, and is contained in a `recovered/` branch of that ref.
+**Fix.** A date is refused if the move before or after it on every usable server is not mirrored, precedes a return to service, and is contained in a `recovered/` branch of that ref.
 
-**Cost.** Such a date lists the `recovered/` branches. On a branch that has one, the dates just before an earlier partial push are refused too.
+**Cost.** Such a date lists the `recovered/` branches. On a branch that has one, the dates around an earlier partial push are refused too.
 
-**Tests.** `TestDateOmitsNoSavedPushAfterADivergenceAndASecondLoss`.
+My first fix looked only at the next move. Seed 7000000000305 then gave the unsaved head for a date within a split, which a sync had merged before the loss. That case remains if no step has run during the split, since there is then no `recovered/` branch.
+
+**Tests.** `TestDateOmitsNoSavedPushAfterADivergenceAndASecondLoss`, `TestDateInASplitIsRefusedAfterAServerIsReplaced`.
