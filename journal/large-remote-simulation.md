@@ -35,17 +35,21 @@ one new clone's steps must heal half of the pairs unaided, and no process may se
 | 5ca71be6 | 104000000 | 5,000 | 3 |
 | 266d8c6a | 105000000 | 8,000 | 2 |
 | b47c4f47 | 106000000 | 4,800, before the kinds from 9000000000000 on were complete | 3 |
+| be943415 | 107000000 and 107100000 | 1,995 | 3 |
+| bd15237e | 107200000 | 1,500 | 0 |
+| 0a59956a | 107300000 | 930, without the kinds from 7000000000000 to 8500000000000 | 1 |
+| 73016a06 | 107400000 | 1,500 | 0 |
+| 5ed0991e | 107500000 | 600, of the kinds from 9000000000000 on | 0 |
 
 None of the failures showed the loss of a saved commit. The product's bugs among them have files `seed-*.md` in [bugs/0.5/](bugs/0.5/).
 
 ## What remains
 
-- **Seed 9000103000352** is the rest of N50: a lazy clone has committed on a provisional head whose upload is collected.
-- **Seed 1066** exceeds the limit of requests. Two clones' series repeat passes of the scrub and of the marks on a remote that is already healed. It has steps of 100 ms. I suspect that
-  the clones' clocks make each other's pass look overdue, and have not shown it. Seed 106000871 of b47c4f47 exceeds the same limit with such steps.
-- **Seed 7000106001005** of b47c4f47 breaks I5. A restore removes the slice of a push that only that server had, and keeps its entry. Later pushes send the same commit again, and move the ref.
-  The server then returns to service without listing the earlier move as broken. It may be a gap of the bounded return. No fix has been tried, and it has no directed test.
-- **Seed 8000106000653** of b47c4f47 is a false alarm. Another clone flags one server during a lazy clone's sync, which then fails with that server's loss beside an intact one. Its cause is not diagnosed.
+- **Seed 9000103000352** was the rest of N50, which [remains](bugs/0.5/N50-lazy-commit-on-a-collected-head.md) for a lazy clone whose barrier fails.
+- **Seed 7000106001005** of b47c4f47 breaks I5 for [an old, unsaved move](bugs/0.5/seed-7000106001005-old-unsaved-move.md), which a bounded return leaves to the scrub.
+- **Seed 107000132** of be943415 dates a push 550 s late. The servers' clocks are fast, and the newest witness is from a lab whose clock is fast too, so it refutes the author's right clock.
+  That mirrors N14. An author with a slow clock would leave the same bytes. It has no fix and no directed test.
 - **Seed 9000104000189** ends with a `status` that is not saved after a successful sync. That is [a finding of an unreached slice](bugs/0.5/seed-9000104000189-finding-of-an-unreached-slice.md).
+- Random schedules rarely split an append behind its marker: a mutant that checked only the marker passed 400 of them. `TestAppendDoesNotCountIfACopiedCloneWritesBehindItsMarker` covers that.
 - The model of a failed fsync is not that of Linux, which marks the pages clean. No check requires that a refused push had a reason (P20). The snapshot check still skips one audit of repairs, whose
   main case the lost-push kind covers.
