@@ -105,3 +105,16 @@ These scripts were reported as unable to pass after a right fix. Only the one fo
 `expectPush` (a93a620a) now closes its session before it returns, and the tests are as strict: the status and error that it checks are taken before `Close`, and no assertion, limit or workload has changed.
 `Close` waits for background appends, such as that of a mark, and closes the connections, as `runInSession` does after a command, so a restore can no longer precede them.
 The tests of `internal/backend` pass with the change.
+
+## Later changes of the watchers' benchmark
+
+These are bc48c0d6, dcb32079 and 22f7ce60. The last changes only a link.
+
+| check | change | verdict |
+|---|---|---|
+| The check of the servers | One clone of each server has all branches of a machine, in place of one clone for each lab. | As strict. Each lab's commits and values are still compared on each server alone, and the clone is verified. No two labs share a value, so one branch cannot supply what another lacks. `TestWatchersDetectACommitThatIsNotOnTheServers` is unchanged. |
+| An unsaved commit | It is no longer pushed before the check. | Stricter. It still fails the run, and that push could have healed a loss before the check saw it. |
+| The clone of the check | It is tried four times if its server is unreachable. | **Weaker:** a run without faults passed although a clone had failed. Only `--external-faults` now repeats it. |
+| `watchers-report` | It accepts a machine log that covers only a part of the run. | **Weaker:** `server_cpu` could be too low without an error. A finished run without `--events` needs the whole log again. |
+| A failed sync | It is no failure with `--external-faults`. | Right. Without the flag it still is one. The last sync must now also succeed, and a partial push no longer counts. |
+| The tests of `cmd/bkv-bench` | Their fixture skips and runs `remote init` itself. | As strict, with one more expected field. |

@@ -69,7 +69,7 @@ func (w *workload) checkOwnBranches(ctx context.Context, serverIndex int, retryC
 		result := bench.StartProcess(command).Wait()
 		if result.ExitCode == bench.ExitOK {
 			break
-		} else if result.ExitCode != bench.ExitUnreachable || attemptCount == maxCloneAttemptCount {
+		} else if !w.HasExternalFaults || result.ExitCode != bench.ExitUnreachable || attemptCount == maxCloneAttemptCount {
 			return result.Err()
 		}
 		retryCount.Add(1)

@@ -97,9 +97,10 @@ func (o *ReportOptions) MergeResults(output io.Writer, paths, serverLogPaths, cl
 		if err != nil {
 			return err
 		}
-		usage, _ := log.GetUsage(total.Start, total.End)
-		if usage.IsEmpty() {
-			return fmt.Errorf("%s has no readings of the run from %v to %v", path, total.Start, total.End)
+		// An event may have stopped the machine, and the log of an unfinished run may be older than its results.
+		usage, isCovered := log.GetUsage(total.Start, total.End)
+		if usage.IsEmpty() || (!isCovered && len(o.Events) == 0 && total.unfinishedCount == 0) {
+			return fmt.Errorf("%s does not cover the run from %v to %v", path, total.Start, total.End)
 		} else if index < len(serverLogPaths) {
 			total.Usage.ServerCPUSeconds += usage.GetCPUSeconds()
 		}
