@@ -25,6 +25,10 @@ import (
 // maxFullMergeCount bounds the entries of an index that an update without a time limit merges whole, so that a lookup reads one run.
 const maxFullMergeCount = 16 << 10
 
+// Above maxUnmergedRunCount runs for a hash, an update without a time limit merges before it adds a batch. One merge step for each
+// batch cannot keep up with a long backlog, and each lookup of a slice reads every run.
+const maxUnmergedRunCount = 16
+
 // Options are the parameters of Update.
 type Options struct {
 	// Duration, if not 0, is the time after which no further batch or merge begins. With 0, and with Verifies, the slices that had no
@@ -53,6 +57,8 @@ type update struct {
 	races *replica.Retry
 	// sliceLimit bounds the next batch. It starts low, so that a slow link completes one.
 	sliceLimit int
+	// roundLimit, if not 0, bounds the slices that the next batch looks up at once.
+	roundLimit int
 	// commitLimit is that of the last work on the key index, or 0.
 	commitLimit int
 	// lastSliceCount is that of the update's last batch. An empty batch follows a long one, as every update reads the last for its progress.
@@ -111,7 +117,10 @@ func (u *update) run(ctx context.Context) (hasMore bool, err error) {
 		_, err = u.index.Verify(ctx)
 	}
 	for hasMore = true; err == nil && hasMore; {
-		if hasMore, err = u.extendIndex(ctx); err == nil && u.index.IsMergeDue() {
+		if u.Duration > 0 || u.index.GetStats().MaxRunsPerHash <= maxUnmergedRunCount || !u.index.IsMergeDue() {
+			hasMore, err = u.extendIndex(ctx)
+		}
+		if err == nil && u.index.IsMergeDue() {
 			err = u.runWrite(ctx, func() error { return u.index.MergeStep(ctx) })
 			hasMore = true
 		}

@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -50,7 +51,7 @@ func (u *update) planBatch(ctx context.Context, batch *catalog.Batch) (entries [
 	walk.Add(sliceutil.Map(moves, func(move catalog.Move) download.Target { return download.NewTarget(move.Ref, move.Move) })...)
 	remainingSize := pack.GetTableSize(min(u.sliceLimit*entriesPerSlice, getMaxEntryCount()))
 	for checkedCount := 0; !walk.IsDone() && len(batch.Slices) < u.sliceLimit && checkedCount < 4*u.sliceLimit && remainingSize > 0; {
-		round := walk.TakeRound(u.sliceLimit - len(batch.Slices))
+		round := walk.TakeRound(min(u.sliceLimit-len(batch.Slices), cmp.Or(u.roundLimit, u.sliceLimit)))
 		checkedCount += len(round)
 		if round, err = u.selectUnindexed(ctx, round, isNew); err != nil {
 			return nil, err
@@ -85,6 +86,10 @@ func (u *update) planBatch(ctx context.Context, batch *catalog.Batch) (entries [
 		if err := walk.AddEarlierMoves(ctx, u.reader, round[:count], 4*len(batch.Slices)); err != nil {
 			return nil, err
 		}
+	}
+	// The next batch looks up again whatever a round has taken in vain. After large tables, that would be every remaining slice each time.
+	if u.roundLimit = 0; remainingSize <= 0 {
+		u.roundLimit = len(batch.Slices) + len(batch.Slices)/4 + 1
 	}
 	batch.Refs, batch.Links, batch.NewLinks = append([]catalog.ChangedRef(nil), batch.Refs[refCount:]...), nil, nil
 	for !walk.IsDone() {
