@@ -40,6 +40,8 @@ A request takes one round trip, and a replace two. Up to 128 were in flight befo
 **The limit.** R6 lacks 240 MB, which take the link 10 s, so its target is 80 s. `repair --quick` took 61 s, with 192 MiB, and the watcher misses it by 8 s. R7 has 345 MB, or 14 s.
 Its copy reaches 53% of the link, and the whole healing 22%: about 45 s are a cost of the refs, which a larger store does not raise. No larger store with 3,000 refs was run.
 
+**Memory.** The watcher reached 62 and 66 MiB in these runs. With windows of 10,000 moves instead of 16,000, and the limits below, R7 then took 65 s and 61 MiB, at a load of about 50.
+
 **What waits for what.** The watcher used 255 s of CPU before, and 72 s after, on two threads. So it is still about as busy as the link.
 Every healing ended, since the goals bound the catch-up. But the comparison also copies the pushes since then, so each second before it adds work to it.
 

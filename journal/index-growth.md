@@ -41,3 +41,18 @@ It trades lookups for writes, also in the object index. Up to about 30 million e
 | 64 | 1.5 | 17 | not run | not recorded |
 
 A lookup still takes two round trips, with two requests for each run. Without a cap the whole index is rewritten each time it has grown by half, and the key index gains no commit during a merge.
+
+## The size ratio of the key index
+
+Frequent terms missed the goal of twice the writes on day 400. These are the model's ratios at 5.8 million commits, for the six cases above.
+
+| least inputs, size ratio, cap | day 400 against day 10 | runs of a lookup | outcome |
+|---|---|---|---|
+| 4, 2, 128 | 1.4 to 2.5 | 9 to 18 | remains for the object index |
+| 4, 2, 32 | 1.2 to 2.1 | 10 to 38 | too many runs |
+| 4, 1, 128 | 1.3 to 2.0 | 8 to 15 | a run of 504,000 entries, which a watcher must merge |
+| 4, 1.25, 128 | 1.2 to 2.2 | 6 to 16 | |
+| 5, 1.5, 128 | 1.3 to 2.1 | 9 to 16 | |
+| **4, 1.5, 128** | 1.2 to 1.9 | 9 to 16 | chosen for the key index |
+
+The ratio depends on where the large merges fall. On six other seeds, 20 labs with one-key commits went from 2.05 to 2.38 down to 1.82 to 1.97. 3,000 labs with three-key commits stay at 2.1, which is a miss.

@@ -43,4 +43,19 @@ Peak anonymous memory in MiB, on local paths, one run each. The figures before a
 
 The frontiers are not stored. A step that continues a long push therefore downloads and walks its commits again, and that takes time in proportion to the push.
 
-Each tree node of a large upload still costs a lookup. `maintain` sent 0.10 million requests for 4 million keys, and 0.48 million for 8 million, in 42 and 109 CPU s. 40 million were not run.
+## Linear in the keys
+
+Each tree node of a large upload cost a lookup. The key index now reads the nodes of the first large uploads of a batch in bulk, with their parts, up to 64 MiB. A larger upload still costs lookups.
+The stores have pushes of 16,667 keys, and are a pair on local paths. Each figure is one run of `maintain`.
+
+| case | requests | CPU s | MiB |
+|---|---|---|---|
+| the key index of 8 million keys, before | 151,000 | 48 | 187 |
+| with the bulk read | 24,000 | 49 | 198 |
+| all indexes of 40 million keys, with the bulk read: 215 s on an idle machine | 4.4 million | 835 | 219 |
+| all indexes of 18 million keys, with the bulk read | 598,000 | | |
+| and with the two changes below | 171,000 | 222 | 198 |
+
+The run with 40 million showed a second square, in the object index. A batch ends after about 15 such pushes, but looked up every remaining slice first. And one merge step for each batch
+fell behind, so each lookup read 36 runs and more. A batch now looks up little more than the last one used, and `maintain` merges first above 16 runs.
+The first change alone left over 300,000 requests, with a floor of 64 slices that it has since lost. 40 million keys were not run again, and no test counts these two, which need millions of keys to show.
