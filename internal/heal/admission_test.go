@@ -61,24 +61,58 @@ func TestAdmissionKeepsTheSettingsAndLossesOfBackupsThatAreNewerThanItsClone(t *
 	}
 }
 
-func TestKnownIssueAdmissionPrefersAnAbandonedGeneration(t *testing.T) {
+func TestAdmissionIgnoresAGenerationThatARestoreHasAbandoned(t *testing.T) {
+	for name, loseData := range map[string]func(*fixture){
+		"second restore": func(f *fixture) { f.restoreBackups(f.BackUp(0), f.BackUp(1)) },
+		"empty disk":     func(f *fixture) { f.ReplaceDisk(1, "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				f.newLab("main").save(1)
+				operator, backups := f.OpenClone(true), []string{f.BackUp(0), f.BackUp(1)}
+				for index := range f.Servers {
+					f.ReplaceDisk(index, "")
+					f.admit(operator, nil)
+				}
+				lost := f.newLab("main").saveHourly(1)
+				f.restoreBackups(backups...)
+				f.admit(newOperator(f.Remote), nil)
+				f.configure("max-push-size", "50G")
+				f.newLab("main").save(1)
+
+				loseData(f)
+				f.admit(operator, nil)
+				if value := f.configure("max-push-size", ""); value != "50G" {
+					t.Errorf("max-push-size is %q, expected 50G", value)
+				}
+				f.expectDates(lost, true)
+				f.expectHealed()
+			})
+		})
+	}
+}
+
+func TestAdmissionKeepsTheSettingsOfItsCloneOverBackupsOfAnAbandonedGeneration(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.newLab("main").save(1)
-		operator, backups := f.OpenClone(true), []string{f.BackUp(0), f.BackUp(1)}
+		backups := []string{f.BackUp(0), f.BackUp(1)}
 		for index := range f.Servers {
 			f.ReplaceDisk(index, "")
-			f.admit(operator, nil)
+			f.admit(newOperator(f.Remote), nil)
 		}
+		abandoned := []string{f.BackUp(0), f.BackUp(1)}
+		time.Sleep(time.Hour)
 		f.restoreBackups(backups...)
 		f.admit(newOperator(f.Remote), nil)
 		f.configure("max-push-size", "50G")
-		f.restoreBackups(f.BackUp(0), f.BackUp(1))
+		operator := f.OpenClone(true)
+
+		f.restoreBackups(abandoned...)
 		f.admit(operator, nil)
-		var failure error
-		if f.configure("max-push-size", "") != "50G" {
-			failure = errors.New("max-push-size has its earlier value")
+		if value := f.configure("max-push-size", ""); value != "50G" {
+			t.Errorf("max-push-size is %q, expected 50G", value)
 		}
-		knownissue.ExpectFailure(t, "RO5", "its earlier value", failure)
+		f.expectHealed()
 	})
 }
 

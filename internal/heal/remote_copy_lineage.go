@@ -112,11 +112,7 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 	next.RequiredFeatures = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.RequiredFeatures, source.RequiredFeatures))))
 	next.MarkAsCopy(source, unixTime)
 	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.
-	for _, loss := range source.Losses {
-		if !loss.HadIntactPeer && !slices.Contains(next.Losses, loss) {
-			next.Losses = append(next.Losses, loss)
-		}
-	}
+	next.AddUnhealedLosses(source)
 	if _, now := c.session.GetTimeBounds(); replaces {
 		var order int64
 		for _, ref := range c.refs {

@@ -25,26 +25,36 @@ func (s *Session) AdmitSingleServer(ctx context.Context) (admitted []*Member, _ 
 	return s.admit(ctx, true, true)
 }
 
-// selectAdmissionBase returns the snapshot whose repository, settings and losses an admission continues: the newest one of the
-// session and, if no server has one that counts, of the restored directories.
+// selectAdmissionBase returns the snapshot whose repository, settings and losses an admission continues. That is the session's if a
+// server has it. Otherwise it is the newest of the clone's and the servers', with the losses of all. A restored directory takes part only
+// if no server has a snapshot that counts.
 func (s *Session) selectAdmissionBase() commitlog.Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	base := s.snapshot
-	if slices.ContainsFunc(s.Members, (*Member).hasCountingSnapshot) {
+	base, hasCounting := s.snapshot, slices.ContainsFunc(s.Members, (*Member).hasCountingSnapshot)
+	if slices.ContainsFunc(s.Members, func(m *Member) bool { return m.hasCountingSnapshot() && m.snapshot.Compare(base) >= 0 }) {
 		return base
 	}
 	var notice commitlog.Snapshot
+	candidates := []commitlog.Snapshot{base}
 	for _, m := range s.Members {
-		snapshot := m.snapshot.UndoMoveNotice()
-		if slices.ContainsFunc(snapshot.Members, commitlog.Membership.IsRetired) {
+		if snapshot := m.snapshot.UndoMoveNotice(); hasCounting && !m.hasCountingSnapshot() {
+			continue
+		} else if slices.ContainsFunc(snapshot.Members, commitlog.Membership.IsRetired) {
 			notice = snapshot // Its generation says nothing about the age of its settings.
-		} else if snapshot.Replaces(base.Repository) || snapshot.Compare(base) > 0 {
+		} else if candidates = append(candidates, snapshot); snapshot.Replaces(base.Repository) || (!base.Replaces(snapshot.Repository) && snapshot.Supersedes(base)) {
 			base = snapshot
 		}
 	}
 	if base.Version == 0 && notice.Generation > 0 {
 		return notice
+	}
+	base.Losses = slices.Clone(base.Losses)
+	for _, other := range candidates {
+		if other.Repository == base.Repository {
+			base.AddUnhealedLosses(other)
+			base.Generation, base.CollectionCount = max(base.Generation, other.Generation), max(base.CollectionCount, other.CollectionCount)
+		}
 	}
 	return base
 }
