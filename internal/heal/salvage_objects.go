@@ -86,7 +86,7 @@ func (s *salvage) cacheSlice(ctx context.Context, address slice.Address) (*damag
 	result := &damagedSlice{}
 	addEntries := func(records []byte, entries []pack.Entry, isFromTable bool) (err error) {
 		for _, entry := range entries {
-			// A corrupt record can decode to another commit, so only a table shows that one was pushed.
+			// A corrupt record can decode to another commit, so only a table or selectNamedCommits shows that one was pushed.
 			if isCommit := entry.Offset < address.CommitLength; isCommit && isFromTable {
 				result.hashes, result.commits = append(result.hashes, entry.Hash), append(result.commits, entry.Hash)
 			} else if !isCommit && !entry.Hash.IsZero() {
@@ -110,28 +110,26 @@ func (s *salvage) cacheSlice(ctx context.Context, address slice.Address) (*damag
 	}
 	headers, err := newHeaderVisitor(s.session, s.listMembers()...)(ctx, []slice.Address{address})
 	result.header = headers[0]
+	var remains [][]byte
+	var scanned []pack.Entry
 	for _, m := range s.listMembers() {
 		var copies [][]byte
 		if err == nil {
 			copies, err = readRemains(ctx, m, address)
 		}
+		remains = append(remains, copies...)
 		for _, records := range copies {
 			if _, _, entries := pack.FindTable(records); len(entries) > 0 {
 				err = cmp.Or(err, addEntries(records, entries, true))
 			} else {
-				err = cmp.Or(err, addEntries(records, scanRemains(address, records), false))
+				entries = scanRemains(address, records)
+				scanned, err = append(scanned, entries...), cmp.Or(err, addEntries(records, entries, false))
 			}
 		}
 	}
+	named := selectNamedCommits(address, scanned, remains)
+	result.hashes, result.commits = append(result.hashes, named...), append(result.commits, named...)
 	return result, err
-}
-
-// scanRemains returns the records in a result of readRemains that has no table. The bytes of the damaged table can look like further
-// records. Only a commit among those would do harm, since the salvage reads the history of each.
-func scanRemains(address slice.Address, records []byte) []pack.Entry {
-	return slices.DeleteFunc(slices.Collect(pack.ScanRecords(records)), func(entry pack.Entry) bool {
-		return entry.Offset >= address.CommitLength && pack.GetRecordKind(records[entry.Offset:]) == object.KindCommit
-	})
 }
 
 // readRemains returns what each file of m has of the slice at address, from its first record on. The last result joins its fragments.
