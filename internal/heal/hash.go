@@ -3,14 +3,20 @@ package heal
 import (
 	"bytes"
 	"context"
+	"io/fs"
+	"path"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // hashSlices returns the header of each of addresses of which m has an intact copy, and nil for the others. consume, if not nil,
@@ -21,18 +27,16 @@ func (t *task) hashSlices(ctx context.Context, m *replica.Member, addresses []sl
 	return headers, err
 }
 
-// hashCopies is hashSlices, and also returns the addresses whose intact copy has followed a corrupt one.
+// hashCopies is hashSlices, and also returns the addresses whose intact copy is a side file or a range file.
 func (t *task) hashCopies(ctx context.Context, m *replica.Member, addresses []slice.Address, consume func(slice.Address, []byte) error,
-) (_ []*slice.Header, healed []slice.Address, _ error) {
-	headers, extents, wasCorrupt := make([]*slice.Header, len(addresses)), make([]*download.Extent, len(addresses)), make([]bool, len(addresses))
+) (_ []*slice.Header, copied []slice.Address, _ error) {
+	headers, extents := make([]*slice.Header, len(addresses)), make([]*download.Extent, len(addresses))
 	var byteCount int64
 	for index, address := range addresses {
 		byteCount += address.Length
 		extents[index] = &download.Extent{Address: address, Length: address.Length, Consume: func(data []byte) (err error) {
 			t.session.RecordHashed(address.Length)
-			if headers[index], err = catchup.VerifySlice(address, data); err != nil {
-				wasCorrupt[index] = true
-			} else if consume != nil {
+			if headers[index], err = catchup.VerifySlice(address, data); err == nil && consume != nil {
 				err = consume(address, data)
 			}
 			return err
@@ -43,28 +47,43 @@ func (t *task) hashCopies(ctx context.Context, m *replica.Member, addresses []sl
 		err = m.Files.CheckDirectory(ctx)
 	}
 	for index, address := range addresses {
-		if wasCorrupt[index] && headers[index] != nil {
-			healed = append(healed, address)
+		if extents[index].IsFromCopy {
+			copied = append(copied, address)
 		}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.totals[m].CheckedBytes += byteCount
-	return headers, healed, err
+	return headers, copied, err
 }
 
 // newRewritingVisitor returns a visitor that hashes the slices on m, and writes each damaged one again.
 func (t *task) newRewritingVisitor(m *replica.Member, c *catchup.Copier) visitor {
 	return func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
-		headers, healed, err := t.hashCopies(ctx, m, addresses, nil)
-		if err == nil { // The writer of such a copy may have died between its rename and the fsync of the directory.
-			err = m.Files.GetPacks().SyncCopies(ctx, healed...)
+		startTime, _ := t.session.GetTimeBounds()
+		headers, copied, err := t.hashCopies(ctx, m, addresses, nil)
+		if err == nil {
+			err = syncRecentCopies(ctx, m, copied, time.Unix(startTime, 0).Add(-replica.WritebackDelay))
 		}
 		if err != nil {
 			return nil, err
 		}
 		return headers, t.rewriteSlices(ctx, m, c, addresses, headers)
 	}
+}
+
+// syncRecentCopies syncs those of the pack directories of addresses that have changed since oldestTime. The writer of a copy may have
+// died between its rename and that fsync.
+func syncRecentCopies(ctx context.Context, m *replica.Member, addresses []slice.Address, oldestTime time.Time) error {
+	names := sliceutil.RemoveDuplicates(sliceutil.Map(addresses, func(address slice.Address) string { return packstore.GetDirectoryName(address.Pack) }))
+	return replica.RunParallel(ctx, names, func(ctx context.Context, name string) error {
+		info, err := m.Client.Stat(ctx, m.Files.GetPath(path.Join(packstore.PackDirectory, name)))
+		if err == nil && !info.ModTime.Before(oldestTime) {
+			err = m.Files.GetPacks().SyncDirectory(ctx, name)
+		}
+		// A full disk must not stop the scrub, and the comparison of the listings reports a missing directory.
+		return failure.Ignore(failure.Ignore(err, transport.ErrNoSpace), fs.ErrNotExist)
+	})
 }
 
 // rewriteSlices writes to m each of addresses whose header is nil, and sets the header unless the slice is lost.

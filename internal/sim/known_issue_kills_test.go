@@ -27,30 +27,3 @@ func TestKnownIssueFetchOfAllBranchesOmitsAKilledPush(t *testing.T) {
 		return nil
 	})
 }
-
-func TestKnownIssuePowerLossRestoresACorruptSideFileAfterTheScrub(t *testing.T) {
-	expectKnownFailure(t, "N20", "corrupt again", 2, func(w *world, lab *client) error {
-		s := w.servers[0]
-		reconnect := w.refuseConnections(lab, s)
-		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
-		reconnect()
-		w.runCommand(lab, "repair", repairRemote(false))
-		address := s.getHeadAddress(sharedRef)
-		sideFileName := getSideFileName(address)
-		s.hasHadBitRot = true
-		s.replaceDisk(s.disk, 0)
-		s.getStoreView().readFile(sideFileName)[address.HeaderLength+address.CommitLength] ^= 1
-
-		healer := w.startCommand(lab, "repair", repairRemote(false))
-		replace := w.holdRequest(healer, matchRequest(operationReplace, sideFileName))
-		w.killProcess(healer)
-		replace.isUnsynced = true
-		w.require(s.applyRequest(replace).err == nil, "%s failed", replace)
-		w.runCommand(w.addClone(false), "maintain, verify", runCompleteUpkeep, verifyRemote)
-		s.losePower(nil, 0)
-		if !s.auditor.getVisible().hasSlice(address) {
-			return errors.New("the side file is corrupt again")
-		}
-		return nil
-	})
-}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -184,6 +185,7 @@ func (r *Reader) readBatch(ctx context.Context, index, stage int, b batch) error
 			}
 			extent.IsRead, extent.attempts[index].corruption, corruption = err == nil, err, cmp.Or(corruption, err)
 			if extent.attempts[index].filePath = filePath; extent.IsRead {
+				extent.IsFromCopy = !strings.HasSuffix(filePath, packstore.DataSuffix)
 				r.session.Config.Environment.OnProgress(extent.Length, 0)
 			}
 		}

@@ -200,6 +200,8 @@ type Extent struct {
 	Consume func(data []byte) error
 	// IsRead is set once Consume has returned nil.
 	IsRead bool
+	// IsFromCopy is set with IsRead if the bytes are from a side file or a range file.
+	IsFromCopy bool
 
 	// isUrgent puts the extent before the others of its read.
 	isUrgent bool
