@@ -35,12 +35,15 @@ type Mark struct {
 	// IsRelease ends the marks of Ref and Head that precede it, or that end up to WitnessEnd in the witness file. A release has no Generation.
 	IsRelease  bool
 	WitnessEnd int64
+	// IsAcceptance records that the loss of Head from Ref was accepted. Previous is then the ID of that acceptance. It ends no mark.
+	IsAcceptance bool
 }
 
 // flagMark distinguishes a Mark from a Witness.
 const (
-	flagRelease = 1 << 1
-	flagMark    = 1 << 7
+	flagRelease    = 1 << 1
+	flagAcceptance = 1 << 2
+	flagMark       = 1 << 7
 )
 
 // NewMark returns the mark of move, which is a move of ref. Only a push is known to be a fast-forward.
@@ -52,12 +55,20 @@ func NewMark(ref RefID, move Move) Mark {
 	return mark
 }
 
+// NewAcceptance returns an acceptance of the loss of m.
+func (m Mark) NewAcceptance(id codec.ID) Mark {
+	return Mark{Ref: m.Ref, Head: m.Head, Previous: id, IsAcceptance: true}
+}
+
 // Encode returns the MarkSize bytes of m.
 func (m Mark) Encode() []byte {
 	buffer := codec.AppendBool(m.Ref.Digest[:], m.Ref.IsTag)
 	if buffer[codec.IDSize] |= flagMark; m.IsRelease {
 		buffer[codec.IDSize] |= flagRelease
 		m.Generation = m.WitnessEnd
+	}
+	if m.IsAcceptance {
+		buffer[codec.IDSize] |= flagAcceptance
 	}
 	return appendDigest(append(appendOffset(append(buffer, m.Head[:]...), m.Generation), m.Previous[:]...))
 }
@@ -75,7 +86,7 @@ func IterateMarks(data []byte) iter.Seq2[int, Mark] {
 	return iterateFixed(data, MarkSize, func(fields *codec.Decoder) (m Mark, isMark bool) {
 		m.Ref.Digest = fields.ReadID()
 		flags := fields.ReadUint8()
-		m.Ref.IsTag, m.IsRelease = flags&flagTag != 0, flags&flagRelease != 0
+		m.Ref.IsTag, m.IsRelease, m.IsAcceptance = flags&flagTag != 0, flags&flagRelease != 0, flags&flagAcceptance != 0
 		fields.ReadInto(m.Head[:])
 		if m.Generation, m.Previous = readOffset(fields), fields.ReadID(); m.IsRelease {
 			m.Generation, m.WitnessEnd = 0, m.Generation

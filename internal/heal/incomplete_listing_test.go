@@ -2,13 +2,14 @@ package heal_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
@@ -49,14 +50,25 @@ func TestCloneHasARecordThatTheListingOmits(t *testing.T) {
 	})
 }
 
-func TestKnownIssueCloneLacksAnUnmarkedRecordThatTheListingOmits(t *testing.T) {
-	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
-		f.removeMarkFeature()
-		f.pushTwoBranches()
-		f.removeFiles("/" + replica.MarkPath) // Release 0.5 writes none.
-		_, err := f.withUnlistedBranch("older").OpenClone(false).Resolve(t.Context(), "origin/older")
-		knownissue.ExpectFailure(t, "of an incomplete listing", "origin/older", err)
-	})
+func TestCloneAndCopyHaveAnUnmarkedRecordThatTheListingOmits(t *testing.T) {
+	for _, sweepCount := range []int{0, 1, 2} {
+		t.Run(fmt.Sprint(sweepCount, " sweeps"), func(t *testing.T) {
+			runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+				f.removeMarkFeature()
+				head := MustReturn(f.pushTwoBranches().Resolve(t.Context(), "HEAD"))
+				f.removeFiles("/" + replica.MarkPath) // Release 0.5 writes none.
+				offsite := f.newDestination(1)
+				source := f.withUnlistedBranch("older")
+				for range sweepCount {
+					time.Sleep(time.Hour)
+					MustReturn(newOperator(source).Maintain(t.Context(), bkv.DefaultRemote))
+				}
+				ExpectRevision(t, source.OpenClone(false), "origin/older", head)
+				MustReturn(bkv.CopyRemote(t.Context(), f.URLs, offsite.URLs, bkv.CopyOptions{}, getJointOptions(source, offsite.Remote)))
+				ExpectRevision(t, offsite.OpenClone(false), "origin/older", head)
+			})
+		})
+	}
 }
 
 func TestAdmittedServerGetsARecordThatTheListingOmits(t *testing.T) {

@@ -60,7 +60,7 @@ type markCursor struct {
 	Tail []byte
 }
 
-// markCheckpoint is the file with the encoded markSet of the prefixes up to Cursors, which are in the witness file and in MarkPath.
+// markCheckpoint is the file with the encoded marks and acceptances of the prefixes up to Cursors, which are in the witness file and in MarkPath.
 type markCheckpoint struct {
 	Cursors [2]markCursor
 	Marks   []byte
@@ -68,10 +68,20 @@ type markCheckpoint struct {
 
 // serverMarks has the marks on one member.
 type serverMarks struct {
-	marks   markSet
-	cursors [2]markCursor
+	marks       markSet
+	acceptances acceptanceSet
+	cursors     [2]markCursor
 	// uncoveredByteCount has been read behind the stored checkpoint.
 	uncoveredByteCount int64
+}
+
+func (s *serverMarks) applyMark(mark commitlog.Mark) {
+	if mark.IsAcceptance {
+		mark.WitnessEnd = 0
+		s.acceptances[mark] = true
+	} else {
+		s.marks.apply(mark)
+	}
 }
 
 var errCursorLost = errors.New("the file lacks the bytes before the cursor")
@@ -80,9 +90,9 @@ var errCursorLost = errors.New("the file lacks the bytes before the cursor")
 // which gets the bytes of each read, ends a long one.
 func readServerMarks(ctx context.Context, m *replica.Member, shouldStop func(byteCount int64) bool) (*serverMarks, error) {
 	checkpoint, err := readDerivedFile[markCheckpoint](ctx, m, markCheckpointFileName)
-	s := &serverMarks{marks: markSet{}, cursors: checkpoint.Cursors}
+	s := &serverMarks{marks: markSet{}, acceptances: acceptanceSet{}, cursors: checkpoint.Cursors}
 	for _, mark := range commitlog.IterateMarks(checkpoint.Marks) {
-		s.marks.apply(mark)
+		s.applyMark(mark)
 	}
 	shouldStop(int64(len(checkpoint.Marks)))
 	// The releases are in the second file, so it is read last.
@@ -125,7 +135,7 @@ func (s *serverMarks) readFile(ctx context.Context, m *replica.Member, path stri
 			if cursor == &s.cursors[0] {
 				mark.WitnessEnd = extent.Offset + int64(start) + commitlog.MarkSize
 			}
-			s.marks.apply(mark)
+			s.applyMark(mark)
 			end = max(end, start+commitlog.MarkSize)
 		}
 		if !isLast { // A mark can span the end of the extent.
@@ -142,22 +152,15 @@ func (s *serverMarks) readFile(ctx context.Context, m *replica.Member, path stri
 	}
 }
 
-// ListMarkedRefs returns the refs of the marks on m, in order.
-func ListMarkedRefs(ctx context.Context, m *replica.Member) ([]commitlog.RefID, error) {
-	server, err := readServerMarks(ctx, m, func(int64) bool { return false })
-	return listMarkedRefs(server.marks.listSorted()), err
-}
-
-// listEveryRecord is listRecords with the refs of the marks and the recent witnesses of m. OpenSSH omits from a listing what its disk
-// fails to read.
+// listEveryRecord is listRecords with the results of ListKnownRefs, and the refs of the recent witnesses of m.
 func listEveryRecord(ctx context.Context, m *replica.Member) ([]replica.Record, error) {
-	marked, markErr := ListMarkedRefs(ctx, m)
+	known, knownErr := ListKnownRefs(ctx, m)
 	witnessed, witnessErr := m.Files.ReadWitnessedPositions(ctx, m)
 	sizes, err := listRecordSizes(ctx, m)
-	if err = cmp.Or(markErr, witnessErr, err); err != nil {
+	if err = cmp.Or(knownErr, witnessErr, err); err != nil {
 		return nil, err
 	}
-	for _, ref := range slices.Concat(marked, sortRefs(witnessed)) {
+	for _, ref := range slices.Concat(known, sortRefs(witnessed)) {
 		sizes[ref] = 0
 	}
 	return readRecords(ctx, m, sortRefs(sizes))
@@ -168,11 +171,13 @@ func (s *serverMarks) writeCheckpoint(ctx context.Context, m *replica.Member) er
 	if s.uncoveredByteCount < minCheckpointDistance {
 		return nil
 	}
-	return writeDerivedFile(ctx, m, markCheckpointFileName, markCheckpoint{s.cursors, commitlog.EncodeMarks(s.marks.listSorted())})
+	marks := append(s.marks.listSorted(), s.acceptances.listMissingFrom(nil)...)
+	return writeDerivedFile(ctx, m, markCheckpointFileName, markCheckpoint{s.cursors, commitlog.EncodeMarks(marks)})
 }
 
-// write appends what turns s, the marks on m, into next. The releases come last, so a torn append loses no evidence.
-func (s *serverMarks) write(ctx context.Context, m *replica.Member, next markSet) error {
+// write appends what turns s, the marks on m, into next and acceptances. The releases follow the additions, so a torn append loses no
+// evidence, and the acceptances come last.
+func (s *serverMarks) write(ctx context.Context, m *replica.Member, next markSet, acceptances acceptanceSet) error {
 	var additions, releases []commitlog.Mark
 	for key, mark := range next {
 		if _, found := s.marks[key]; !found {
@@ -187,9 +192,9 @@ func (s *serverMarks) write(ctx context.Context, m *replica.Member, next markSet
 	}
 	slices.SortFunc(additions, compareMarks)
 	slices.SortFunc(releases, compareMarks)
-	err := m.AppendMarks(ctx, append(additions, releases...))
+	err := m.AppendMarks(ctx, slices.Concat(additions, releases, acceptances.listMissingFrom(s.acceptances)))
 	if err == nil {
-		s.marks = maps.Clone(next)
+		s.marks, s.acceptances = maps.Clone(next), maps.Clone(acceptances)
 	} else if !isStale(m) && errors.Is(err, transport.ErrNoSpace) {
 		return nil // A member in service keeps its marks, and the next update repeats the append.
 	}

@@ -256,6 +256,9 @@ func listMarkedRefs(marks []commitlog.Mark) (refs []commitlog.RefID) {
 
 // updateRefs follows open, and updates the marks of refs, which are sorted. It copies those of other refs unchanged.
 func (u *markUpdate) updateRefs(ctx context.Context, refs []commitlog.RefID) error {
+	// A copy of an outdated mark would follow its acceptance.
+	outdated, _ := u.compareWithAcceptances()
+	refs = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(refs, listMarkedRefs(outdated.listSorted()))), commitlog.RefID.Compare))
 	isSelected := func(key markKey, _ commitlog.Mark) bool {
 		_, found := slices.BinarySearchFunc(refs, key.ref, commitlog.RefID.Compare)
 		return found
@@ -288,7 +291,9 @@ func (u *markUpdate) updateRefs(ctx context.Context, refs []commitlog.RefID) err
 		}
 	}
 	for _, mark := range accepted {
-		delete(u.marks, getMarkKey(mark))
+		if delete(u.marks, getMarkKey(mark)); !outdated.hasMark(mark) {
+			u.addAcceptance(mark)
+		}
 	}
 	for _, mark := range heads {
 		u.marks.apply(mark)
@@ -298,6 +303,7 @@ func (u *markUpdate) updateRefs(ctx context.Context, refs []commitlog.RefID) err
 	for _, mark := range missing {
 		if mark.IsLost && u.acceptsLoss {
 			delete(u.marks, getMarkKey(mark.Mark))
+			u.addAcceptance(mark.Mark)
 			u.members[0].Files.Warnf("loss accepted: commit %.12s of %s", mark.Head, mark.Name)
 			continue
 		} else if mark.IsLost {
@@ -311,7 +317,7 @@ func (u *markUpdate) updateRefs(ctx context.Context, refs []commitlog.RefID) err
 	}
 	u.lost = lost
 	return u.runOn(ctx, u.members, func(ctx context.Context, m *replica.Member) error {
-		err := u.servers[m.GetIndex()].write(ctx, m, u.marks)
+		err := u.servers[m.GetIndex()].write(ctx, m, u.marks, u.acceptances)
 		if sorted := lost.listSorted(); err == nil && !slices.Equal(sorted, u.stored[m.GetIndex()]) {
 			u.stored[m.GetIndex()], err = sorted, m.Files.WriteLostMarks(ctx, sorted)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 )
@@ -69,7 +68,7 @@ func TestRepeatedUpgradeMarksTheHeadsThatAnInterruptedOneHasLeft(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSecondLossOfARestoredHeadCountsAsAccepted(t *testing.T) {
+func TestSecondLossOfARestoredHeadNeedsAnotherAcceptance(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.newLab("main").save(1)
 		author := f.newLab("main")
@@ -80,24 +79,48 @@ func TestKnownIssueSecondLossOfARestoredHeadCountsAsAccepted(t *testing.T) {
 		for index, size := range sizes {
 			MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
 		}
-		var failure error
-		if _, err := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{}); err == nil {
-			failure = fmt.Errorf("Repair has succeeded, expected %w", bkv.ErrCorrupt)
-		}
-		knownissue.ExpectFailure(t, "RM2", "Repair has succeeded", failure)
+		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+		backup := f.BackUp(1)
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		f.restore(1, backup) // It has only the first acceptance.
+		f.admit(newOperator(f.Remote), nil)
+		f.repair(bkv.RepairOptions{}, nil)
 	})
 }
 
-func TestKnownIssueBackupRevivesTheMarkOfAnAcceptedLoss(t *testing.T) {
+func TestBackupRevivesNoMarkOfAnAcceptedLoss(t *testing.T) {
+	for _, replacesDisk := range []bool{false, true} {
+		t.Run(fmt.Sprint("replacesDisk=", replacesDisk), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				f.pushTwoBranches()
+				f.removeRecords("older")
+				f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+				backup := f.BackUp(0)
+				f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+				if replacesDisk {
+					f.ReplaceDisk(1, "")
+					f.admit(newOperator(f.Remote), nil)
+				}
+				f.restore(0, backup)
+				f.admit(newOperator(f.Remote), nil)
+				f.repair(bkv.RepairOptions{}, nil)
+			})
+		})
+	}
+}
+
+func TestAcceptanceInABackupHidesNoLossOfTheRestoredHead(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		f.pushTwoBranches()
-		f.removeRecords("older")
-		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
-		backup := f.BackUp(0)
+		author := f.newLab("main")
+		author.save(1)
+		f.removeRecords("main")
 		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		backup := f.BackUp(0)
+		MustReturn(author.Sync(t.Context(), bkv.SyncOptions{}))
+		f.repair(bkv.RepairOptions{}, nil)
+		f.removeRecords("main")
 		f.restore(0, backup)
-		_, err := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{Admit: true})
-		knownissue.ExpectFailure(t, "RM3", "no server has commit", err)
+		f.admit(newOperator(f.Remote), bkv.ErrCorrupt)
 	})
 }
 

@@ -197,7 +197,7 @@ func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount i
 	if err != nil {
 		return 0, err
 	}
-	next := noteSweep{Epoch: m.GetMembership().Epoch, Generation: t.session.GetSnapshot().FeedGeneration}
+	next, knownRefs := noteSweep{Epoch: m.GetMembership().Epoch, Generation: t.session.GetSnapshot().FeedGeneration}, previous.Refs
 	if previous.Epoch != next.Epoch || previous.Generation != next.Generation || len(previous.Refs) != len(previous.Sizes) || slices.Min(previous.FeedSizes[:]) < 0 {
 		previous = noteSweep{}
 	}
@@ -206,27 +206,17 @@ func (t *task) sweepNotes(ctx context.Context, m *replica.Member) (recordCount i
 		baseOffset int64
 	}
 	var isNoted sync.Map
-	feeds := make([]int, commitlog.FeedCount)
-	for index := range feeds {
-		feeds[index] = index
-	}
-	if err := replica.RunParallel(ctx, feeds, func(ctx context.Context, index int) error {
-		info, err := m.Client.Stat(ctx, m.Files.GetFeedPath(index))
-		if next.FeedSizes[index] = info.Size; errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size <= previous.FeedSizes[index]) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		start := max(previous.FeedSizes[index]-commitlog.NoteSize, info.Size-maxSweptFeedSize, 0)
-		extent, err := m.Files.ReadExtent(ctx, m.Files.GetFeedPath(index), start, info.Size-start)
-		for _, note := range commitlog.IterateNotes(extent.Data) {
-			isNoted.Store(notedEntry{note.Ref, note.BaseOffset}, true)
-		}
-		return err
-	}); err != nil {
+	notes, feedSizes, err := readNotesAfter(ctx, m, previous.FeedSizes)
+	if next.FeedSizes = feedSizes; err != nil {
 		return 0, err
 	}
+	for _, note := range notes {
+		isNoted.Store(notedEntry{note.Ref, note.BaseOffset}, true)
+	}
 	sizes, err := listRecordSizes(ctx, m)
+	if err == nil {
+		err = addUnlistedSizes(ctx, m, sizes, listNotedRefs(notes, knownRefs))
+	}
 	if err != nil {
 		return 0, err
 	}

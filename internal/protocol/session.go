@@ -41,7 +41,7 @@ func Open(config backend.Config) (*Session, error) {
 		Servers: servers, Replica: servers, Client: fetch.NewClient(servers), Pusher: push.New(servers), Reader: reflog.NewReader(servers), Healer: heal.New(servers),
 		Reporter: status.NewReporter(servers),
 	}
-	s.HealServer, servers.ListMarkedRefs = s.RewriteCorruptions, heal.ListMarkedRefs
+	s.HealServer, servers.ListKnownRefs = s.RewriteCorruptions, heal.ListKnownRefs
 	return s, nil
 }
 

@@ -51,8 +51,8 @@ type Session struct {
 	*Random
 	// MergedOfferCount counts the offers that the session has merged as a leader, until maintenance has considered them.
 	MergedOfferCount atomic.Int64
-	// ListMarkedRefs, if not nil, returns the refs of the marks on a member.
-	ListMarkedRefs func(context.Context, *Member) ([]commitlog.RefID, error)
+	// ListKnownRefs, if not nil, returns the refs that a member names outside the directories of its records.
+	ListKnownRefs func(context.Context, *Member) ([]commitlog.RefID, error)
 
 	counters *counters
 	// stored is the content of the state file, and storedServers are its servers, also those of other URLs.
@@ -164,7 +164,7 @@ func (s *Session) Fork() *Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	fork := &Session{Config: s.Config, State: newState(), Random: s.Random, counters: s.counters, writes: s.writes, snapshot: s.snapshot}
-	fork.storedFindings, fork.ListMarkedRefs = s.storedFindings, s.ListMarkedRefs
+	fork.storedFindings, fork.ListKnownRefs = s.storedFindings, s.ListKnownRefs
 	fork.Config.IsExclusive = false
 	for _, m := range s.Members {
 		copied := newMember(fork, m.URL, m.clone())

@@ -30,7 +30,9 @@ func (a *storeAuditor) checkMarkAppend(r *request) {
 		head := w.findMarkedMove(mark).getHead()
 		for _, s := range w.servers {
 			isKept := s.holdsHead(head) || s.hasRecovered(head)
-			if !mark.IsRelease {
+			if mark.IsAcceptance {
+				a.require(w.hasAcceptedLoss, "I10: %s accepts the loss of %s at %.8s without --accept-loss,", r, head.name, head.commit)
+			} else if !mark.IsRelease {
 				a.require(isKept || s.hasEverLostData || s.hasHadFailedSync, "I10: %s marks %s at %.8s, which is not durable on server%d,", r, head.name, head.commit, s.index)
 			} else if !isKept && r.process.number > s.lastProcessBeforeLoss && !s.hasHadFailedSync {
 				a.require(w.hasAcceptedLoss, "I10: %s ends the mark of %s at %.8s, which server%d lacks,", r, head.name, head.commit, s.index)
