@@ -111,7 +111,7 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 			return FetchResult{TransferCounters: listingCounters}, err
 		}
 	}
-	result.TransferCounters, err = r.runRead(ctx, options.Remote, func(ctx context.Context, t *transfer) error {
+	result.TransferCounters, err = r.runRead(backend.WithRecordListing(ctx), options.Remote, func(ctx context.Context, t *transfer) error {
 		patterns := t.getPatterns(options.Branches)
 		if options.Tags {
 			patterns = append(patterns, tagNamespace+"*")

@@ -108,3 +108,13 @@ func (e *CorruptRefsError) Error() string {
 }
 
 func (e *CorruptRefsError) Unwrap() error { return e.Cause }
+
+type recordListingKey struct{}
+
+// WithRecordListing returns a context under which a read of a glob lists the records, and so also finds the entry of a killed push.
+func WithRecordListing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, recordListingKey{}, true)
+}
+
+// ListsRecords reports whether ctx descends from a result of WithRecordListing.
+func ListsRecords(ctx context.Context) bool { return ctx.Value(recordListingKey{}) != nil }

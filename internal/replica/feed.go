@@ -77,6 +77,8 @@ type feedChanges struct {
 	isComplete bool
 	// hasLostCursor is set if a feed lacks the note of its cursor.
 	hasLostCursor bool
+	// listings has the result of ListRecords for each value of RefID.IsTag that markOutdated has listed.
+	listings map[bool]map[commitlog.RefID]transport.FileInfo
 	// modTimes has the file time of each feed whose next cursor has been searched from its end, and is otherwise zero.
 	modTimes [commitlog.FeedCount]time.Time
 }
