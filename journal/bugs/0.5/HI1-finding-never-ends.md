@@ -8,4 +8,4 @@
 
 **Fix.** A finding stores the positions, entries and slices that were missing. Each operation, and the flag, first reads those again, and the finding ends if all are there. That costs a clone with an unflagged finding one more round trip, or three for a slice. A failed fsync, a missing `packs/`, an earlier epoch and a finding that release 0.5 has stored have no such evidence, and still need a new epoch or a repair. A local read error of the stored findings is now an error, and no longer means "no loss".
 
-**Test.** `TestReadOnlyCloneUsesAServerAgainOnceItsPackIsHealed`, `TestReadOnlyCloneUsesBothServersAfterTheirReadErrorsHaveEnded`, `TestFindingStaysWhileAnyOfItsEvidenceIsMissing`.
+**Test.** `TestReadOnlyCloneUsesAServerAgainOnceItsPackIsHealed`, `TestReadOnlyCloneUsesBothServersAfterTheirReadErrorsHaveEnded`, `TestFindingStaysWhileAnyOfItsEvidenceIsMissing`, and for the open case `TestKnownIssueReadOnlyCloneKeepsAFindingOfRelease05`.

@@ -1,4 +1,4 @@
-# RM3: a backup revives the report of an accepted loss (open)
+# RM3: a backup revives the report of an accepted loss
 
 **Found by** an independent tester of the marks.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The marks of the members are united, and a release applies only to the files of its own server.
 
-**Why it is open.** A mark that only a stale member has is also the only evidence of a push that the member in service has lost unnoticed. A second `--accept-loss` ends the report.
+**Fix.** The acceptance is now a stored fact, which each member gets after the release of the mark. A member that has the mark and lacks the acceptance has the earlier mark, and one that has both has a later one. That needs no clock, and adds nothing to a push.
 
-**Test.** `TestKnownIssueBackupRevivesTheMarkOfAnAcceptedLoss`
+**Rejected.** Ignoring the marks of a stale member: one of those can be the only evidence of a push that the other member has lost. A line in `absent`: it would excuse the loss of a later push of that head, which is [RM2](RM2-restored-commit-has-no-mark.md).
+
+**Cost.** 64 bytes for each accepted mark, for good. A mark that lands after the acceptance of its own loss needs a second `--accept-loss`.
+
+**Test.** `TestBackupRevivesNoMarkOfAnAcceptedLoss`, `TestAcceptanceInABackupHidesNoLossOfTheRestoredHead`.
