@@ -54,20 +54,16 @@ func (s Store) FindCopies(ctx context.Context, addresses []slice.Address) ([]*sl
 	files := selectRangeFiles(first.Pack, strings.Split(string(replies[0].Data), "\n"))
 	// A copy of a run begins with its first slice, so only a run that has begun is worth a request for each side file.
 	hasBegun := len(replies[1].Data) > 0
-	var indexes []int
-	var requests []transport.Request
+	var candidates []copyLocation
 	for index, address := range addresses {
-		filePath, offset := s.GetSidePath(address), int64(0)
 		if found := slices.IndexFunc(files, func(f RangeFile) bool { return f.From <= address.Offset && address.GetEnd() <= f.To }); found >= 0 {
-			filePath, offset, hasBegun = s.GetRangePath(files[found]), address.Offset-files[found].From, true
-		} else if !hasBegun {
-			continue
+			candidates, hasBegun = append(candidates, copyLocation{index, s.GetRangePath(files[found]), address.Offset - files[found].From}), true
+		} else if hasBegun {
+			candidates = append(candidates, copyLocation{index, s.GetSidePath(address), 0})
 		}
-		indexes = append(indexes, index)
-		requests = append(requests, newOptionalRead(filePath, offset, address.GetRecordsOffset()), newOptionalRead(filePath, offset+address.Length-1, 1))
 	}
 	headers := make([]*slice.Header, len(addresses))
-	if len(indexes) == 0 {
+	if len(candidates) == 0 {
 		return headers, nil
 	}
 	// The writer may have died between its rename and the fsync of the directory. The reads follow the fsync, since a power
@@ -75,15 +71,33 @@ func (s Store) FindCopies(ctx context.Context, addresses []slice.Address) ([]*sl
 	if err := s.SyncCopies(ctx, first); err != nil {
 		return nil, err
 	}
-	if replies, err = s.Client.RunBatch(ctx, 0, requests...); err != nil {
-		return nil, err
-	}
-	for position, index := range indexes {
-		if header, err := slice.DecodeHeader(addresses[index], replies[2*position].Data); err == nil && len(replies[2*position+1].Data) == 1 {
-			headers[index] = header
+	for len(candidates) > 0 {
+		var requests []transport.Request
+		for _, c := range candidates {
+			address := addresses[c.index]
+			requests = append(requests, newOptionalRead(c.path, c.offset, address.GetRecordsOffset()), newOptionalRead(c.path, c.offset+address.Length-1, 1))
 		}
+		if replies, err = s.Client.RunBatch(ctx, 0, requests...); err != nil {
+			return nil, err
+		}
+		var sideFiles []copyLocation
+		for position, c := range candidates {
+			if header, err := slice.DecodeHeader(addresses[c.index], replies[2*position].Data); err == nil && len(replies[2*position+1].Data) == 1 {
+				headers[c.index] = header
+			} else if sidePath := s.GetSidePath(addresses[c.index]); c.path != sidePath { // The range file can have another slice at that offset.
+				sideFiles = append(sideFiles, copyLocation{c.index, sidePath, 0})
+			}
+		}
+		candidates = sideFiles
 	}
 	return headers, nil
+}
+
+// copyLocation is the file and the offset that may have the slice at index of the addresses of FindCopies.
+type copyLocation struct {
+	index  int
+	path   string
+	offset int64
 }
 
 func newOptionalRead(filePath string, offset, length int64) transport.Request {
