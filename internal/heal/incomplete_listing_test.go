@@ -61,7 +61,7 @@ func TestCloneAndCopyHaveAnUnmarkedRecordThatTheListingOmits(t *testing.T) {
 				source := f.withUnlistedBranch("older")
 				for range sweepCount {
 					time.Sleep(time.Hour)
-					MustReturn(newOperator(source).Maintain(t.Context(), bkv.DefaultRemote))
+					MustReturn(newOperator(source).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 				}
 				ExpectRevision(t, source.OpenClone(false), "origin/older", head)
 				MustReturn(bkv.CopyRemote(t.Context(), f.URLs, offsite.URLs, bkv.CopyOptions{}, getJointOptions(source, offsite.Remote)))
