@@ -42,42 +42,52 @@ func (m *merger) hasDroppedMove(ctx context.Context, steps []step, entry *conten
 	if keepsOrders || err != nil {
 		return false, err
 	}
-	// One side of a step has a move if two heads have. The other side may be the history of a whole fleet.
-	heads, hasMove := listHeads(steps), false
-	for index := 1; index < len(steps) && !hasMove; index++ {
-		own, err := m.findOwnChanges(ctx, steps[index], heads[:index])
+	heads := listHeads(steps)
+	for index := 1; index < len(steps); index++ {
+		moves, err := m.listConcurrentMoves(ctx, entry, steps[index], heads[:index])
 		if err != nil {
 			return false, err
+		} else if len(moves) == 0 {
+			continue
 		}
-		moves, err := m.listMoves(ctx, entry, own.head, own.runs)
-		if hasMove = len(moves) > 0; err != nil {
-			return false, err
-		}
-	}
-	var allMoves []rules.RecordPair
-	moverCount := 0
-	for index := 0; index < len(heads) && hasMove; index++ {
-		own, err := m.readRunsOfRange(ctx, graph.Range{Heads: heads[index : index+1], Others: slices.Concat(heads[:index], heads[index+1:])})
-		if err != nil {
-			return false, err
-		}
-		moves, err := m.listMoves(ctx, entry, heads[index], own.runs)
-		if err != nil {
-			return false, err
-		} else if len(moves) > 0 {
-			allMoves, moverCount = append(allMoves, moves...), moverCount+1
+		if _, reversed := entry.rule.SplitMoves(moves, result); len(reversed) > 0 {
+			return true, nil
 		}
 	}
-	if moverCount < 2 {
-		return false, nil
-	}
-	_, reversed := entry.rule.SplitMoves(allMoves, result)
-	return len(reversed) > 0, nil
+	return false, nil
 }
 
-// listMoves returns the moves that runs have made in the log of entry, and that head still has.
-func (m *merger) listMoves(ctx context.Context, entry *contendedKey, head object.Hash, runs []tree.RootPair) (moves []rules.RecordPair, _ error) {
-	roots := []object.Hash{m.cache.getTree(head)}
+// listConcurrentMoves returns the moves of both sides of current, or none unless each side has one that the other lacks.
+func (m *merger) listConcurrentMoves(ctx context.Context, entry *contendedKey, current step, earlierHeads []object.Hash) ([]rules.RecordPair, error) {
+	own, err := m.findOwnChanges(ctx, current, earlierHeads)
+	if err != nil {
+		return nil, err
+	}
+	ownMoves, err := m.listMoves(ctx, entry, []object.Hash{own.head}, own.runs)
+	if len(ownMoves) == 0 || err != nil { // the other side may be the history of a whole fleet
+		return nil, err
+	}
+	otherHeads := earlierHeads
+	if own.head != current.head {
+		otherHeads = []object.Hash{current.head}
+	}
+	other, err := m.readRunsOfRange(ctx, graph.Range{Heads: otherHeads, Others: current.bases})
+	if err != nil {
+		return nil, err
+	}
+	otherMoves, err := m.listMoves(ctx, entry, otherHeads, other.runs)
+	if len(otherMoves) == 0 || err != nil {
+		return nil, err
+	}
+	return append(ownMoves, otherMoves...), nil
+}
+
+// listMoves returns the moves that runs have made in the log of entry, and that one of heads still has.
+func (m *merger) listMoves(ctx context.Context, entry *contendedKey, heads []object.Hash, runs []tree.RootPair) (kept []rules.RecordPair, _ error) {
+	var roots []object.Hash
+	for _, head := range heads {
+		roots = append(roots, m.cache.getTree(head))
+	}
 	for _, run := range runs {
 		roots = append(roots, run.Base, run.Side)
 	}
@@ -85,7 +95,8 @@ func (m *merger) listMoves(ctx context.Context, entry *contendedKey, head object
 	if err != nil {
 		return nil, err
 	}
-	for pair := range slices.Chunk(refs[1:], 2) {
+	var moves []rules.RecordPair
+	for pair := range slices.Chunk(refs[len(heads):], 2) {
 		if pair[0] == pair[1] {
 			continue
 		}
@@ -99,12 +110,15 @@ func (m *merger) listMoves(ctx context.Context, entry *contendedKey, head object
 		}
 		moves = append(moves, entry.rule.ListMoves(before, after)...)
 	}
-	if len(moves) == 0 {
-		return nil, nil
+	for index := 0; index < len(heads) && len(moves) > 0; index++ {
+		text, err := m.readLog(ctx, refs[index])
+		if err != nil {
+			return nil, err
+		}
+		headMoves, _ := entry.rule.SplitMoves(moves, text)
+		kept = append(kept, headMoves...)
 	}
-	text, err := m.readLog(ctx, refs[0])
-	moves, _ = entry.rule.SplitMoves(moves, text)
-	return moves, err
+	return kept, nil
 }
 
 // readLog returns no text for an absent key, or for a value that no rule merges.

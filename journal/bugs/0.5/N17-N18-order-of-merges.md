@@ -24,3 +24,5 @@ The change was not kept. `TestKnownIssueDeletionAfterEqualWritesDependsOnTheMerg
 - **Cost.** Below the noise: 12 labs that append to a log of 5,000 lines and merge daily took 93 and 103 s of CPU for 12 days, against 96 to 100 s in three runs.
 - **What remains.** `import`, `revert` and `cherry-pick` apply the rule without a history. `TestKnownIssueLogKeepsOneOfTwoMoves` shows that.
 - **Test.** `TestTwoMovesInALogConflictUnlessMergesHaveMadeThem`.
+- **A gap in that fix,** found by the test of 2c5cb288: it counted only the commits that exactly one head has, so a merge of three heads reversed a move that two of them shared.
+  It now compares the two sides of each step. The same test has those cases.
