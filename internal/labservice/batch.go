@@ -40,21 +40,23 @@ type scanAnnouncement struct {
 	commit        bkv.Hash
 	deferredBytes int64
 	scans         []announcedScan
+	// compressionSaving is the fraction of the backlog's bytes that the last measured batch did not store.
+	compressionSaving float64
 }
 
 // announcedScan is a set of files that one scan has found, and that exceeds a batch.
 type announcedScan struct {
 	fileBytes, declaredBytes int64
-	// measuredBytes of admitted files have taken storedBytes in the clone, since that scan.
-	measuredBytes, storedBytes int64
+	// pendingBytes are expected to take firstRatio each, like those of the scan's first batch. The others have taken storedBytes.
+	pendingBytes, storedBytes int64
+	firstRatio                float64
 }
 
-// estimateSize adds a batch to the measurement of s, and returns the stored size of the whole scan.
-func (s *announcedScan) estimateSize(measuredBytes, storedBytes int64) int64 {
-	if s.measuredBytes, s.storedBytes = s.measuredBytes+measuredBytes, s.storedBytes+storedBytes; s.measuredBytes == 0 {
-		return s.fileBytes
-	}
-	return int64(float64(s.fileBytes) * float64(s.storedBytes) / float64(s.measuredBytes))
+// addBatch returns the stored size of the whole scan, after a batch of byteCount bytes that have taken ratio each. That batch may have
+// newer files, so its ratio says nothing about pendingBytes.
+func (s *announcedScan) addBatch(byteCount int64, ratio float64) int64 {
+	s.pendingBytes, s.storedBytes = max(s.pendingBytes-byteCount, 0), s.storedBytes+int64(float64(byteCount)*ratio)
+	return min(s.storedBytes+int64(float64(s.pendingBytes)*s.firstRatio), s.fileBytes)
 }
 
 // batchShare counts the bytes of one class of the files of a batch.
@@ -185,17 +187,21 @@ func (b *batch) announceScan(message string) string {
 			expectedBytes += share.deferredBytes
 		}
 	}
-	var measuredBytes, storedBytes int64
-	if b.usage != nil && (expectedBytes > 0 || len(next.scans) > 0) {
+	backlogBytes := total.admittedBytes
+	if b.newShare.deferredBytes == 0 { // otherwise the newer files join the backlog
+		backlogBytes -= b.newShare.admittedBytes
+	}
+	if backlogBytes > 0 && (expectedBytes > 0 || len(next.scans) > 0) {
 		growth := b.disk.Repository.MeasureSize() - b.usage.cloneSize
 		if events := b.disk.collectionEvents.Load(); events == b.collectionEvents && events%2 == 0 && growth > 0 {
-			measuredBytes, storedBytes = total.admittedBytes, min(growth, total.admittedBytes)
+			next.compressionSaving = max(1-float64(growth)/float64(backlogBytes), 0)
 		}
 	}
+	ratio := 1 - next.compressionSaving
 	next.scans = slices.Clone(next.scans)
 	for index := range next.scans {
 		scan := &next.scans[index]
-		if size := scan.estimateSize(measuredBytes, storedBytes); size > scan.declaredBytes {
+		if size := scan.addBatch(backlogBytes, ratio); size > scan.declaredBytes {
 			message = object.AppendScanGrowth(message, object.ScanGrowth{DeclaredBytes: scan.declaredBytes, EstimatedBytes: size})
 			scan.declaredBytes = size
 		}
@@ -203,8 +209,9 @@ func (b *batch) announceScan(message string) string {
 	if expectedBytes <= next.deferredBytes {
 		return message
 	}
-	found := announcedScan{fileBytes: total.admittedBytes - total.skippedBytes + expectedBytes - next.deferredBytes}
-	found.declaredBytes = found.estimateSize(measuredBytes, storedBytes)
+	foundBytes := total.admittedBytes - total.skippedBytes + expectedBytes - next.deferredBytes
+	found := announcedScan{fileBytes: foundBytes, pendingBytes: foundBytes, firstRatio: ratio}
+	found.declaredBytes = found.addBatch(total.admittedBytes-total.skippedBytes, ratio)
 	next.deferredBytes, next.scans = expectedBytes, append(next.scans, found)
 	return object.AppendScanSize(message, found.declaredBytes)
 }

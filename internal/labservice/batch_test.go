@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -117,6 +118,54 @@ func TestScanAboveMaxPushSizeIsRefusedOnceAfterACompressibleBatch(t *testing.T) 
 			}
 		})
 	}
+}
+
+// newLabWithLogBacklog returns a lab that has saved the first batch of 12 MB of compressible files, under a max-push-size of 3 MB.
+func newLabWithLogBacklog(t *testing.T) *testLab {
+	l := newTestLab(t, newTestRemote(t, 1), "max-size = '4M'")
+	SaveNewCommit(t, l.repository, "first")
+	MustReturn(l.repository.ConfigureRemote(t.Context(), "", "max-push-size", "3000000"))
+	for index := range 40 {
+		l.writeFile(fmt.Sprint("log", index), generateLog(index))
+	}
+	l.saveFiles()
+	return l
+}
+
+func generateLog(index int) string {
+	return strings.Repeat(fmt.Sprintf("sensor %02d\n", index), 30_000)
+}
+
+func TestOneIncompressibleBatchDoesNotRefuseACompressibleScan(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newLabWithLogBacklog(t)
+		for index, file := range l.listUnsavedFiles().Files { // the order of a listing is unknown
+			l.writeFile(file.Path, generateBytes(index, 300_000))
+		}
+		l.saveFiles()
+		for index, file := range l.listUnsavedFiles().Files {
+			l.writeFile(file.Path, generateLog(40+index))
+		}
+		for range 12 {
+			l.saveFiles()
+		}
+		l.expectUnsaved()
+	})
+}
+
+func TestKnownIssueNewFilesDuringABacklogCountAgainstMaxPushSize(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newLabWithLogBacklog(t)
+		var err error
+		for index := 0; index < 30 && err == nil; index++ {
+			if index < 15 {
+				l.writeFile(fmt.Sprint("image", index), generateBytes(index, 300_000))
+			}
+			MustSucceed(l.scanFiles())
+			err = l.syncBranch()
+		}
+		knownissue.ExpectFailure(t, "RL2", "--allow-large", err)
+	})
 }
 
 func TestDirectoryThatIsRenamedOverAnotherIsImported(t *testing.T) {
