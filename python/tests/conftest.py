@@ -12,7 +12,7 @@ def run_bkv(directory: Path | str, *arguments: str) -> str:
 
 
 def run_program(repository: bkv.Repository, code: str) -> subprocess.CompletedProcess[str]:
-    return subprocess.run([sys.executable, "-c", code], cwd=repository.path, capture_output=True, text=True, check=False)
+    return subprocess.run([sys.executable, "-c", code], cwd=repository.path, capture_output=True, text=True, check=False, timeout=300)
 
 
 def commit_values(repository: bkv.Repository, values: dict[str, bytes], message: str = "Change values") -> str:

@@ -67,9 +67,17 @@ UNCLOSED_PROGRAMS = {
     " writer.write(table); 1 / 0\nsave(pyarrow.table({'gain': [1]}))",
 }
 
-DATASET = (
-    ARROW + "schema = pyarrow.schema([('gain', pyarrow.int64())])\n{}\npyarrow.dataset.write_dataset({}, ':runs', filesystem=files, {})"
-)
+# After a failure, pyarrow's threads still release Python objects. One that meets Python's shutdown hangs the exit, with any file system.
+EXIT_WITHOUT_SHUTDOWN = """
+def report_failure(*details):
+    sys.__excepthook__(*details)
+    for _ in range(200):
+        if any(not writer.closed for writer in list(files._writers.values())): time.sleep(0.01)
+    sys.stderr.flush(); os._exit(1)
+sys.excepthook = report_failure
+"""
+DATASET = EXIT_WITHOUT_SHUTDOWN + ARROW + "schema = pyarrow.schema([('gain', pyarrow.int64())])\n{}\n"
+DATASET += "pyarrow.dataset.write_dataset({}, ':runs', filesystem=files, {})"
 BATCHES = "def generate_batches():\n yield pyarrow.record_batch([[1]], schema=schema); time.sleep(0.5)\n {}"
 FAILED_BATCHES = BATCHES.format("raise OSError('sensor')")
 TEXT_TABLE = (
@@ -143,7 +151,7 @@ def test_unclosed_file_is_discarded_with_an_error(repository: bkv.Repository, co
 @pytest.mark.parametrize(("code", "message"), FAILING_PROGRAMS.values(), ids=FAILING_PROGRAMS.keys())
 def test_failed_program_keeps_the_earlier_value(repository: bkv.Repository, code: str, message: str) -> None:
     result = run_program(repository, PRELUDE + code)
-    assert (result.returncode != 0, message in result.stderr) == (True, True), result.stderr
+    assert (result.returncode, message in result.stderr) == (1, True), result.stderr
     expect_earlier_value(repository)
 
 
