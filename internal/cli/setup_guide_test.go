@@ -38,7 +38,7 @@ func newGuideHost(t *testing.T) guideHost {
 	t.Cleanup(func() { os.RemoveAll(directory) })
 	host := guideHost{&testShell{T: t, directory: directory}, sshtest.MustStart(t, sshtest.Config{})}
 	host.environment = host.keyServer.GetEnvironment()
-	host.runScript(fmt.Sprintf("chmod 755 . && install -d srv etc/ssh/sshd_config.d && cp %q id_ed25519.pub",
+	host.runScript(fmt.Sprintf("chmod 755 . && install -d srv etc/cron.d etc/ssh/sshd_config.d && cp %q id_ed25519.pub",
 		host.keyServer.GetAuthorizedKeysPath()))
 	return host
 }
