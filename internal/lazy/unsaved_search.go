@@ -136,7 +136,7 @@ func (u *unsavedSearch) partitionCommits(
 }
 
 // readLocations adds commits to u.locations. So that a long chain takes few round trips, it also adds as many of
-// their ancestors as the search has found commits.
+// their ancestors as the search has found commits. It omits safe ones: the lookup of an old commit can read every unindexed slice.
 func (u *unsavedSearch) readLocations(ctx context.Context, commits []object.Hash) error {
 	var batch []object.Hash
 	addUnread := func(hashes []object.Hash) {
@@ -154,7 +154,7 @@ func (u *unsavedSearch) readLocations(ctx context.Context, commits []object.Hash
 	maxBatchLength := len(batch) + min(len(u.found), maxReadAheadCount)
 	for index := 0; index < len(batch) && len(batch) < maxBatchLength; index++ {
 		if commit, err := object.ReadCommit(ctx, u.store.Local, batch[index]); err == nil {
-			addUnread(commit.Parents)
+			addUnread(slices.DeleteFunc(slices.Clone(commit.Parents), func(parent object.Hash) bool { return u.safe.containsCommit(ctx, parent) }))
 		}
 	}
 	return u.queryRemotes(ctx, batch)

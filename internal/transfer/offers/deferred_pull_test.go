@@ -198,3 +198,46 @@ func TestLeaderWithoutAMergeNoticesTheMissingSliceOfTheHead(t *testing.T) {
 		}
 	})
 }
+
+// The winner of a burst has met no offer, so its next sync begins with a push. If that reads the history which the crowd has added, its
+// offer misses the leader's batch, and every other clone ends one merge behind.
+func TestSoleWriterJoinsACrowdWithoutReadingItsHistory(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		const maxRoundTripCount = 7 // the last poll of a leader whose crowd has offered after 2
+		lab := f.newLab("winner", "1")
+		f.sync(lab, bkv.PushSaved)
+		f.newLabOfACrowd(true)
+		CommitKey(t, lab, "winner", "2")
+		var offerDelay atomic.Int64
+		startTime := time.Now()
+		f.interceptItem(commitlog.ItemOffer, func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			offerDelay.Store(int64(time.Since(startTime)))
+			return apply(request)
+		})
+		f.sync(lab, bkv.PushSaved)
+		if delay := time.Duration(offerDelay.Load()); delay == 0 || delay > maxRoundTripCount*roundTripTime {
+			t.Errorf("the offer has arrived after %v, expected at most %d round trips of %v", delay, maxRoundTripCount, roundTripTime)
+		}
+	})
+}
+
+// The pulled merge has a late offer, whose parent the clone's branch contains. A search for that parent would read each slice of the crowd.
+func TestPullDuringAnOutageDoesNotLocateSavedCommits(t *testing.T) {
+	runOnPair(t, func(t *testing.T, f *fixture) {
+		const labCount = 48
+		lateLab := f.newLab("late", "1")
+		f.sync(lateLab, bkv.PushSaved)
+		labs := f.newCrowd(labCount, true)
+		f.commitInEach(labs, "second")
+		f.syncAll(labs, bkv.PushSaved)
+		MustReturn(labs[0].Pull(t.Context(), bkv.PullOptions{}))
+		f.commitInEach(labs[:1], "third")
+		CommitKey(t, lateLab, "late", "2")
+		f.sync(lateLab, bkv.PushSaved)
+		f.Servers[0].IsDown.Store(true)
+		readCounts := f.countRequests(transport.OperationRead, "/packs/")
+		if f.sync(labs[0], bkv.PushPartial); readCounts[0].Load() > labCount {
+			t.Errorf("the sync has made %d reads of packs after a merge of %d offers", readCounts[0].Load(), labCount)
+		}
+	})
+}

@@ -250,7 +250,7 @@ func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (pushed ba
 	isNew := s.hasCachedRecord(s.session.ListUsable(), func(record replica.Record) bool { return record.GetMove().Head != head.Commit })
 	isOffered := mayOffer && isNew && (s.isCrowded || len(s.sent) > 0)
 	if !isOffered {
-		if !s.hasFetched {
+		if plain.PrecedesPull = !s.hasFetched; plain.PrecedesPull {
 			plain.FirstStep, plain.MayCommit = s.newOfferCheck()
 		} else if mayOffer && isNew {
 			plain.MayCommit = func() bool {

@@ -167,6 +167,7 @@ func (a *attempt) moveRefs(ctx context.Context, servers []*server) error {
 		a.uploader.UpdateState(func(state *upload.State) { state.ReadBack = nil })
 	}
 	slog.Debug("objects uploaded")
+	a.hasSentEntries.Store(true)
 	a.storeSentCommits(selectUsable(servers))
 	for _, next := range servers {
 		peerRefs := copyPeerRefs(next, servers)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/backend"
@@ -61,6 +62,9 @@ type Request struct {
 	// returns false, the push is refused.
 	FirstStep replica.Step
 	MayCommit func() bool
+	// PrecedesPull makes a branch that has moved past the head refuse it, unless the push has sent an entry. The caller pulls in either
+	// case, so the push reads no history.
+	PrecedesPull bool
 	// SkipsFailed omits a server that has failed in the session's previous operation.
 	SkipsFailed bool
 	// CopiesWholeBacklog lifts maxCopyDuration. The other syncs of a branch leave that copy to the one that has the lease.
@@ -81,6 +85,8 @@ type push struct {
 	// outcomes has an element for each of Heads.
 	outcomes   []outcome
 	hasStarted bool
+	// hasSentEntries is set before the first entry of any attempt.
+	hasSentEntries atomic.Bool
 	// earlyByteCount is the size of the last early upload, which was checked against the stored snapshot only. earlyCommits are its new commits.
 	earlyByteCount int64
 	earlyCommits   []object.Hash

@@ -117,6 +117,7 @@ func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commi
 	case move.Generation < r.generation:
 		result = isBehind
 		isRelated, err = a.local.Graph.IsAncestor(ctx, move.Head, r.Commit)
+	case a.PrecedesPull && !a.hasSentEntries.Load():
 	case len(r.found) == 0: // no new move can name an ancestor, so checkResent reads r.resent back
 		result = containsHead
 		isRelated, err = catchup.IsAncestor(ctx, a.session, s.Member, r.Commit, r.generation, move)
