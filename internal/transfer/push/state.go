@@ -32,7 +32,19 @@ type state struct {
 	// StateEnds is the result of replica.Session.ListStateEnds after the last push.
 	StateEnds [2]replica.StateEnd `json:",omitzero"`
 
+	// OlderUploads is set only in the files. It has the result of upload.EncodeUploads for those that precede Unsaved there.
+	OlderUploads []byte `json:",omitempty"`
+
 	stored []byte
+}
+
+// maxJSONUploadCount bounds the uploads that are stored as JSON. While a server is out of service, each push adds one.
+const maxJSONUploadCount = 16
+
+func (s *state) encode() ([]byte, error) {
+	stored, olderCount := *s, max(0, len(s.Unsaved)-maxJSONUploadCount)
+	stored.OlderUploads, stored.Unsaved = upload.EncodeUploads(s.Unsaved[:olderCount]), s.Unsaved[olderCount:]
+	return json.Marshal(&stored)
 }
 
 // scope is the part of a snapshot under which acknowledgements count.
@@ -59,22 +71,31 @@ func readState(config backend.Config) *state {
 	if config.Files == nil || !config.IsExclusive {
 		return &state{}
 	}
-	s, synced := readStateFile(config, ""), readStateFile(config, syncedSuffix)
-	if s.SyncCount < synced.SyncCount {
-		if s.SyncCount == 0 { // Release 0.5 drops the count, so s may be the newer one.
-			synced.addUploads(s)
+	encoded, _ := config.Files.ReadFile(getStateName(config))
+	encodedCopy, _ := config.Files.ReadFile(getStateName(config) + syncedSuffix)
+	s := decodeState(encoded)
+	if hasSameCount := bytes.HasPrefix(encodedCopy, fmt.Appendf(nil, `{"SyncCount":%d,`, s.SyncCount)); !hasSameCount {
+		if synced := decodeState(encodedCopy); s.SyncCount < synced.SyncCount {
+			if s.SyncCount == 0 { // Release 0.5 drops the count, so s may be the newer one.
+				synced.addUploads(s)
+			}
+			s, synced.stored = synced, nil
 		}
-		s, synced.stored = synced, nil
 	}
 	s.ConvertExpired()
 	return s
 }
 
-func readStateFile(config backend.Config, suffix string) *state {
-	s := &state{}
-	if s.stored, _ = config.Files.ReadFile(getStateName(config) + suffix); json.Unmarshal(s.stored, s) != nil {
+func decodeState(encoded []byte) *state {
+	s := &state{stored: encoded}
+	if json.Unmarshal(encoded, s) != nil {
 		return &state{}
 	}
+	older, err := upload.DecodeUploads(s.OlderUploads)
+	if err != nil {
+		return &state{}
+	}
+	s.OlderUploads, s.Unsaved = nil, append(older, s.Unsaved...)
 	return s
 }
 
@@ -107,19 +128,24 @@ func (s *state) saveDurably(config backend.Config, heads []backend.Head) error {
 		}
 	}
 	s.SyncCount++
-	encoded, err := json.Marshal(s)
-	if s.save(config); err != nil {
+	encoded, err := s.encode()
+	if err != nil {
 		return err
 	}
+	s.writeEncoded(config, encoded)
 	return config.Files.WriteFile(getStateName(config)+syncedSuffix, encoded, true)
 }
 
 // save ignores a failure, since a clone whose disk fails must still be able to push.
 func (s *state) save(config backend.Config) {
-	if encoded, err := json.Marshal(s); err == nil && config.Files != nil && config.IsExclusive && !bytes.Equal(encoded, s.stored) {
-		if config.Files.WriteFile(getStateName(config), encoded, false) == nil {
-			s.stored = encoded
-		}
+	if encoded, err := s.encode(); err == nil && config.Files != nil && config.IsExclusive {
+		s.writeEncoded(config, encoded)
+	}
+}
+
+func (s *state) writeEncoded(config backend.Config, encoded []byte) {
+	if !bytes.Equal(encoded, s.stored) && config.Files.WriteFile(getStateName(config), encoded, false) == nil {
+		s.stored = encoded
 	}
 }
 

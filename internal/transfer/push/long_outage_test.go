@@ -1,0 +1,98 @@
+package push_test
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// countingFiles counts the bytes that are written to the state of the pushes.
+type countingFiles struct {
+	backend.Files
+	byteCount atomic.Int64
+}
+
+func (f *countingFiles) WriteFile(name string, data []byte, isDurable bool) error {
+	if strings.HasPrefix(name, "push-") {
+		f.byteCount.Add(int64(len(data)))
+	}
+	return f.Files.WriteFile(name, data, isDurable)
+}
+
+type countingStore struct {
+	backend.Store
+	lookupCount atomic.Int64
+}
+
+func (s *countingStore) Has(hash object.Hash) (bool, error) {
+	s.lookupCount.Add(1)
+	return s.Store.Has(hash)
+}
+
+// pushPartially makes pushCount pushes of one value each, while the second server is down.
+func (l *lab) pushPartially(prefix string, pushCount, valueSize int) (head backend.Head) {
+	for index := range pushCount {
+		head = l.commitValues(fmt.Sprint(prefix, index), 1, valueSize)
+		l.pushWithout(1, backend.Partial, head)
+	}
+	return head
+}
+
+func TestEarlierPartialPushesAddLittleToAPush(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		// A push writes its state four times.
+		const pushCount, maxBytesPerPush = 40, 4 * 160
+		writer := f.newLab()
+		writer.save("first")
+		files, store := &countingFiles{Files: writer.config.Files}, &countingStore{Store: writer.config.Local.Store}
+		writer.config.Files, writer.config.Local.Store = files, store
+		var byteCounts, lookupCounts [2]int64
+		for round := range 2 {
+			writer.pushPartially(fmt.Sprint(round, "/"), pushCount-1, 100)
+			files.byteCount.Store(0)
+			store.lookupCount.Store(0)
+			writer.pushPartially(fmt.Sprint(round, "/counted"), 1, 100)
+			byteCounts[round], lookupCounts[round] = files.byteCount.Load(), store.lookupCount.Load()
+		}
+		expectAtMost(t, "the bytes that an earlier push adds", (byteCounts[1]-byteCounts[0])/pushCount, maxBytesPerPush)
+		// The one lookup shows that the clone still has the head of that push.
+		expectAtMost(t, "the lookups that the earlier pushes add", lookupCounts[1]-lookupCounts[0], pushCount)
+	})
+}
+
+func TestSavedPushCoversTheOldestOfManyPartialPushes(t *testing.T) {
+	for _, fault := range []string{"corrupt upload", "collection"} {
+		for _, isStateTorn := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,isStateTorn=%t", fault, isStateTorn), func(t *testing.T) {
+				runOnServers(t, 2, func(t *testing.T, f *fixture) {
+					const pushCount, valueSize = 40, 2000
+					writer := f.newLab()
+					writer.save("first")
+					head := writer.pushPartially("partial", pushCount, valueSize)
+					if isStateTorn {
+						MustSucceed(writer.config.Files.WriteFile(fmt.Sprint("push-", codec.ComputeDigest([]byte(writer.config.Name))), nil, false))
+					}
+					if fault == "collection" {
+						f.updateSnapshot(func(next *commitlog.Snapshot) { next.CollectionCount++ })
+					} else {
+						f.corruptUpload(0, f.listMoves(0, mainRef)[1].Slice)
+					}
+					oldAddress := f.listMoves(0, mainRef)[pushCount].Slice
+					writer.expectPush(backend.Saved, head)
+					f.expectHeads(head)
+					moves := f.listMoves(0, mainRef)
+					if address := moves[len(moves)-1].Slice; fault == "collection" && (address == oldAddress || address.Length < pushCount*valueSize) {
+						t.Errorf("the last move names %v of %d bytes, expected a new slice with %d values", address, address.Length, pushCount)
+					}
+				})
+			})
+		}
+	}
+}
