@@ -76,6 +76,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [unconfirmed-heads.md](unconfirmed-heads.md): Heads that no confirmation covers
 - [push-cost.md](push-cost.md): What one push costs a server and a client
 - [sftp-requests.md](sftp-requests.md): Fewer SFTP requests, and what they cost
+- [push-state-in-long-outages.md](push-state-in-long-outages.md): The state of the pushes during a long outage
 - [push-operations.md](push-operations.md): Which operations every push needs
 - [overload.md](overload.md): Overload that feeds itself
 - [login-storms.md](login-storms.md): The logins after a server's return
