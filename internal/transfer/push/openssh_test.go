@@ -37,6 +37,9 @@ func TestPushTakesThreeFsyncsAndFewRequestsOfEachOpenSSHServer(t *testing.T) {
 	other := openClone("other")
 	SaveNewCommit(t, other, "first")
 	author := openClone("author")
+	hasProbed := func(log, root string) bool {
+		return regexp.MustCompile(regexp.QuoteMeta(root) + `/store-[^/"]+/\.bkv-probe-`).MatchString(log)
+	}
 	// A first push also syncs its barrier, and two directories each for its record and its pack.
 	for index, push := range []struct{ valueCount, valueSize, fsyncCount, maxRequestCount int }{
 		{3, 2000, 8, 76}, {3, 2000, 3, 43}, {50, 17_000, 3, 150},
@@ -48,9 +51,26 @@ func TestPushTakesThreeFsyncsAndFewRequestsOfEachOpenSSHServer(t *testing.T) {
 		log := string(MustReturn(os.ReadFile(logPath)))
 		requestCount := len(replyPattern.FindAllString(log, -1)) / len(roots)
 		for _, root := range roots {
+			if index > 0 && hasProbed(log, root) {
+				t.Errorf("push %d has probed %s, expected that at most of a clone's first", index, root)
+			}
 			if fsyncCount := strings.Count(log, `fsync "`+root); fsyncCount != push.fsyncCount || requestCount > push.maxRequestCount {
 				t.Errorf("push %d took %d fsyncs of %s and %d requests a server, expected %+v; the log is:\n%s", index, fsyncCount, root, requestCount, push, log)
 			}
+		}
+	}
+	// The first server has no record of a probe, and the second has that of other storage.
+	getRecordPath := func(root string) string {
+		return filepath.Join(MustReturn(filepath.Glob(filepath.Join(root, "store-*")))[0], "buckets", "probed-storage")
+	}
+	MustSucceed(os.Remove(getRecordPath(roots[0])))
+	MustSucceed(os.WriteFile(getRecordPath(roots[1]), []byte("other storage"), 0o666))
+	newcomer := openClone("newcomer")
+	MustSucceed(os.Truncate(logPath, 0))
+	SaveNewCommit(t, newcomer, "first")
+	for _, root := range roots {
+		if !hasProbed(string(MustReturn(os.ReadFile(logPath))), root) {
+			t.Errorf("a clone's first push has not probed the unproven storage of %s", root)
 		}
 	}
 }

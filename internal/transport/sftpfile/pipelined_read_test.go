@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv/internal/sshtest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -29,6 +30,9 @@ func TestPipelinedRequestsEqualSeparateOnes(t *testing.T) {
 		for _, directory := range directories {
 			MustSucceed(t, errors.Join(os.WriteFile(filepath.Join(directory, "a"), GenerateBytes(1, 3*unit), 0o600),
 				os.WriteFile(filepath.Join(directory, "b"), GenerateBytes(2, 4*unit), 0o600), os.MkdirAll(filepath.Join(directory, "directory"), 0o700)))
+			for index, name := range []string{"a", "b", "directory"} {
+				MustSucceed(t, os.Chtimes(filepath.Join(directory, name), time.Time{}, time.Unix(int64(1e9+3*seed+index), 0)))
+			}
 		}
 		requests := make([]transport.Request, 1+random.IntN(7))
 		for index := range requests {
@@ -41,14 +45,20 @@ func TestPipelinedRequestsEqualSeparateOnes(t *testing.T) {
 				requests[index].IsUnsynced, requests[index].MayPrecedeSync = random.IntN(2) > 0, random.IntN(2) > 0
 			}
 		}
+		startTime := time.Now().Add(-time.Second).Truncate(time.Second) // The clock of file times is coarse.
 		replies, err := client.RunPipeline(t.Context(), requests)
 		for index, next := range requests[:min(len(replies)+1, len(requests))] {
 			expected, expectedErr := transport.Reply{}, fs.ErrNotExist
 			if next.Operation != transport.OperationAppend || next.Path != "absent" {
 				expected, expectedErr = transport.SendRequest(t.Context(), reference, next)
 			}
-			if index < len(replies) {
-				expected.Info.ModTime = replies[index].Info.ModTime
+			// The two appends may fall into different seconds. Their time is between the start of the pipeline and the file's last write.
+			if index < len(replies) && !expected.Info.ModTime.Before(startTime) {
+				info, statErr := os.Stat(filepath.Join(directories[0], next.Path))
+				MustSucceed(t, statErr)
+				if modTime := replies[index].Info.ModTime; !modTime.Before(startTime) && !modTime.After(info.ModTime()) {
+					expected.Info.ModTime = modTime
+				}
 			}
 			if index == len(replies) && (expectedErr == nil || errors.Is(err, fs.ErrNotExist) != errors.Is(expectedErr, fs.ErrNotExist)) ||
 				index < len(replies) && (expectedErr != nil || fmt.Sprint(replies[index]) != fmt.Sprint(expected)) {
