@@ -18,10 +18,12 @@ const (
 	// A batch has up to firstSliceLimit slices, and each further one of an update four times as many, up to maxSliceLimit.
 	firstSliceLimit = 64
 	maxSliceLimit   = 8 << 10
-	// entriesPerSlice, times that limit, bounds the objects of a batch. So does maxEntryCount, which takes about 50 MiB for each server.
+	// entriesPerSlice, times that limit, bounds the objects of a batch.
 	entriesPerSlice = 256
-	maxEntryCount   = 250_000
 )
+
+// maxEntryCount also bounds the objects of a batch, which then take about 50 MiB for each server. Only tests change it.
+var maxEntryCount = 250_000
 
 func getMaxEntryCount() int { return pipeline.SelectBufferSize(maxEntryCount, maxEntryCount/10) }
 
