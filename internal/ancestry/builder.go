@@ -40,7 +40,7 @@ func NewBuilder(ctx context.Context, x *Index) (*Builder, error) {
 		return b, nil
 	}
 	last := x.segments[len(x.segments)-1]
-	state, err := x.readColumns(ctx, last, last.getStateOffset(), last.stateSize)
+	state, err := x.ReadStateEnd(ctx, last.stateSize)
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +52,21 @@ func NewBuilder(ctx context.Context, x *Index) (*Builder, error) {
 		return nil, &segmentError{last}
 	}
 	return b, nil
+}
+
+// ReadStateEnd returns up to size bytes from the end of the state of the last segment, which ends with Builder.Progress. The rest of
+// that state grows with the number of chains. It may precede NewBuilder, and is not safe for concurrent use.
+func (x *Index) ReadStateEnd(ctx context.Context, size int64) (_ []byte, err error) {
+	if len(x.segments) == 0 {
+		return nil, nil
+	}
+	last := x.segments[len(x.segments)-1]
+	if size = min(size, last.stateSize); size > int64(len(x.stateEnd)) {
+		if x.stateEnd, err = x.readColumns(ctx, last, last.getStateOffset()+last.stateSize-size, size); err != nil {
+			return nil, err
+		}
+	}
+	return x.stateEnd[int64(len(x.stateEnd))-size:], nil
 }
 
 // readColumns reads a range that is used once.

@@ -40,6 +40,8 @@ type Index struct {
 	// last is the last of segments, or else empty. maxGeneration is that of all.
 	last          segment
 	maxGeneration int64
+	// stateEnd is the longest result of ReadStateEnd.
+	stateEnd []byte
 
 	// addSlot guards additions.
 	addSlot *semaphore.Weighted

@@ -63,6 +63,14 @@ func OpenIndex(ctx context.Context, m *replica.Member, isWriter bool) (*objectin
 	})
 }
 
+// GetLastFrameSize returns the size of the encoded batch that ends with data, according to its trailer, or 0 if data has no trailer.
+func GetLastFrameSize(data []byte) int64 {
+	if len(data) < frameTrailerSize {
+		return 0
+	}
+	return int64(frameHeaderSize+frameTrailerSize) + int64(min(binary.BigEndian.Uint32(data[len(data)-frameTrailerSize:]), maxBodySize))
+}
+
 // ReadProgress returns the progress of the batch that ends at cursor, or ErrCorrupt.
 func ReadProgress(ctx context.Context, m *replica.Member, cursor objectindex.Cursor) (Progress, error) {
 	if cursor.Offset == 0 {
@@ -76,7 +84,7 @@ func ReadProgress(ctx context.Context, m *replica.Member, cursor objectindex.Cur
 		} else if extent.GetEnd() != cursor.Offset {
 			break
 		}
-		size = int64(frameHeaderSize+frameTrailerSize) + int64(min(binary.BigEndian.Uint32(extent.Data[size-frameTrailerSize:]), maxBodySize))
+		size = GetLastFrameSize(extent.Data)
 		if batch, isValid := DecodeBatch(extent.Data[max(int64(len(extent.Data))-size, 0):], cursor.Offset); isValid && batch.End == cursor {
 			return batch.Progress, nil
 		}

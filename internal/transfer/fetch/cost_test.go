@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -217,4 +218,27 @@ func TestConcurrentLookupsInMoreUnindexedObjectsThanFitInMemory(t *testing.T) {
 		return replica.RunParallel(ctx, samples, reader.Prefetch)
 	}))
 	t.Log("bytes:", c.getReceivedBytes())
+}
+
+// Each branch is a chain of the ancestry index, whose state has about 2 bytes for each.
+func TestIdleUpdateReadsNoChainsOfTheAncestryIndex(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2)
+	f.Environment.Sizes.AncestryObjectCount = 1
+	for index := range 600 {
+		f.pushValues(fmt.Sprint("heads/lab/", index), 1, 16)
+	}
+	f.updateIndexes(indexer.Options{})
+	var byteCount atomic.Int64
+	f.Servers[0].SetHook(func(request transport.Request, apply func(transport.Request) (transport.Reply, error)) (transport.Reply, error) {
+		reply, err := apply(request)
+		if strings.Contains(request.Path, "/ancestry/") {
+			byteCount.Add(int64(len(reply.Data)))
+		}
+		return reply, err
+	})
+	f.updateIndexes(indexer.Options{})
+	if count := byteCount.Load(); count == 0 || count > 1200 {
+		t.Errorf("an idle update has read %d bytes of the ancestry index, expected 1 to 1200", count)
+	}
 }

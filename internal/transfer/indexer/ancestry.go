@@ -30,6 +30,8 @@ const (
 	largePushCommitCount = 32
 	// recordBytesPerSlice, times the slice limit, is about what one segment reads of all records.
 	recordBytesPerSlice = 1 << 10
+	// progressReadSize covers the progress of a segment that has left no backlog.
+	progressReadSize = 512
 )
 
 // getAncestryLimits keeps the two builds of a segment within about 100 MiB, or in a watcher 15.
@@ -130,16 +132,16 @@ func (u *update) writeSegment(ctx context.Context, manifest []byte) (next []byte
 		}
 		u.hasVerifiedAncestry = true
 	}
+	if u.plan == nil || !bytes.Equal(u.plan.manifest, manifest) {
+		if u.plan, err = u.planAncestry(ctx, index); u.plan == nil {
+			return nil, false, err
+		}
+	}
 	builder, err := ancestry.NewBuilder(ctx, index)
 	if err != nil {
 		return nil, false, err
 	}
 	builder.Limits = u.getAncestryLimits()
-	if u.plan == nil || !bytes.Equal(u.plan.manifest, manifest) {
-		if u.plan, err = u.planAncestry(ctx, builder.Progress); u.plan == nil {
-			return nil, false, err
-		}
-	}
 	plan := u.plan
 	if plan.commits == nil {
 		targets, heads, err := plan.moves.takeOldest(ctx, (builder.Limits.CommitCount+1)/2, int64(u.sliceLimit*recordBytesPerSlice))
@@ -177,7 +179,14 @@ func (u *update) writeSegment(ctx context.Context, manifest []byte) (next []byte
 }
 
 // planAncestry continues from the progress of the last segment. It returns nil if too few pushes are new.
-func (u *update) planAncestry(ctx context.Context, progress []byte) (*ancestryPlan, error) {
+func (u *update) planAncestry(ctx context.Context, index *ancestry.Index) (*ancestryPlan, error) {
+	progress, err := index.ReadStateEnd(ctx, progressReadSize)
+	if err == nil {
+		progress, err = index.ReadStateEnd(ctx, catalog.GetLastFrameSize(progress))
+	}
+	if err != nil {
+		return nil, err
+	}
 	state, isContinued := catalog.DecodeBatch(progress, 0)
 	plan := &ancestryPlan{}
 	if len(state.Refs) == 0 { // New notes wait for the end of a backlog.
