@@ -48,7 +48,7 @@ None of the failures showed the loss of a saved commit. The product's bugs among
 - **Seed 9000103000352** was the rest of N50, which [remains](bugs/0.5/N50-lazy-commit-on-a-collected-head.md) for a lazy clone whose barrier fails.
 - **Seed 7000106001005** of b47c4f47 breaks I5 for [an old, unsaved move](bugs/0.5/seed-7000106001005-old-unsaved-move.md), which a bounded return leaves to the scrub.
 - **Seed 107000132** of be943415 dates a push 550 s late. The servers' clocks are fast, and the newest witness is from a lab whose clock is fast too, so it refutes the author's right clock.
-  That mirrors N14. An author with a slow clock would leave the same bytes. It has no fix and no directed test.
+  That mirrors N14. An author with a slow clock would leave the same bytes. It has no fix, and `TestKnownIssueTwoFastClocksRefuteTheRightClockOfAnAuthor` shows it.
 - **Seed 9000104000189** ends with a `status` that is not saved after a successful sync. That is [a finding of an unreached slice](bugs/0.5/seed-9000104000189-finding-of-an-unreached-slice.md).
 - Random schedules rarely split an append behind its marker: a mutant that checked only the marker passed 400 of them. `TestAppendDoesNotCountIfACopiedCloneWritesBehindItsMarker` covers that.
 - The model of a failed fsync is not that of Linux, which marks the pages clean. No check requires that a refused push had a reason (P20). The snapshot check still skips one audit of repairs, whose

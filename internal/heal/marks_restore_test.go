@@ -1,12 +1,14 @@
 package heal_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 )
@@ -85,6 +87,29 @@ func TestSecondLossOfARestoredHeadNeedsAnotherAcceptance(t *testing.T) {
 		f.restore(1, backup) // It has only the first acceptance.
 		f.admit(newOperator(f.Remote), nil)
 		f.repair(bkv.RepairOptions{}, nil)
+	})
+}
+
+func TestKnownIssueSecondLossOfARestoredHeadWithoutAFirstMarkIsExcused(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		author, witnessSize := f.newLab("main"), f.sumSizes(0, "/witness-")
+		head := author.save(1)
+		for index := range f.Servers { // The mark of that push has not arrived.
+			MustSucceed(os.Truncate(f.listFiles(index, "/witness-")[0], witnessSize))
+		}
+		f.deletePack(author.getValue(head))
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		sizes := []int64{MustReturn(os.Stat(f.getRecordPath(0, "main"))).Size(), MustReturn(os.Stat(f.getRecordPath(1, "main"))).Size()}
+		MustReturn(author.Sync(t.Context(), bkv.SyncOptions{}))
+		for index, size := range sizes {
+			MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
+		}
+		var failure error
+		if _, err := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+			failure = fmt.Errorf("the repair after the second loss has returned %v, expected ErrCorrupt", err)
+		}
+		knownissue.ExpectFailure(t, "RM2", "has returned <nil>", failure)
 	})
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -59,5 +60,29 @@ func TestKnownIssueTwoSlowClocksRefuteTheRightClockOfAnAuthor(t *testing.T) {
 		slow.clockOffset, w.servers[0].clockOffset = 0, 0
 		w.runFor(time.Minute)
 		return w.checkLastCommitIsAfter(lab, date, time.Minute)
+	})
+}
+
+func TestKnownIssueTwoFastClocksRefuteTheRightClockOfAnAuthor(t *testing.T) {
+	expectKnownFailure(t, "N14", "omits a push", 1, func(w *world, lab *client) (failure error) {
+		const offset = 9 * time.Minute
+		fast := w.addClone(false)
+		w.runFor(20 * time.Minute)
+		fast.clockOffset, w.servers[0].clockOffset = offset, offset
+		w.runCommand(fast, "push of another branch", func(p *process, r *bkv.Repository) error {
+			_, err := r.SwitchToNewBranch(p.ctx, "fast", "HEAD")
+			return err
+		}, w.commitKeys(1), pushBranch)
+		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+		head, date := w.getLastCommit().commit, time.Now().Add(2*time.Minute)
+		fast.clockOffset, w.servers[0].clockOffset = 0, 0
+		w.runFor(20 * time.Minute)
+		w.runCommand(lab, "date", func(p *process, r *bkv.Repository) error {
+			if found, err := r.Resolve(p.ctx, fmt.Sprintf("%s@{%s}", sharedBranch, date.UTC().Format(time.RFC3339))); err == nil && found != head {
+				failure = errors.New("the date omits a push that was saved 2 minutes earlier")
+			}
+			return nil
+		})
+		return failure
 	})
 }

@@ -10,4 +10,4 @@
 A record that loses exactly the entry which restored a discarded head equals the one after the acceptance. The [acceptance](RM3-backup-revives-an-accepted-mark.md) of the first mark tells the two apart: a mark beside it is a later one.
 A discarded head that had no mark, or that release 0.5 has discarded and a clone has restored before the next update of the marks, gets no acceptance. Its second loss is still excused.
 
-**Test.** `TestAcceptedLossOfARestoredCommitHidesNoLostRecord`, `TestSecondLossOfARestoredHeadNeedsAnotherAcceptance`.
+**Test.** `TestAcceptedLossOfARestoredCommitHidesNoLostRecord`, `TestSecondLossOfARestoredHeadNeedsAnotherAcceptance`. `TestKnownIssueSecondLossOfARestoredHeadWithoutAFirstMarkIsExcused` shows the open rest.
