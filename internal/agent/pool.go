@@ -145,7 +145,7 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	requestTime, minWait := time.Now(), releaseTimeout+p.getLoginDelay(key)
-	for relayedSignal := transport.Signal(0); l.lifetime.Err() == nil; {
+	for relayedSignal, checkTime := transport.Signal(0), requestTime; l.lifetime.Err() == nil; {
 		drainTime := p.getDrainTime(key)
 		if available := p.findAvailable(key); available != nil && (available.isReady() || drainTime <= 0) {
 			available.attachLease(l)
@@ -156,6 +156,11 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 			relayedSignal = signal
 			l.onSignal(signal)
 		}
+		// A wait behind another lease is no silence of the server.
+		if p.isServingLease(key, checkTime) {
+			l.onSignal(transport.SignalQueueFull)
+		}
+		checkTime = time.Now()
 		var timeout <-chan time.Time
 		if drainTime > 0 {
 			timeout = time.After(drainTime)
@@ -164,7 +169,7 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 			if remaining <= 0 || len(p.listConnections(key)) == 0 {
 				return false, nil
 			}
-			timeout = time.After(remaining)
+			timeout = time.After(min(remaining, p.limits.checkInterval))
 		}
 		released := p.released
 		p.mutex.Unlock()

@@ -28,7 +28,7 @@ const (
 	// SignalTransfer means that part of a large request or reply has arrived.
 	SignalTransfer
 	// SignalQueueFull means that the host has answered a SYN, and has then ignored the connection. Its accept queue had room and is
-	// full again, so sshd is busy with other logins. A new dial follows.
+	// full again, so sshd is busy with other logins. A new dial follows. The agent also sends it to a request that waits for a shared connection which works.
 	SignalQueueFull
 	// SignalUnacknowledged means that the TCP acknowledgement of sent data is later than the recent queues of the path explain.
 	// It is repeated whenever a later segment has also stayed unacknowledged.
