@@ -20,6 +20,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/labservice"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
 )
@@ -270,10 +271,15 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	return delay
 }
 
-// hasLostServer reports whether syncErr is partial because a server is out of service.
+// hasLostServer reports whether syncErr is partial because a server is out of service. One without a store does not count: a poll has no
+// file to read there, and a mount returns it without a change of the membership.
 func hasLostServer(syncErr error) bool {
 	partial, isPartial := errors.AsType[*bkv.PartialError](syncErr)
-	return isPartial && errors.Is(errors.Join(slices.Collect(maps.Values(partial.Causes))...), failure.ErrServerLost)
+	if !isPartial {
+		return false
+	}
+	cause := errors.Join(slices.Collect(maps.Values(partial.Causes))...)
+	return errors.Is(cause, failure.ErrServerLost) && !errors.Is(cause, replica.ErrEmpty)
 }
 
 // scheduleMembershipPoll returns nil unless a server is out of service.

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,6 +89,35 @@ func TestWatcherOnlyPollsUntilAServerReturnsToService(t *testing.T) {
 		repair.Wait()
 		if w.syncOnce(t.Context(), "main"); w.failureCount > 0 || w.hasLostServer {
 			t.Errorf("the sync after the repair has failed")
+		}
+	})
+}
+
+func TestWatcherRetriesWhileTheVolumeOfAServerIsAbsent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 40 * time.Minute
+		servers := remotetest.NewLocal(t, 2)
+		lab, volume := servers.CloneFrom(), filepath.Join(t.TempDir(), "volume")
+		remotetest.SaveNewCommit(t, lab, "base")
+		remotetest.MustSucceed(errors.Join(os.Rename(servers.Roots[0], volume), os.Mkdir(servers.Roots[0], 0o777)))
+		remotetest.CommitKey(t, lab, "key", "value")
+		w := &watcher{
+			repository: lab, path: lab.Directory(), interval: interval, logger: slog.New(slog.DiscardHandler), savedCommits: map[string]bkv.Hash{},
+			poller: labservice.Poller{Repository: lab}, retryDelays: backoff.ExponentialBackOff{InitialInterval: time.Second, Multiplier: 2, MaxInterval: interval},
+		}
+		head := remotetest.MustReturn(w.getCurrentBranch())
+		for syncCount := range 3 {
+			delay, startTime := w.syncOnce(t.Context(), "main"), time.Now()
+			if syncCount == 2 {
+				remotetest.MustSucceed(errors.Join(os.Remove(servers.Roots[0]), os.Rename(volume, servers.Roots[0])))
+			}
+			if w.waitForCommit(t.Context(), head, delay); w.failureCount == 0 || time.Since(startTime) > time.Minute {
+				t.Fatalf("after %d failed syncs the wait took %s, expected a retry within a minute", w.failureCount, time.Since(startTime))
+			}
+		}
+		if w.syncOnce(t.Context(), "main"); w.failureCount > 0 {
+			t.Error("the sync after the mount has failed")
 		}
 	})
 }
