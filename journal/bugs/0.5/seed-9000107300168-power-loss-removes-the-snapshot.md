@@ -1,6 +1,6 @@
 # Seed 9000107300168: a clone's power loss removes the last snapshot
 
-**Found by** the simulation, at 0a59956a.
+**Found by** the simulation, at 0a59956a. Seed 7000111000545 of 73016a06 fails in the same way, and passes there with this fix.
 
 **How it showed.** A single server was restored without its file `state`. `repair --admit` in a clone that had saved pushes there asked for `--single-server`, which also resets the settings.
 
