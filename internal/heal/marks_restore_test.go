@@ -105,11 +105,13 @@ func TestKnownIssueSecondLossOfARestoredHeadWithoutAFirstMarkIsExcused(t *testin
 		for index, size := range sizes {
 			MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
 		}
-		var failure error
-		if _, err := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
-			failure = fmt.Errorf("the repair after the second loss has returned %v, expected ErrCorrupt", err)
+		_, failure := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{})
+		if failure == nil {
+			failure = errors.New("the repair has not reported the second loss")
+		} else if errors.Is(failure, bkv.ErrCorrupt) {
+			failure = nil
 		}
-		knownissue.ExpectFailure(t, "RM2", "has returned <nil>", failure)
+		knownissue.ExpectFailure(t, "RM2", "has not reported the second loss", failure)
 	})
 }
 
