@@ -45,11 +45,9 @@ type connection struct {
 	lease           *lease // nil while the connection is idle
 	lastLeaseChange time.Time
 	lastReceipt     time.Time
-	// lastReplyTime is when the last bytes of SFTP replies arrived.
-	lastReplyTime time.Time
-	lastRelease   time.Time // zero until a lease has ended
-	stallTime     time.Time // of the last recordStall
-	lastSignal    transport.Signal
+	lastRelease     time.Time // zero until a lease has ended
+	stallTime       time.Time // of the last recordStall
+	lastSignal      transport.Signal
 	// queueStart is the start of this login, or of the failed dials before it. lastLoginSignalTime is that of its last signal.
 	queueStart, lastLoginSignalTime time.Time
 	tracker                         sftpfile.Tracker
@@ -151,7 +149,6 @@ func (c *connection) recordSignal(signal transport.Signal) {
 func (c *connection) deliverBytes(data []byte) {
 	c.pool.mutex.Lock()
 	c.tracker.RecordReceived(data)
-	c.lastReplyTime = time.Now()
 	l := c.lease
 	if l == nil {
 		c.discardedBytes += len(data)

@@ -121,19 +121,6 @@ func (p *Pool) getDialSignal(key poolKey) transport.Signal {
 	return 0
 }
 
-// isServingLease reports whether the server of key is busy, and a leased connection to it expects no reply, or has progressed since
-// checkTime. The caller holds p.mutex.
-func (p *Pool) isServingLease(key poolKey, checkTime time.Time) bool {
-	return p.isBusy(key.Target) && slices.ContainsFunc(p.listConnections(key), func(c *connection) bool {
-		if c.lease == nil || c.lastSignal == transport.SignalUnacknowledged {
-			return false
-		} else if !c.isReady() {
-			return c.lastSignal == transport.SignalLoginStep && c.lastLoginSignalTime.After(checkTime)
-		}
-		return !c.tracker.ExpectsReply() || c.lastReplyTime.After(checkTime)
-	})
-}
-
 // getSharingDeadline returns until when a request that was made at requestTime waits for a connection of key that is logging in, leased,
 // or expecting replies. The caller holds p.mutex.
 func (p *Pool) getSharingDeadline(key poolKey, requestTime time.Time) (deadline time.Time) {

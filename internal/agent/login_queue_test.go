@@ -207,43 +207,24 @@ func TestAgentsOwnAppendNeedsNoReplyAndItsNextRequestNoLogin(t *testing.T) {
 	}
 }
 
-func TestWaitForASharedConnectionIsSilenceOnlyIfTheServerOwesAReply(t *testing.T) {
+func TestRequestThatWaitsForASharedConnectionGetsRepeatedSignals(t *testing.T) {
 	f := newReturnFixture(t, func(*limits) {})
 	f.logInAfterOutage(1)
 	holder, waiter := f.openTransport(f.pool, Foreground), f.openTransport(f.pool, Foreground)
 	MustSucceed(t, holder.Mkdir(t.Context(), "directory"))
 	var signalCount atomic.Int64
 	waiter.(transport.Observable).SetObserver(func(signal transport.Signal) {
-		if signal == transport.SignalQueueFull {
+		if signal == transport.SignalLeaseWait {
 			signalCount.Add(1)
 		}
 	})
-	results := make(chan error, 2)
-	sendStat := func(sender transport.Transport) {
-		_, err := sender.Stat(t.Context(), ".")
-		results <- err
-	}
-	go sendStat(waiter)
-	f.waitUntil("the waiting request has several signals of a queue", func() bool { return signalCount.Load() >= 3 })
-
-	f.proxy.Pause()
-	resume := sync.OnceFunc(f.proxy.Resume)
-	defer resume()
-	go sendStat(holder)
-	var earlierCount int64
-	f.waitUntil("the holder expects a reply", func() bool {
-		f.pool.mutex.Lock()
-		defer f.pool.mutex.Unlock()
-		earlierCount = signalCount.Load()
-		return f.pool.connections[0].tracker.ExpectsReply()
-	})
-	time.Sleep(10 * f.limits.checkInterval)
-	if count := signalCount.Load() - earlierCount; count > 0 {
-		t.Errorf("the waiting request has %d signals of a queue while the server is silent, expected none", count)
-	}
-	resume()
-	MustSucceed(t, <-results)
+	result := make(chan error, 1)
+	go func() {
+		_, err := waiter.Stat(t.Context(), ".")
+		result <- err
+	}()
+	f.waitUntil("the waiting request has several signals", func() bool { return signalCount.Load() >= 3 })
 	MustSucceed(t, holder.Close())
-	MustSucceed(t, <-results)
+	MustSucceed(t, <-result)
 	f.expectDialCount(1)
 }

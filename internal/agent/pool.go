@@ -145,7 +145,7 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	requestTime, minWait := time.Now(), releaseTimeout+p.getLoginDelay(key)
-	for relayedSignal, checkTime := transport.Signal(0), requestTime; l.lifetime.Err() == nil; {
+	for relayedSignal := transport.Signal(0); l.lifetime.Err() == nil; {
 		drainTime := p.getDrainTime(key)
 		if available := p.findAvailable(key); available != nil && (available.isReady() || drainTime <= 0) {
 			available.attachLease(l)
@@ -156,16 +156,13 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 			relayedSignal = signal
 			l.onSignal(signal)
 		}
-		// A wait behind another lease is no silence of the server.
-		if p.isServingLease(key, checkTime) {
-			l.onSignal(transport.SignalQueueFull)
-		}
-		checkTime = time.Now()
 		var timeout <-chan time.Time
+		var sharingTime time.Duration
 		if drainTime > 0 {
 			timeout = time.After(drainTime)
 		} else if p.findDialing(key) == nil {
-			remaining := max(minWait-time.Since(requestTime), time.Until(p.getSharingDeadline(key, requestTime)))
+			sharingTime = time.Until(p.getSharingDeadline(key, requestTime))
+			remaining := max(minWait-time.Since(requestTime), sharingTime)
 			if remaining <= 0 || len(p.listConnections(key)) == 0 {
 				return false, nil
 			}
@@ -178,7 +175,9 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 		case <-timeout:
 		case <-l.lifetime.Done():
 		}
-		p.mutex.Lock()
+		if p.mutex.Lock(); sharingTime > 0 {
+			l.onSignal(transport.SignalLeaseWait)
+		}
 	}
 	return false, context.Cause(l.lifetime)
 }

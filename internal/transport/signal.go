@@ -28,11 +28,13 @@ const (
 	// SignalTransfer means that part of a large request or reply has arrived.
 	SignalTransfer
 	// SignalQueueFull means that the host has answered a SYN, and has then ignored the connection. Its accept queue had room and is
-	// full again, so sshd is busy with other logins. A new dial follows. The agent also sends it to a request that waits for a shared connection which works.
+	// full again, so sshd is busy with other logins. A new dial follows.
 	SignalQueueFull
 	// SignalUnacknowledged means that the TCP acknowledgement of sent data is later than the recent queues of the path explain.
 	// It is repeated whenever a later segment has also stayed unacknowledged.
 	SignalUnacknowledged
+	// SignalLeaseWait means that the transport has waited until now for a connection that another one uses. It is no evidence about the server.
+	SignalLeaseWait
 )
 
 // RoundTripTimer is an Observable that knows the round trip of its path.

@@ -152,6 +152,12 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 			source.restartWait()
 		}
 		return
+	case transport.SignalLeaseWait:
+		if source == c.current { // A candidate may wait for the very connection that has stalled.
+			c.health.silenceStart = time.Now()
+			source.restartWait()
+		}
+		return
 	case transport.SignalLoginStep, transport.SignalReady, transport.SignalTransfer:
 		c.recordProgress(source)
 	default:

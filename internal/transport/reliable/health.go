@@ -80,7 +80,7 @@ func (h *health) recordSignal(signal transport.Signal) {
 		if h.state == stateUnknown || h.state == stateResponding && signal == transport.SignalUnacknowledged {
 			h.state, h.silenceStart = stateUnanswered, time.Now()
 		}
-	case transport.SignalReady, transport.SignalQueueFull: // A kept connection is ready without any response.
+	case transport.SignalReady, transport.SignalQueueFull, transport.SignalLeaseWait: // A kept connection is ready without any response.
 	}
 }
 

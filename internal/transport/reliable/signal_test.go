@@ -276,3 +276,19 @@ func TestCongestionReplacesNoConnectionThatRecovers(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheCurrentConnectionsWaitForALeaseIsNoSilence(t *testing.T) {
+	leaseWait := stall{testRetryTimeout + time.Second, transport.SignalLeaseWait}
+	synctest.Test(t, func(t *testing.T) {
+		server := &observableServer{dialStalls: []stall{leaseWait}}
+		if elapsed, err := runMkdir(t, server.newMonitor(t)); err != nil || server.dialCount.Load() != 1 {
+			t.Errorf("Mkdir returned %v after %s and %d dials, expected success after one", err, elapsed, server.dialCount.Load())
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		server := &observableServer{dialStalls: []stall{{}, leaseWait}, mkdirStalls: []stall{stoppedProcess}}
+		if elapsed, err := runMkdir(t, server.newMonitor(t)); !errors.Is(err, ErrEarlyTimeout) || elapsed > testRetryTimeout/3 {
+			t.Errorf("Mkdir on a stalled connection returned %v after %s, expected an early timeout", err, elapsed)
+		}
+	})
+}

@@ -6,10 +6,11 @@
 
 **Cause.** Since 1e894415 and d0f65cff, a command waits up to 9 s for the one connection to a busy server. Its timeouts counted that wait as the server's silence.
 
-**Fix.** The pool sends the waiting request the signal of a full queue, about once a second, while the connection's holder gets replies or expects none. A connection whose reply is overdue gives no such signal.
+**Fix.** The pool sends the waiting request `SignalLeaseWait` once a second, and at the end of its wait. That restarts the timeouts, and leaves the evidence about the server unchanged.
+The signal of a candidate is ignored: it may wait behind the very connection that has stalled, and would hide a frozen server.
 
-**Rejected.** A signal for the whole wait: the replacement of a stalled connection waits behind that very connection, and would hide a frozen server. Counting keepalives: they also arrive from a server whose disk hangs.
+**What failed.** My first fix sent the signal of a full queue, and only while the holder got replies or expected none. It left 2 of 8 commands failing. Those had waited 3 s behind a login that sshd had not yet answered, and then 3.5 s for their own.
 
-**Cost.** If the holder is idle and the server frozen, each such wait postpones the verdict by up to 3 s.
+**Cost.** Within two minutes of a slow login, a command that waits behind another notices a frozen server up to 3 s later, and a hung disk up to 9 s later.
 
-**Test.** `TestWaitForASharedConnectionIsSilenceOnlyIfTheServerOwesAReply`.
+**Tests.** `TestRequestThatWaitsForASharedConnectionGetsRepeatedSignals`, `TestOnlyTheCurrentConnectionsWaitForALeaseIsNoSilence`.
