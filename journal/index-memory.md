@@ -59,4 +59,4 @@ The stores have pushes of 16,667 keys, and are a pair on local paths. Each figur
 The run with 40 million showed a second square, in the object index. A batch ends after about 15 such pushes, but looked up every remaining slice first. And one merge step for each batch
 fell behind, so each lookup read 36 runs and more. A batch now looks up little more than the last one used, and `maintain` merges first above 16 runs.
 The first change alone left over 300,000 requests, with a floor of 64 slices that it has since lost. 40 million keys were not run again.
-With batches of three pushes, `TestIndexingOfLargePushesReadsEachSliceAFewTimes` counts 231 reads for 60 pushes, against 730 without the first change. `TestMaintenanceMergesBeforeItExceedsTheLimitOfRuns` covers the second.
+With batches of three pushes, `TestIndexingOfLargePushesReadsEachSliceAFewTimes` counts 371 reads for 60 pushes, against 870 without the first change. `TestMaintenanceMergesBeforeItExceedsTheLimitOfRuns` covers the second.

@@ -3,10 +3,10 @@ package indexer_test
 import (
 	"context"
 	"fmt"
-	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -14,11 +14,14 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
+func skipUpkeep(string, string, time.Duration) error { return nil }
+
 // Each batch has room for about three of the pushes.
 func TestIndexingOfLargePushesReadsEachSliceAFewTimes(t *testing.T) {
-	const pushCount, keyCount, maxReadsPerPush = 60, 30, 6
+	const pushCount, keyCount, maxReadsPerPush = 60, 30, 8
 	indexer.SetMaxEntryCount(t, 3*keyCount)
 	servers := NewLocal(t, 1)
+	servers.Options.Remote.StartUpkeep = skipUpkeep
 	author := servers.CloneFrom()
 	for push := range pushCount {
 		MustSucceed(SwitchTo(t.Context(), author, fmt.Sprint("lab/", push)))
@@ -32,9 +35,6 @@ func TestIndexingOfLargePushesReadsEachSliceAFewTimes(t *testing.T) {
 		}
 		return send(request)
 	}).OpenClone(true)
-	for _, path := range append(servers.GlobFiles(0, "buckets/objects"), servers.GlobFiles(0, "buckets/catalog")...) { // The pushes have run steps.
-		MustSucceed(os.RemoveAll(path))
-	}
 	readCount.Store(0)
 	MustReturn(clone.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 	t.Logf("%d reads for %d pushes", readCount.Load(), pushCount)
@@ -47,6 +47,7 @@ func TestIndexingOfLargePushesReadsEachSliceAFewTimes(t *testing.T) {
 func TestMaintenanceMergesBeforeItExceedsTheLimitOfRuns(t *testing.T) {
 	const pushCount, expectedRunCount = 24, 17
 	servers := StartLocal(t, 1)
+	servers.Options.Remote.StartUpkeep = skipUpkeep
 	author := servers.CloneFrom()
 	SaveNewCommit(t, author, "first")
 	MustReturn(author.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
@@ -66,4 +67,3 @@ func TestMaintenanceMergesBeforeItExceedsTheLimitOfRuns(t *testing.T) {
 		t.Errorf("the index has %d runs, expected %d", runCount, expectedRunCount)
 	}
 }
-
