@@ -46,3 +46,47 @@ So the fixes cost nothing that this cluster can show, and most of the 2.5 to 8.4
 **Up to 90%, the servers are busy:** a push costs each about 4 ms, and the floor 1 ms. In a profile of one round, sshd and its SFTP server had 69% of the samples, the tunnel 10%, kernel workers with the loop device 7%, and a kernel thread of the virtual machine 6%.
 No function of sshd stood out, and the logins for replaced connections were visible in it. **The last pushes had a fault,** and waited for TCP's next retransmission or for a login.
 Even without a fault, 1,100 to 1,400 pushes suspected their connection in the link's first queue, and 100 to 120 replaced it.
+
+## The recovery of 3,000 watchers
+
+The watchers made 100 commits a second at Zipf rates, and one sync in twenty was to get a connection fault; 7% did. Each column is one run. Release 0.5's figures are from an independent check on noisier hosts, without connection faults.
+22177015 has the fixes and [one login for each lab](login-storms.md). f174326c adds [the faster healing](fleet-healing.md), [the fresh stall timeout](fresh-stall-timeout.md) and the cheaper push. No host took over 7% of a server's CPU time.
+
+| seconds until every lab was saved again | release 0.5 | 22177015 | f174326c | target |
+|---|---|---|---|---|
+| one server returns from a power loss of 3 minutes | 111 | 22 | not run | 60 |
+| both return from a partition of 2 minutes | 76 | not run | 26; 36 with 7 labs that failed once more | 60 |
+| after `repair --admit --quick` of a backup that is 6 minutes old | 359 | 196 | 153 | about 95: a **miss** |
+| of which until the server was in service | | 159 | 128 | |
+| after `repair --start` on an empty disk, by the watchers alone | no progress in 290 | 741, for 1.4 GB | 274, for 1.0 GB | |
+| of which until the server was in service | | 645 | 244 | |
+| the mean rate into that server until then, of 200 Mbit/s | | 35 | 50 | 100: a **miss** |
+| a server's most connections | 10,500 | 7,538 | 6,603 | 6,100: a **miss** |
+| a watcher's most memory, MiB | 185 | 71 | 60 | 64 |
+| p99 from a commit until it is saved, without a server's fault | 1.1 | 1.98, over 67 s | 0.47 over 46 s, and 0.51 over the next 76 | 0.5 |
+
+After each run, every commit and value was compared with a clone of each server alone: 171,477 and 98,902 commits, and none was lost.
+
+### What stands in the way
+
+- **A restore.** The repair ran on a client at 40 ms. Its 128 s were: 28 for the admission, during the login storm of the restarted sshd; 49 to copy 500 MB; 22 to compare the listings; 9 to hash the newest uploads; and 18 to sync the files, update the marks and fence 3,000 records.
+  The copy's floor is 17 s. The other phases each take at least one request for each ref or pack, and wait behind the fleet's own.
+- **A fill.** One watcher copies within 64 MiB, and its windows alternate between reading moves, copying slices and appending moves. In 15 s the server received between 13 and 99 Mbit/s. The labs meanwhile added about 2.5 MB/s.
+- **The backlog is sent again, twice.** An unsaved upload from before a new epoch is never trusted, and both the admission and the return begin one. In the first run the labs sent 1.8 GB after the return, at the link's limit, and the busiest lab 495 MB.
+  The store ended with 4.0 GB, against 1.4 GB at the admission. That rule closes a known loss, so it stays.
+- **Connections.** Those uploads fill the link's queue, and labs then replace live connections whose resets are lost. sshd ends them after a minute. Outside that minute the peak was 6,153.
+- **For about 2.5 minutes after an outage the p99 is 1.0 to 1.7 s,** as the standbys log in late on purpose, and a fault then costs a login.
+
+### What the first run found
+
+One machine had shown none of these.
+
+| finding | outcome |
+|---|---|
+| After the copy, the watchers took 365 s for the return to service, at 15 pack directories a second | a tenth of the requests, and longer steps |
+| 18 heartbeats said that the intact server had lost data | fixed: they had not read both snapshots |
+| `remote status` showed a server with 1.9 of 2.2 GB as 0% replicated | fixed |
+| The busiest labs met their next fault before they had a standby again | fixed |
+| A lab's push state grew to 1 MB during 2,000 partial pushes, and cost each push 0.3 s | see the known issues |
+
+My own mistake cost that run 4 minutes: the benchmark's barrier file stayed in the emptied directory, and the admission rightly refused it.
