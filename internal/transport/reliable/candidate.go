@@ -19,6 +19,8 @@ const (
 	minCongestedTime = 50 * time.Millisecond
 	// A queue that drains delivers the suspect's acknowledgement just before the reply to a ping. Its signal follows within signalDelay.
 	signalDelay = 50 * time.Millisecond
+	// Under load, no ping is sent before a stall has lasted loadedStallTime. In a burst every lab stalls in the link's queue.
+	loadedStallTime = time.Second
 	// maxRetransmissionWait bounds the further wait of a standby for the loss of any later segment.
 	maxRetransmissionWait = 4 * time.Second
 )
@@ -31,6 +33,9 @@ func (c *Client) pingCandidate(candidate *connection, observable transport.Obser
 	c.mutex.Unlock()
 	if !isUnacknowledged {
 		return observable.Ping(candidate.lifetime, size)
+	}
+	if err := c.waitWhileLoaded(candidate, suspect); err != nil {
+		return err
 	}
 	var holdEnd time.Time
 	for startTime, heldQueueTime := time.Now(), time.Duration(0); ; {
@@ -46,6 +51,30 @@ func (c *Client) pingCandidate(candidate *connection, observable transport.Obser
 			return c.holdCandidate(candidate, suspect, startTime, pingStart, holdEnd)
 		}
 	}
+}
+
+// waitWhileLoaded delays the first ping of candidate until suspect has been silent for loadedStallTime, if the servers show load.
+func (c *Client) waitWhileLoaded(candidate, suspect *connection) error {
+	c.mutex.Lock()
+	silentTime := time.Since(suspect.silenceStart)
+	c.mutex.Unlock()
+	if silentTime >= loadedStallTime || !c.isPairLoaded(silentTime) {
+		return nil
+	}
+	c.mutex.Lock()
+	candidate.isHeld = true
+	c.mutex.Unlock()
+	err := Sleep(candidate.lifetime, loadedStallTime-silentTime)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	candidate.endHold()
+	return err
+}
+
+// endHold starts the wait of a candidate for its next reply. The caller holds Client.mutex.
+func (n *connection) endHold() {
+	n.isHeld = false
+	n.restartWait()
 }
 
 // getRoundTripTime returns 0 if it is unknown.
@@ -72,7 +101,7 @@ func (c *Client) holdCandidate(candidate, suspect *connection, startTime, pingSt
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	candidate.isHeld = true
-	defer func() { candidate.isHeld = false; candidate.restartWait() }()
+	defer candidate.endHold()
 	for replyTime := time.Now(); candidate.lifetime.Err() == nil && suspect.repeatedLossTime.Before(replyTime); {
 		remaining, lossRepeated := signalDelay-time.Since(replyTime), suspect.lossRepeated
 		if suspect.repeatedLossTime.Before(startTime) && !candidate.hasLoggedIn { // A login has given TCP ten round trips.

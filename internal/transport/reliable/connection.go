@@ -66,7 +66,7 @@ type connection struct {
 	earlierSilence time.Duration
 	// hasLoggedIn is false for a connection that the pool had kept.
 	hasLoggedIn bool
-	// isHeld is set for a candidate that has answered, and has no request while it waits for the suspect's next segment.
+	// isHeld is set for a candidate that has no request, while it leaves the suspect time to recover.
 	isHeld bool
 	// repeatedLossTime is that of the last repetition of transport.SignalUnacknowledged, at which lossRepeated is closed and replaced.
 	repeatedLossTime time.Time
@@ -128,7 +128,9 @@ func (c *Client) recordReply(source *connection, byteCount int) {
 // recordProgress ends the wait of source. The caller holds c.mutex.
 func (c *Client) recordProgress(source *connection) {
 	if c.config.IsSerial && (source.requestCount > 0 || source == c.candidate) && !c.wasPaused() {
-		c.health.replyWait.addSample(time.Since(source.waitStart))
+		if c.health.replyWait.addSample(time.Since(source.waitStart)); source != c.candidate {
+			c.health.requestWait.addSample(time.Since(source.waitStart))
+		}
 	}
 	source.restartWait()
 }

@@ -38,6 +38,8 @@ type health struct {
 	// replyWait estimates the longest wait that ends in progress, and lostWait the longest after which a
 	// connection was replaced.
 	replyWait, lostWait decayingPeak
+	// requestWait is replyWait without the pings and logins of races.
+	requestWait decayingPeak
 	// peerWait is the longest recent wait for the other server of the pair, as a Monitor has seen it.
 	peerWait decayingPeak
 	// queueStart is the time of the first transport.SignalQueueFull since the last reply, or zero.

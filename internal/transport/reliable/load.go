@@ -19,10 +19,34 @@ func (t Timing) getUsualWait() time.Duration {
 
 // recordPeerWait notes how slow the other server of the pair is.
 func (c *Client) recordPeerWait(peer *Client) {
+	c.peer.Store(peer)
 	currentWait, replyWait := peer.getWaits()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.health.peerWait.addSample(max(replyWait, min(currentWait, maxOpenWaitFactor*c.timing.getUsualWait())))
+}
+
+// isPairLoaded reports whether something besides one connection, which has been silent for silentTime, is slow: the other server is
+// about as silent, or either has recently replied late. It is false without a Monitor.
+func (c *Client) isPairLoaded(silentTime time.Duration) bool {
+	peer := c.peer.Load()
+	return peer != nil && (peer.getSilentTime() > silentTime*3/4 || peer.hasRepliedLate() || c.hasRepliedLate())
+}
+
+// getSilentTime returns how long the requests in progress have been without any response.
+func (c *Client) getSilentTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current.requestCount == 0 {
+		return 0
+	}
+	return time.Since(c.current.silenceStart)
+}
+
+func (c *Client) hasRepliedLate() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.health.requestWait.getValue() > c.timing.getUsualWait()
 }
 
 // scaleTimeout multiplies timeout by the factor by which either server has recently been slower than usual.

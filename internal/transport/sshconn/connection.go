@@ -34,6 +34,8 @@ type Connection struct {
 	waitStarted chan struct{}
 	// waitStart is when the current wait began, and silenceStart the time of the last receipt if that is later.
 	waitStart, silenceStart atomic.Pointer[time.Time]
+	// longestSilence is nil, or the longest recent one.
+	longestSilence atomic.Pointer[silence]
 
 	isLoggedIn, isWaiting, isKeepalivePending atomic.Bool
 	// isUnacknowledged is set while the last signal is transport.SignalUnacknowledged.
@@ -148,7 +150,7 @@ func (s *observedSocket) Read(buffer []byte) (int, error) {
 	if s.sessionReadCount <= sessionStartReadCount {
 		tcp.SendAcknowledgement(s.Conn)
 	}
-	s.connection.silenceStart.Store(new(time.Now()))
+	s.connection.recordReceipt()
 	s.connection.sendSignal(signal)
 	return byteCount, err
 }

@@ -10,12 +10,14 @@ import (
 
 const (
 	// The time between two probes of a silent connection is about one round trip, within these bounds. It is
-	// at least 1/waitDivisor of the wait so far, since each keepalive costs an overloaded server as much as a request.
+	// at least 1/waitDivisor of the wait so far, and the longest recent silence, since each keepalive costs an overloaded server as much as a request.
 	minCheckInterval = 45 * time.Millisecond
 	maxCheckInterval = 300 * time.Millisecond
 	waitDivisor      = 3
 	// After a silence of maxProbeTime, the probes that follow an unanswered keepalive are 1/waitDivisor of that silence apart.
 	maxProbeTime = time.Second
+	// A later segment of a stall counts as lost after 1/waitDivisor of the stall's age, but at most after maxRepeatedLossTimeout.
+	maxRepeatedLossTimeout = 500 * time.Millisecond
 	// minUploadSize exceeds the size of a few small requests, and minBulkSize that of the requests of a small push.
 	minUploadSize = 2 << 10
 	minBulkSize   = 32 << 10
@@ -77,7 +79,7 @@ func (w *socketWatcher) getIdleTimeout() time.Duration {
 }
 
 func (w *socketWatcher) getProbeInterval() time.Duration {
-	return min(max(w.getIdleTimeout()/2, time.Since(*w.waitStart.Load())/waitDivisor), maxCheckInterval)
+	return min(max(w.getIdleTimeout()/2, w.getRecentSilence(), time.Since(*w.waitStart.Load())/waitDivisor), maxCheckInterval)
 }
 
 // getLossTimeout returns the time after which unacknowledged data is reported. Without a standby, a wrong report costs a login. With
@@ -91,6 +93,12 @@ func (w *socketWatcher) getLossTimeout() time.Duration {
 		return minTimeout
 	}
 	return max(timeout, minTimeout)
+}
+
+// getRepeatedLossTimeout returns the time after which the segment of w.laterSendTime counts as lost. The queue that has caused a long
+// stall may delay that segment too.
+func (w *socketWatcher) getRepeatedLossTimeout() time.Duration {
+	return max(w.getIdleTimeout()*3/4, min(w.laterSendTime.Sub(w.transitStart)/waitDivisor, maxRepeatedLossTimeout))
 }
 
 func (w *socketWatcher) endTransit() {
@@ -138,8 +146,8 @@ func (w *socketWatcher) checkLoss() time.Duration {
 	case w.state.QueueLength >= minBulkSize: // Congestion rarely drops a whole window.
 	case w.laterSendTime.Before(w.lossTime):
 		return minCheckInterval
-	case time.Since(w.laterSendTime) < w.getIdleTimeout()*3/4:
-		return min(w.getIdleTimeout()*3/4-time.Since(w.laterSendTime), minCheckInterval)
+	case time.Since(w.laterSendTime) < w.getRepeatedLossTimeout():
+		return min(w.getRepeatedLossTimeout()-time.Since(w.laterSendTime), minCheckInterval)
 	}
 	w.lossTime = time.Now()
 	w.sendSignal(transport.SignalUnacknowledged)
