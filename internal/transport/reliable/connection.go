@@ -411,7 +411,7 @@ func (c *Client) acquireConnection() *connection {
 	used := c.current
 	if used.requestCount++; used.requestCount == 1 {
 		used.restartWait()
-		used.earlierSilence = c.getEarlierSilence()
+		used.earlierSilence = c.joinSilence()
 		c.checkConnections()
 	}
 	return used

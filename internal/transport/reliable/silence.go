@@ -1,6 +1,9 @@
 package reliable
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // All requests to a server share one retry timeout: a request that follows an unanswered one continues its wait.
 const (
@@ -8,12 +11,24 @@ const (
 	maxRequestGap = 2 * maxBackoff
 	// Each request still gets 1/minTimeoutDivisor of the retry timeout, in which a server that has returned can answer.
 	minTimeoutDivisor = 8
+	// A silence also ends 1/expiredTimeDivisor of the retry timeout after its first timeout, so that retries reach a slower server.
+	expiredTimeDivisor = 2
 )
 
 // silence is the time for which requests have waited without any progress of the server, apart from pauses of this process.
 type silence struct {
-	duration   time.Duration
-	recordTime time.Time
+	duration time.Duration
+	// expiryTime is when duration first reached the retry timeout, or zero.
+	recordTime, expiryTime time.Time
+}
+
+// joinSilence is getEarlierSilence at the start of a request, which begins a new silence if the last one has ended. The caller holds c.mutex.
+func (c *Client) joinSilence() time.Duration {
+	expiryTime := c.health.silence.expiryTime
+	if c.getEarlierSilence() == 0 || !expiryTime.IsZero() && time.Since(expiryTime) >= c.config.RetryTimeout/expiredTimeDivisor {
+		c.health.silence = silence{}
+	}
+	return c.getEarlierSilence()
 }
 
 // getEarlierSilence returns the part of the retry timeout that a new request has already used. The caller holds c.mutex.
@@ -28,8 +43,12 @@ func (c *Client) getEarlierSilence() time.Duration {
 // been silent for the retry timeout. The caller holds c.mutex.
 func (c *Client) recordSilence(waitTime time.Duration) bool {
 	silentTime := min(waitTime, time.Since(c.health.progressTime))
-	c.health.silence = silence{max(silentTime, c.getEarlierSilence()), time.Now()}
-	return silentTime >= c.config.RetryTimeout
+	current, hasExpired := &c.health.silence, silentTime >= c.config.RetryTimeout
+	current.duration, current.recordTime = max(silentTime, c.getEarlierSilence()), time.Now()
+	if hasExpired {
+		current.expiryTime = cmp.Or(current.expiryTime, current.recordTime)
+	}
+	return hasExpired
 }
 
 // IdleTimer ends a wait for a reply after the retry timeout. It adds up the steps that its caller
@@ -43,7 +62,7 @@ type IdleTimer struct {
 func (c *Client) StartIdleTimer(allowance time.Duration) *IdleTimer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &IdleTimer{client: c, allowance: allowance, earlierSilence: c.getEarlierSilence()}
+	return &IdleTimer{client: c, allowance: allowance, earlierSilence: c.joinSilence()}
 }
 
 // Add records a step of waiting, and returns an error if the limit has passed without progress.

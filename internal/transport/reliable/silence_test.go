@@ -44,3 +44,23 @@ func TestRequestContinuesTheWaitOfAnUnansweredOne(t *testing.T) {
 		})
 	}
 }
+
+func TestRetriesAfterAnOutageReachASlowServer(t *testing.T) {
+	for _, gap := range []time.Duration{0, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const replyDelay = testRetryTimeout / 6
+			returnTime := time.Now().Add(testRetryTimeout)
+			client := newTestClient(t, &scriptedServer{read: func(ctx context.Context, _, _ int64) ([]byte, error) {
+				if time.Now().Before(returnTime) {
+					return nil, Sleep(ctx, forever)
+				}
+				return []byte{1}, Sleep(ctx, replyDelay)
+			}})
+			for _, err := client.Read(t.Context(), "file", 0, 1); err != nil; _, err = client.Read(t.Context(), "file", 0, 1) {
+				if time.Sleep(gap); time.Since(returnTime) > testRetryTimeout {
+					t.Fatalf("with a gap of %s, a read fails %s after the server's return: %v", gap, time.Since(returnTime), err)
+				}
+			}
+		})
+	}
+}

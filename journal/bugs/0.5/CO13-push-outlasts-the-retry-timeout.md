@@ -12,6 +12,6 @@ That left 2.0 timeouts for a large upload over SFTP, and 3.5 to 4.5 if both serv
 All requests to a server now share one. The client records how long requests have waited without any progress, and a request that starts within 4 s continues that wait. The monitor's pings of the second
 server count too, so the two timeouts overlap. A large upload over SFTP now fails after 1.2 timeouts.
 
-**Cost.** After a timeout, each further request of that command gives a returning server only an eighth of the timeout to respond.
+**Cost.** After a timeout, each further request of that command gives a returning server only an eighth of the timeout to respond, [for half a timeout](RW4-retries-renew-a-silence.md).
 
 **Tests.** `TestPushToSilentServersWaitsForNoFurtherRequestAfterATimeout`, `TestEntryToSilentServersTakesOneRetryTimeout`, `TestRequestContinuesTheWaitOfAnUnansweredOne`.
