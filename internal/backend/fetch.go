@@ -113,8 +113,13 @@ type recordListingKey struct{}
 
 // WithRecordListing returns a context under which a read of a glob lists the records, and so also finds the entry of a killed push.
 func WithRecordListing(ctx context.Context) context.Context {
-	return context.WithValue(ctx, recordListingKey{}, true)
+	return context.WithValue(ctx, recordListingKey{}, ctx.Value(recordListingKey{}) != false)
 }
 
-// ListsRecords reports whether ctx descends from a result of WithRecordListing.
-func ListsRecords(ctx context.Context) bool { return ctx.Value(recordListingKey{}) != nil }
+// WithoutRecordListing returns a context on which WithRecordListing has no effect. The simulation uses it to test the feeds by a fetch.
+func WithoutRecordListing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, recordListingKey{}, false)
+}
+
+// ListsRecords reports whether ctx descends from a result of WithRecordListing, and from none of WithoutRecordListing.
+func ListsRecords(ctx context.Context) bool { return ctx.Value(recordListingKey{}) == true }

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strings"
@@ -232,8 +234,17 @@ func syncBranch(p *process, r *bkv.Repository) error {
 	return errors.Join(syncErr, err)
 }
 
+// getFetchContext disables the listing of the records for half of the seeds. It would hide a fault of the feeds, on which a plain pull,
+// `ls-remote` and `reflog` depend.
+func (p *process) getFetchContext() context.Context {
+	if bits.OnesCount64(p.world.seed)%2 == 1 {
+		return backend.WithoutRecordListing(p.ctx)
+	}
+	return p.ctx
+}
+
 func fetchEverything(p *process, r *bkv.Repository) error {
-	result, err := r.Fetch(p.ctx, bkv.FetchOptions{})
+	result, err := r.Fetch(p.getFetchContext(), bkv.FetchOptions{})
 	if err := p.acceptPartial(p.acceptReusedTags(r, err)); err != nil {
 		return err
 	}
@@ -283,7 +294,7 @@ func pullBranches(prefix string) step {
 		var hasResolutions bool
 		pullErr := mergeAndResolve(p, r, func(options bkv.MergeOptions) (_ bkv.MergeResult, err error) {
 			hasResolutions = len(options.Resolutions) > 0
-			result, err = r.Pull(p.ctx, bkv.PullOptions{Branch: prefix + "*", Merge: options})
+			result, err = r.Pull(p.getFetchContext(), bkv.PullOptions{Branch: prefix + "*", Merge: options})
 			return result.MergeResult, err
 		})
 		err := p.acceptPartial(pullErr)
