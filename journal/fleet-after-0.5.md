@@ -60,7 +60,7 @@ The watchers made 100 commits a second at Zipf rates, and one sync in twenty was
 | of which until the server was in service | | 159 | 128 | |
 | after `repair --start` on an empty disk, by the watchers alone | no progress in 290 | 741, for 1.4 GB | 274, for 1.0 GB | |
 | of which until the server was in service | | 645 | 244 | |
-| the mean rate into that server until then, of 200 Mbit/s | | 35 | 50 | 100: a **miss** |
+| the mean rate into that server until then, of 200 Mbit/s | | 33 | 50 | 100: a **miss** |
 | a server's most connections | 10,500 | 7,538 | 6,603 | 6,100: a **miss** |
 | a watcher's most memory, MiB | 185 | 71 | 60 | 64 |
 | p99 from a commit until it is saved, without a server's fault | 1.1 | 1.98, over 67 s | 0.47 over 46 s, and 0.51 over the next 76 | 0.5 |
@@ -87,6 +87,6 @@ One machine had shown none of these.
 | 18 heartbeats said that the intact server had lost data | fixed: they had not read both snapshots |
 | `remote status` showed a server with 1.9 of 2.2 GB as 0% replicated | fixed |
 | The busiest labs met their next fault before they had a standby again | fixed |
-| A lab's push state grew to 1 MB during 2,000 partial pushes, and cost each push 0.3 s | see the known issues |
+| A lab's push state grew to 1 MB during 2,000 partial pushes, and cost each push 0.3 s | [a fifth of the bytes](push-state-in-long-outages.md), but still linear |
 
 My own mistake cost that run 4 minutes: the benchmark's barrier file stayed in the emptied directory, and the admission rightly refused it.

@@ -54,6 +54,29 @@ Each row includes those above it. The ranges are over the four rounds with fault
 - **Watchers.** 40 watchers made 10 commits a second, and one sync in twenty had a fault. The p99 went from 0.64 to 0.51 s, and the slowest from 1.10 to 0.68 s. The later build also has unrelated changes.
   With a standby, a lost request is since timed from its segment instead of from the first check, which gains 35 ms. 30 instead of 7 of 90 standard pushes then start a race.
 
+## At full size, this was a regression
+
+The rule above was tuned on 150 pushers. With [3,000 on separate machines](fleet-after-0.5.md), commit 95634ad6 raised the p99 with faults from about 2.3 s to 3.1 s, and without faults from 2.0 to 2.9 s.
+Every push reported a stall after 0.2 s in the link's first queue, and pinged its standby. Each later round began with keepalives 45 ms apart. A server got twice the packets, and 500 live connections were replaced.
+The stale estimate had been hiding that: the previous burst had left it high, just as the next one needed it.
+
+Switches then changed the variant between the rounds of two runs. Each figure is one round, and the counts are those of the rounds without faults.
+
+| run | variant | p99 with faults, s | without | replaced | thousand packets into a server |
+|---|---|---|---|---|---|
+| 1 | the rule above | 3.11 | 2.81 | 517 | 79 to 95 |
+| 1 | A: keepalives as far apart as the last slow reply | 3.07, 3.41, 3.03 | 2.70, 2.90, 2.66 | 502 to 719 | 71 to 85 |
+| 1 | A, and no ping while the other server is silent, nor for half as long afterwards | 3.44, 2.41, 2.51, 3.13 | 2.27, 2.94, 2.87, 2.81 | 292 to 666 | 63 to 78 |
+| 1 | TCP's estimate again, however old | 1.92, 2.22, 2.40 | 1.80, 2.15, 2.25 | 41 to 222 | 40 to 61 |
+| 2 | the same | 2.43, 2.60, 2.67 | 2.05, 2.09, 2.36 | 224 to 319 | 56 to 69 |
+| 2 | B: A, and no ping for 1 s if the other server is silent, or either has replied late | 2.87, 2.63, 2.52, 2.73 | 2.53, 2.29, 2.39 | 304 to 455 | 69 to 77 |
+| 3 | **B, and a later segment gets a third of the stall's age** | 2.64, 2.16, 2.39 | 1.94, 2.04 | 142 to 171 | 58 to 61 |
+
+- A alone gains little. The pings, and the replacements that follow them, are the cost.
+- The last change matters because the one retransmission that would have rescued a live connection entered the same queue, and passed for lost after 70 ms.
+- The stale estimate is as good or slightly better in these runs, whose bursts are 17 s apart. It is FL5, though, and it cannot help a burst that follows a quiet hour. That burst was not measured with either variant.
+- The last row is a run of its own, so its gain over B is not established by alternation. I deleted the second run's remote before its final comparison of the values may have ended; the first and the third passed it.
+
 ## Not built
 
 These were judged by the kernel's documented behaviour, and not measured.
@@ -75,5 +98,6 @@ These were judged by the kernel's documented behaviour, and not measured.
 
 ## Wrong guesses
 
+- A queue was taken to deliver in order, so that a later ping's reply proves a loss. It does, but a full link also drops the segments of hundreds of live connections.
 - I took the login's round trip for that of an idle path. In a fleet that starts at once, it is not.
 - I expected a report after two round trips to be free with a standby. It caused four to six races in each push of a storm.
