@@ -257,6 +257,8 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 			level = slog.LevelWarn
 		} else if (exitCode == exitPartial || exitCode == exitUnreachable) && !hasRejection {
 			level, delay = slog.LevelWarn, min(w.retryDelays.NextBackOff(), w.interval)
+		} else if errors.Is(err, replica.ErrEmpty) && !hasRejection { // A mount may end it. It stays an error, since every store may be lost.
+			delay = min(w.retryDelays.NextBackOff(), w.interval)
 		}
 		w.failureCount++
 		logger.Log(ctx, level, "sync failed", "error", err.Error(), "exit_code", exitCode, "failure_count", w.failureCount)
