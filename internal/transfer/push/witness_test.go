@@ -12,7 +12,7 @@ import (
 
 func TestWitnessOfAServerThatRefusesWritesRevealsARollbackOfTheOther(t *testing.T) {
 	for refusingIndex := range 2 {
-		for _, refusal := range []error{transport.ErrRejected, transport.ErrNoSpace} {
+		for _, refusal := range []error{transport.ErrRejected, transport.ErrNoSpace, transport.ErrSyncFailed} {
 			for _, directory := range []string{"packs", "heads"} {
 				t.Run(fmt.Sprint(refusingIndex, " ", directory, " ", refusal), func(t *testing.T) {
 					runOnServers(t, 2, func(t *testing.T, f *fixture) {

@@ -6,7 +6,7 @@
 
 **Cause.** A member's failure cancelled the read of its witness file. Since 9056cdb3 the first server's read follows its entry, so it never ran. A refused upload cancelled it in the same way, on either server.
 
-**Fix.** A denied permission or a full disk no longer cancels that read, since such a server still answers reads. `ClearError` cancels the check instead, so that the next refresh starts a complete one.
+**Fix.** A denied permission, a full disk or a failed fsync no longer cancels that read, since such a server still answers reads. The first fix omitted the fsync, which a second tester found. `ClearError` cancels the check instead, so that the next refresh starts a complete one.
 
 **Cost.** One more read in such a push. A first server that stops answering before its entry gives no witness, like one that is down from the start.
 
