@@ -87,6 +87,6 @@ One machine had shown none of these.
 | 18 heartbeats said that the intact server had lost data | fixed: they had not read both snapshots |
 | `remote status` showed a server with 1.9 of 2.2 GB as 0% replicated | fixed |
 | The busiest labs met their next fault before they had a standby again | fixed |
-| A lab's push state grew to 1 MB during 2,000 partial pushes, and cost each push 0.3 s | [a fifth of the bytes](push-state-in-long-outages.md), but still linear |
+| A lab's push state grew to 1 MB during 2,000 partial pushes, and cost each push 0.3 s | [open](push-state-in-long-outages.md); a smaller encoding was unsafe beside release 0.5 |
 
 My own mistake cost that run 4 minutes: the benchmark's barrier file stayed in the emptied directory, and the admission rightly refused it.

@@ -12,7 +12,7 @@ In a profile of 800 such pushes, decoding took 34% of the CPU time, the queries 
 |---|---|
 | merge consecutive uploads into one | Not built. An upload is the unit of `Replaced`, of `Narrow` and of a resend, so one corrupt slice would resend the whole outage. |
 | move old uploads to a file that only a saving push reads | Not built. It is the only way to a constant cost. But a new epoch, a failover and a dropped commit also change old uploads, and two files need an order of fsyncs that a power loss respects. |
-| keep the list and its rules, and make it cheaper | Chosen. The decoded list is the same, so no rule changes. |
+| keep the list and its rules, and make it cheaper | Chosen, and [partly undone](#the-binary-encoding-was-undone). |
 
 ## Numbers
 
@@ -26,8 +26,10 @@ One-value pushes of a clone in memory, single runs on a busy machine. The CPU ti
 
 The first encoding wrote an upload's head before its bases. The table of the last two hashes then never had the previous head, which cost 32 bytes for each upload.
 
-## Costs
+## The binary encoding was undone
 
-- The cost still grows: each earlier partial push adds 584 written bytes and one lookup in the store to a push, against 3,226 and four (`TestEarlierPartialPushesAddLittleToAPush`).
-- Release 0.5 ignores the field `OlderUploads`. If it runs in a clone in which this release has made more than 16 unsaved pushes, it reads back only the last 16.
-  This release then finds the others again in the durable copy.
+Release 0.5 ignored the field with the older uploads. An independent tester made 20 partial pushes, corrupted the first on both servers, and ran 0.5's `push` in that clone. It exited 0, and a new clone then exited 8.
+A false `saved` is worse than the cost, so the encoding of commit 39dc7c4c is removed, and `TestStateListsEveryUnsavedUploadInTheFieldOfRelease05` keeps it out. It could return behind the required feature that 0.5 refuses.
+
+The saved queries, the single encoding and the skipped decoding stay. Their CPU time without the binary encoding was not measured.
+Each earlier partial push still adds about 3 KB of writes and one lookup to a push. That is PS1, with `TestKnownIssueEarlierPartialPushesEnlargeTheStateOfAPush`.

@@ -1,6 +1,7 @@
 package push_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
@@ -45,7 +47,7 @@ func (l *lab) pushPartially(prefix string, pushCount, valueSize int) (head backe
 	return head
 }
 
-func TestEarlierPartialPushesAddLittleToAPush(t *testing.T) {
+func TestKnownIssueEarlierPartialPushesEnlargeTheStateOfAPush(t *testing.T) {
 	runOnServers(t, 2, func(t *testing.T, f *fixture) {
 		// A push writes its state four times.
 		const pushCount, maxBytesPerPush = 40, 4 * 160
@@ -61,9 +63,28 @@ func TestEarlierPartialPushesAddLittleToAPush(t *testing.T) {
 			writer.pushPartially(fmt.Sprint(round, "/counted"), 1, 100)
 			byteCounts[round], lookupCounts[round] = files.byteCount.Load(), store.lookupCount.Load()
 		}
-		expectAtMost(t, "the bytes that an earlier push adds", (byteCounts[1]-byteCounts[0])/pushCount, maxBytesPerPush)
 		// The one lookup shows that the clone still has the head of that push.
 		expectAtMost(t, "the lookups that the earlier pushes add", lookupCounts[1]-lookupCounts[0], pushCount)
+		var failure error
+		if byteCount := (byteCounts[1] - byteCounts[0]) / pushCount; byteCount > maxBytesPerPush {
+			failure = fmt.Errorf("an earlier push adds %d written bytes, expected at most %d", byteCount, maxBytesPerPush)
+		}
+		knownissue.ExpectFailure(t, "PS1", "written bytes, expected at most", failure)
+	})
+}
+
+// Release 0.5 may run in the same clone, and reads back only the uploads in the field Unsaved.
+func TestStateListsEveryUnsavedUploadInTheFieldOfRelease05(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		const pushCount = 40
+		writer := f.newLab()
+		writer.save("first")
+		writer.pushPartially("partial", pushCount, 100)
+		var stored struct{ Unsaved []json.RawMessage }
+		MustSucceed(json.Unmarshal(MustReturn(writer.config.Files.ReadFile(fmt.Sprint("push-", codec.ComputeDigest([]byte(writer.config.Name))))), &stored))
+		if len(stored.Unsaved) != pushCount {
+			t.Errorf("Unsaved has %d uploads, expected %d", len(stored.Unsaved), pushCount)
+		}
 	})
 }
 

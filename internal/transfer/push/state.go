@@ -32,19 +32,7 @@ type state struct {
 	// StateEnds is the result of replica.Session.ListStateEnds after the last push.
 	StateEnds [2]replica.StateEnd `json:",omitzero"`
 
-	// OlderUploads is set only in the files. It has the result of upload.EncodeUploads for those that precede Unsaved there.
-	OlderUploads []byte `json:",omitempty"`
-
 	stored []byte
-}
-
-// maxJSONUploadCount bounds the uploads that are stored as JSON. While a server is out of service, each push adds one.
-const maxJSONUploadCount = 16
-
-func (s *state) encode() ([]byte, error) {
-	stored, olderCount := *s, max(0, len(s.Unsaved)-maxJSONUploadCount)
-	stored.OlderUploads, stored.Unsaved = upload.EncodeUploads(s.Unsaved[:olderCount]), s.Unsaved[olderCount:]
-	return json.Marshal(&stored)
 }
 
 // scope is the part of a snapshot under which acknowledgements count.
@@ -91,11 +79,6 @@ func decodeState(encoded []byte) *state {
 	if json.Unmarshal(encoded, s) != nil {
 		return &state{}
 	}
-	older, err := upload.DecodeUploads(s.OlderUploads)
-	if err != nil {
-		return &state{}
-	}
-	s.OlderUploads, s.Unsaved = nil, append(older, s.Unsaved...)
 	return s
 }
 
@@ -128,7 +111,7 @@ func (s *state) saveDurably(config backend.Config, heads []backend.Head) error {
 		}
 	}
 	s.SyncCount++
-	encoded, err := s.encode()
+	encoded, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
@@ -138,7 +121,7 @@ func (s *state) saveDurably(config backend.Config, heads []backend.Head) error {
 
 // save ignores a failure, since a clone whose disk fails must still be able to push.
 func (s *state) save(config backend.Config) {
-	if encoded, err := s.encode(); err == nil && config.Files != nil && config.IsExclusive {
+	if encoded, err := json.Marshal(s); err == nil && config.Files != nil && config.IsExclusive {
 		s.writeEncoded(config, encoded)
 	}
 }
