@@ -71,8 +71,7 @@ UNCLOSED_PROGRAMS = {
 EXIT_WITHOUT_SHUTDOWN = """
 def report_failure(*details):
     sys.__excepthook__(*details)
-    for _ in range(200):
-        if any(not writer.closed for writer in list(files._writers.values())): time.sleep(0.01)
+    while any(not writer.closed for writer in list(files._writers.values())): time.sleep(0.01)
     sys.stderr.flush(); os._exit(1)
 sys.excepthook = report_failure
 """
