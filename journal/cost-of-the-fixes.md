@@ -29,3 +29,4 @@ Each figure is one run's p99 in seconds. Every run that ended had no failed push
 The standard pushes are no slower. The small ones may be: both runs of the new code are 0.5 s above the one run of the old. That is not established, since
 the independent check of 9dcd9345 measured 1.39, 1.48 and 1.71 s, and 25 to 33 ms of CPU, with the same command on another machine. If the difference is real, the two local fsyncs are the
 first thing to measure, since 1,000 clients share one file system here, and the user's labs do not.
+[A later measurement](fleet-after-0.5.md#on-one-machine) has confirmed the difference, but not its cause.

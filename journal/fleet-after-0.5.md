@@ -47,6 +47,62 @@ So the fixes cost nothing that this cluster can show, and most of the 2.5 to 8.4
 No function of sshd stood out, and the logins for replaced connections were visible in it. **The last pushes had a fault,** and waited for TCP's next retransmission or for a login.
 Even without a fault, 1,100 to 1,400 pushes suspected their connection in the link's first queue, and 100 to 120 replaced it.
 
+## After the changes for speed
+
+Release 0.5 and commit 4bbd9185 ran in turn, three runs each of two rounds. The labs now logged in as an account other than root, which gives sshd its usual three processes for each connection. No host took over 1% of a server's CPU time,
+no round was void, no push failed, and every value was on each server. One further run of the new code was aborted before its first push, to fix my script.
+
+| p99 of 3,000 warm small pushes, s | release 0.5 | 4bbd9185 |
+|---|---|---|
+| with faults | 2.41, 2.08; 2.48, 2.08; 1.86, 1.98 | 2.94, 2.15; 2.36, 2.70; 2.65, 2.37 |
+| their median, and its multiple of the limit | 2.08; 1.7 | **2.51; 2.1** |
+| the slowest of those pushes | 3.2 to 7.1 | 3.5 to 6.2 |
+| without faults | 1.84, 2.34, 1.98 | 1.76, 2.26, 1.90 |
+| first pushes | 7.79, 4.08, 5.29 | 3.45, 3.63, 3.34 |
+| the floor | | 0.91, 0.83 |
+| core-seconds of both servers, without faults | 24.7, 26.8, 26.1 | 22.5, 27.9, 25.0 |
+
+**The main job did not get faster. With faults it is 0.4 s slower than release 0.5,** and three of its six rounds miss 2.4 s. First pushes gained, and so did the watchers below.
+
+| 4bbd9185; seconds from the release: half; 90%; last | the last round | the worst round |
+|---|---|---|
+| the process has planned its push | 0.16; 0.26; 0.41 | 0.16; 0.25; 0.41 |
+| round trip 1 has ended on both servers | 0.75; 1.41; 5.63 | 0.73; 1.33; 3.73 |
+| the entry is on the first server | 1.29; 1.60; 3.92 | 1.21; 1.70; 5.18 |
+| exit | 1.56; 2.03; 5.76 | 1.39; 1.84; 5.22 |
+| the long tail, from 90% to the last | 3.7 | 3.4 |
+| until 90%, the first server: computing; waiting for its disk; idle | 70; 13; 17% | 80; 10; 10% |
+| the second | 73; 9; 18% | 72; 9; 19% |
+| their links, inbound, of 200 Mbit/s | 47 to 48% | 45 to 49% |
+| a client machine: computing | 41 to 54% | 39 to 64% |
+| disk writes for each push and server | 4.5 to 4.9 | 4.4 to 4.9 |
+| black holes; resets among the slowest 30 | 27; 3 | 27; 3 |
+| a server's connections; 6,000 include every standby | 5,901 to 6,126 | 4,459 to 4,666 |
+
+### What stands in the way of the main job
+
+- **Up to 90%, the servers' processors, as before.** 42 requests instead of 58 did not lower their time measurably. [A request costs 5 µs](sftp-requests.md), a batch 80 and an fsync 120, so the estimate that half the requests would gain 0.7 s was wrong.
+  What was saved went into the keepalives and pings of the new stall detection: every push of a burst now reports a stall, against a third of them in 0.5.
+- **The black holes.** Without faults both builds are equal, so the loss is in the tail. Under load a black hole now waits 1 s, and then for a further lost segment. [Detecting it sooner](fresh-stall-timeout.md#at-full-size-this-was-a-regression) replaced hundreds of live connections, and cost more.
+- **Missing standbys.** After slow logins an agent postpones its standby by one to two minutes, which is what makes a server's return fast. In two of the first rounds half of the labs had none yet, and those were the rounds of 2.94 and 2.65 s.
+  The four rounds with nearly all standbys took 2.15 to 2.70 s, so that is not the whole loss. The two causes were not measured apart.
+- **First pushes** take 1.6 to 2.0 times a later one, against 1.7 to 4.2 in 0.5 and a target of 1.3. [The barrier, the lock file and four fsyncs of directories](push-operations.md#first-pushes) remain.
+
+### On one machine
+
+An otherwise idle machine of 32 cores ran release 0.5 and 2b4cd3e2 in turn, with the command of [cost-of-the-fixes.md](cost-of-the-fixes.md). No push failed, and no value was lost.
+
+| p99 with faults, s | release 0.5 | 2b4cd3e2 |
+|---|---|---|
+| 300 standard pushes; the floor took 0.71 to 0.73 | 1.08, 1.28, 1.40 | 1.17, 1.18, 1.15 |
+| their first pushes, without faults | 1.71, 1.58, 1.55 | 1.18, 1.22, 1.12 |
+| 1,000 small pushes | 1.29, 1.18, 1.01 | **1.53, 1.62, 1.50** |
+| the clients' CPU time for each of those, ms | 25.5, 20.6, 20.7 | 28.3, 28.0, 26.2 |
+| their first pushes, without faults | 4.33, 3.79, 3.67 | 2.62, 2.20, 2.28 |
+
+So the suspected regression of 1,000 small pushes is real. Their median rose too, and the clients' CPU time is the bottleneck there. A push now replaces one local file durably, with a rename and two fsyncs (TC5), and 1,000 labs share one file system here.
+That is my guess, and I have not tested it. With 200 labs on each client machine, the clients' CPU time rose by about a twentieth.
+
 ## The recovery of 3,000 watchers
 
 The watchers made 100 commits a second at Zipf rates, and one sync in twenty was to get a connection fault; 7% did. Each column is one run. Release 0.5's figures are from an independent check on noisier hosts, without connection faults.
@@ -90,3 +146,13 @@ One machine had shown none of these.
 | A lab's push state grew to 1 MB during 2,000 partial pushes, and cost each push 0.3 s | [open](push-state-in-long-outages.md); a smaller encoding was unsafe beside release 0.5 |
 
 My own mistake cost that run 4 minutes: the benchmark's barrier file stayed in the emptied directory, and the admission rightly refused it.
+
+## Checks of the result
+
+| check | commit | result |
+|---|---|---|
+| 10,000 new simulated schedules of all kinds, from offset 120000000 | 2b4cd3e2 | none failed |
+| `bkv-bench history --sftp --agents` on sensor data, with disk loss, bit rot, `gc`, copies and dates; two runs | 4bbd9185 | 15,171 operations, no violation |
+| the same with self-healing, partitions and watchers | 2b4cd3e2 | 8,282 operations, no violation |
+| a first run with disk loss and bit rot, beside 24 simulations | 2b4cd3e2 | **incomplete:** a `repair` of 31 MiB made under 120 KiB/s under the injected faults, and exited 5 after the workload's limit. Its 5,932 operations broke no other promise. I did not diagnose it; 5d267e08 passed two such runs |
+| an independent recorder, with power losses, disk faults, restores and watchers | 4bbd9185 | 11,721 commands. It flagged one `gc` that exited 8 for a server whose repair had indeed not finished, and nothing else |

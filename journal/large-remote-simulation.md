@@ -39,6 +39,7 @@ one new clone's steps must heal half of the pairs unaided, and no process may se
 | bd15237e | 107200000 | 1,500 | 0 |
 | 0a59956a | 107300000 | 930, without the kinds from 7000000000000 to 8500000000000 | 1 |
 | 73016a06 | 107400000 | 1,500 | 0 |
+| 2b4cd3e2 | 120000000 | 10,000 | 0 |
 | 5ed0991e | 107500000 | 600, of the kinds from 9000000000000 on | 0 |
 
 None of the failures showed the loss of a saved commit. The product's bugs among them have files `seed-*.md` in [bugs/0.5/](bugs/0.5/).
