@@ -88,6 +88,17 @@ no round was void, no push failed, and every value was on each server. One furth
   The four rounds with nearly all standbys took 2.15 to 2.70 s, so that is not the whole loss. The two causes were not measured apart.
 - **First pushes** take 1.6 to 2.0 times a later one, against 1.7 to 4.2 in 0.5 and a target of 1.3. [The barrier, the lock file and four fsyncs of directories](push-operations.md#first-pushes) remain.
 
+### A slow disk, and the first version
+
+| one run each | p50, s | p99, s | failures |
+|---|---|---|---|
+| 4bbd9185 with faults at 1,000 IOPS, after 45 idle seconds | 11.4 | 12.6, against a target of 10 and 16.5 on the earlier cluster | none |
+| its first pushes, without faults | 11.2 | 13.4 | none |
+| f4ad647, which has no agent: first pushes without faults, on the usual disk | 48 | 125 | 1,656 of 3,000, of which 895 exited 5 |
+
+At 1,000 IOPS the disk got about 4 writes for each push, which alone take 12 s. One machine had shown 3, so the calculated 9 s was too low; I did not find the fourth.
+f4ad647 read 3.7 GB of indexes in that burst. I ended its run there, without a round with faults or a comparison of the values.
+
 ### On one machine
 
 An otherwise idle machine of 32 cores ran release 0.5 and 2b4cd3e2 in turn, with the command of [cost-of-the-fixes.md](cost-of-the-fixes.md). No push failed, and no value was lost.
