@@ -265,6 +265,9 @@ func TestReadersWritersAndPushesRunBesideCollections(t *testing.T) {
 			MustSucceed(repository.Close())
 		})
 	}
+	// A panic of this goroutine cancels t.Context(). The others must have ended by then, or their panics would hide it.
+	defer processes.Wait()
+	defer isDone.Store(true)
 	final := maps.Clone(expected)
 	for index := range 60 {
 		key := fmt.Sprint("copy/", index)
