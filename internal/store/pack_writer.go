@@ -189,6 +189,8 @@ func (s *Store) acquirePack() (*ownedPack, error) {
 		lockInfo, err := s.Files.fsys.Stat(lockPath)
 		if err == nil {
 			acquired, err = s.openLockedPack(number)
+		} else if errors.Is(err, fs.ErrNotExist) { // CompactPacks has retired the pack since known was read
+			err = nil
 		}
 		if acquired != nil {
 			acquired.unlock = unlock
