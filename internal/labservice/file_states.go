@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/failure"
@@ -125,7 +126,7 @@ type UnsavedFiles struct {
 	// Count is the number of all of them, and Files lists the first ones by path.
 	Count int64             `json:"unsaved_file_count"`
 	Files []bkv.SkippedFile `json:"unsaved_files"`
-	// ListingError is set if the directory could not be examined in full.
+	// ListingError is set if the directory could not be examined in full, or if the JSON of Files would name other paths.
 	ListingError string `json:"unsaved_files_error,omitempty"`
 }
 
@@ -170,6 +171,9 @@ func examineDirectory(ctx context.Context, repository *bkv.Repository, remoteNam
 		unsaved.Files = slices.Insert(unsaved.Files, index, file)
 		unsaved.Files = unsaved.Files[:min(len(unsaved.Files), maxListedFileCount)]
 	})
+	if index := slices.IndexFunc(unsaved.Files, func(file bkv.SkippedFile) bool { return !utf8.ValidString(file.Path) }); index >= 0 && err == nil {
+		err = fmt.Errorf("the path %q is not UTF-8, so JSON cannot list it; rename or exclude it", unsaved.Files[index].Path)
+	}
 	return unsaved, err
 }
 

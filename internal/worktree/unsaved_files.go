@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -31,7 +32,7 @@ const maxComparedBytes = 64 << 20
 // fileChecker decides which files of a directory a saved commit has.
 type fileChecker struct {
 	*Worktree
-	source                 *filetree.Source
+	listing                *filetree.Listing
 	record                 baseline.Record
 	savedCommit, savedTree Hash
 	lostCount              int
@@ -68,7 +69,7 @@ func (w *Worktree) VisitUnsavedFiles(ctx context.Context, directory string, opti
 			visit(file)
 		}
 	}
-	c.source, err = filetree.NewSource(directory, staging.Target{Objects: w.Objects, Root: head.StagedTree}, filetree.ReadOptions{
+	source, err := filetree.NewSource(directory, staging.Target{Objects: w.Objects, Root: head.StagedTree}, filetree.ReadOptions{
 		Prefix: options.Prefix, Exclude: options.Exclude, PatternDirectory: options.PatternDirectory, ReportSkipped: report, ReportWarning: func(string) {},
 		NeedsDownload: func(err error) bool { return w.needsDownload(ctx, err) },
 	})
@@ -76,8 +77,11 @@ func (w *Worktree) VisitUnsavedFiles(ctx context.Context, directory string, opti
 		return err
 	}
 	const filesPerLookup = 512
-	return pipeline.ForEach(ctx, pipeline.Group(c.source.List(ctx), filesPerLookup, pipeline.CountOne),
-		func(ctx context.Context, files []filetree.ListedFile) error { return c.checkFiles(ctx, files, report) })
+	c.listing = source.NewListing()
+	return c.listing.VisitRounds(ctx, func(files iter.Seq2[filetree.ListedFile, error]) error {
+		return pipeline.ForEach(ctx, pipeline.Group(files, filesPerLookup, pipeline.CountOne),
+			func(ctx context.Context, files []filetree.ListedFile) error { return c.checkFiles(ctx, files, report) })
+	})
 }
 
 func (c *fileChecker) checkFiles(ctx context.Context, files []filetree.ListedFile, report func(filetree.SkippedFile)) error {
@@ -89,7 +93,7 @@ func (c *fileChecker) checkFiles(ctx context.Context, files []filetree.ListedFil
 		return err
 	}
 	for _, file := range files {
-		size, digest, err := c.source.StatFile(file)
+		size, digest, err := c.listing.StatFile(file)
 		state := filetree.SkippedFile{Path: file.Path, Key: file.Key, Cause: SkipUnimported, Reason: "it is new or has changed since the last import"}
 		switch version := recorded[file.Key]; {
 		case errors.Is(err, fs.ErrNotExist):
@@ -141,5 +145,5 @@ func (c *fileChecker) hasContent(ctx context.Context, file filetree.ListedFile, 
 			savedSize = content.Size
 		}
 	}
-	return !saved.IsZero() && savedSize == size && c.lostCount == 0 && c.comparedBytes.Add(size) <= maxComparedBytes && c.source.HasContent(ctx, file, saved)
+	return !saved.IsZero() && savedSize == size && c.lostCount == 0 && c.comparedBytes.Add(size) <= maxComparedBytes && c.listing.HasContent(ctx, file, saved)
 }

@@ -1,0 +1,90 @@
+package filetree
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// listWithChanges returns the files of directory that still exist when they are examined, and the directories that keep changing. It
+// calls change before and after it examines a file.
+func listWithChanges(t *testing.T, directory string, change func() error) (paths, changingPaths []string) {
+	source, err := NewSource(directory, staging.Target{Objects: &object.Memory{}, Root: tree.EmptyRoot}, ReadOptions{
+		ReportSkipped: func(file SkippedFile) {
+			if file.Cause == SkipChanging {
+				changingPaths = append(changingPaths, file.Path)
+			}
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	listing := source.NewListing()
+	if err := listing.VisitRounds(t.Context(), func(files iter.Seq2[ListedFile, error]) error {
+		for file, err := range files {
+			err = cmp.Or(err, change())
+			if _, _, err := listing.StatFile(file); err == nil {
+				paths = append(paths, file.Path)
+			}
+			if err = cmp.Or(err, change()); err != nil {
+				return err
+			}
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return paths, changingPaths
+}
+
+func TestListingFindsAFileThatMovesDuringTheWalk(t *testing.T) {
+	parents := []string{"a", "b", "c"}
+	for seed := range uint64(200) {
+		directory, random := t.TempDir(), rand.New(rand.NewPCG(seed, 0))
+		for _, name := range []string{"a/1", "b/2", "c/3", "a/run/inner/result"} {
+			name = filepath.Join(directory, name)
+			if err := cmp.Or(os.MkdirAll(filepath.Dir(name), 0o777), os.WriteFile(name, nil, 0o666)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		current, moveCount := "a", 0
+		paths, changingPaths := listWithChanges(t, directory, func() error {
+			previous, next := current, parents[random.IntN(len(parents))]
+			if next == previous || moveCount == 4 {
+				return nil
+			}
+			current, moveCount = next, moveCount+1
+			return os.Rename(filepath.Join(directory, previous, "run"), filepath.Join(directory, next, "run"))
+		})
+		slices.Sort(paths)
+		if !slices.Contains(paths, current+"/run/inner/result") || len(slices.Compact(slices.Clone(paths))) < len(paths)-moveCount || len(changingPaths) > 0 {
+			t.Fatalf("seed %d: the listing has %q and the changing directories %q, and the file is under %s", seed, paths, changingPaths, current)
+		}
+	}
+}
+
+func TestListingReportsADirectoryThatKeepsChanging(t *testing.T) {
+	directory, fileCount := t.TempDir(), 0
+	addFile := func() error {
+		fileCount++
+		return os.WriteFile(filepath.Join(directory, "busy", fmt.Sprint(fileCount)), nil, 0o666)
+	}
+	if err := cmp.Or(os.Mkdir(filepath.Join(directory, "busy"), 0o777), addFile()); err != nil {
+		t.Fatal(err)
+	}
+	paths, changingPaths := listWithChanges(t, directory, func() error {
+		return cmp.Or(os.Remove(filepath.Join(directory, "busy", fmt.Sprint(fileCount))), addFile())
+	})
+	if !slices.Equal(changingPaths, []string{"busy"}) || len(paths) > 0 {
+		t.Errorf("the listing has %q, and the changing directories are %q; expected only busy", paths, changingPaths)
+	}
+}
