@@ -54,12 +54,12 @@ func (r *fileReader) readSegments(ctx context.Context, info fs.FileInfo) (File, 
 			return File{}, errNoCompleteLine
 		}
 	}
-	objects := r.source.target.Objects
+	objects := r.target.Objects
 	if length > keptLength {
 		if err := r.reserveSpace(info, length-keptLength); err != nil {
 			return File{}, err
 		}
-		if !r.source.target.Losses.IsEmpty() {
+		if !r.target.Losses.IsEmpty() {
 			r.hashAndRestore(ctx, keptLength, length-keptLength, io.Discard)
 		}
 		appended := io.TeeReader(io.NewSectionReader(r, keptLength, length-keptLength), firstChecksum)
@@ -80,7 +80,7 @@ func (r *fileReader) readSegments(ctx context.Context, info fs.FileInfo) (File, 
 	if file.Value, err = value.WriteBytes(objects, manifest); err != nil {
 		return File{}, err
 	}
-	r.hasLostObject = r.hasLostObject || r.source.target.Losses.IsLost(file.Value.Hash)
+	r.hasLostObject = r.hasLostObject || r.target.Losses.IsLost(file.Value.Hash)
 	if file.ImportedSize = length; length == info.Size() {
 		file.StatDigest = r.confirmStatDigest(statDigest)
 	}
@@ -94,7 +94,7 @@ func (r *fileReader) readSegments(ctx context.Context, info fs.FileInfo) (File, 
 // matchSegments returns the length of the stored segments with which the first size bytes of the file start, and adds
 // those bytes to checksum. obsolete holds the deletions of the other segments.
 func (r *fileReader) matchSegments(ctx context.Context, size int64, checksum *xxhash.Digest) (length int64, obsolete []tree.Entry, _ error) {
-	target := r.source.target
+	target := r.target
 	for entry, err := range tree.Scan(ctx, target.Objects, target.Root, []byte(segment.GetPrefix(r.key))) {
 		if err != nil {
 			return 0, nil, err

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -32,6 +33,8 @@ type fileReader struct {
 	sourceFile
 	source *Source
 	file   *os.File
+	// target is that of source, and may count the bytes of this file.
+	target staging.Target
 	// previous is set by getPreviousSighting.
 	previous *sightings
 	// hasLostObject is set by hashAndRestore.
@@ -108,7 +111,7 @@ func (r *fileReader) checkFile() (fs.FileInfo, error) {
 		reason := fmt.Sprintf("it has %d bytes, and the maximum size is %d", info.Size(), options.MaxSize)
 		return nil, &skipError{SkipTooLarge, reason}
 	}
-	if err := ProtectStore(r.source.target.StoreDirectory, r.file.Name(), info); err != nil {
+	if err := ProtectStore(r.target.StoreDirectory, r.file.Name(), info); err != nil {
 		return nil, &skipError{SkipUnreadable, err.Error()}
 	}
 	return info, nil
@@ -138,7 +141,7 @@ func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, e
 		return File{}, errChanging
 	}
 	file := r.describeFile(info, ref)
-	if statDigest != (StatDigest{}) && !r.source.target.Losses.IsEmpty() {
+	if statDigest != (StatDigest{}) && !r.target.Losses.IsEmpty() {
 		r.hashAndRestore(ctx, 0, ref.Size, io.Discard)
 	}
 	file.StatDigest = r.confirmStatDigest(statDigest)

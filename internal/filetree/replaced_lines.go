@@ -35,7 +35,7 @@ const (
 func (r *fileReader) findLineChange(ctx context.Context, size int64) (LineChange, error) {
 	var segments []tree.Entry
 	var length int64
-	for entry, err := range tree.Scan(ctx, r.source.target.Objects, r.source.target.Root, []byte(segment.GetPrefix(r.key))) {
+	for entry, err := range tree.Scan(ctx, r.target.Objects, r.target.Root, []byte(segment.GetPrefix(r.key))) {
 		if err != nil {
 			return LinesKept, err
 		} else if segment.IsKey(entry.Key) {
@@ -68,7 +68,7 @@ func (r *fileReader) findLineChange(ctx context.Context, size int64) (LineChange
 	}
 	comparer := &lineComparer{file: bufio.NewReader(io.NewSectionReader(r, 0, size))}
 	if slices.ContainsFunc(segments, func(entry tree.Entry) bool {
-		return value.Copy(ctx, comparer, r.source.target.Objects, entry.Value) != nil
+		return value.Copy(ctx, comparer, r.target.Objects, entry.Value) != nil
 	}) {
 		return LinesDropped, ctx.Err() // a lazy clone may have freed them
 	}

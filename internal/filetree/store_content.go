@@ -15,7 +15,7 @@ var ErrBatchFull = errors.New("it waits for a later batch")
 
 // storeContent stores the first length bytes of content, unless they are the known value of the file.
 func (r *fileReader) storeContent(ctx context.Context, info fs.FileInfo, content io.ReaderAt, length int64) (value.Ref, error) {
-	target := r.source.target
+	target := r.target
 	ref, isKnown, err := target.CompareWithKnown(ctx, r.knownValue, content, length)
 	if err != nil || isKnown {
 		return ref, err
@@ -52,10 +52,10 @@ func (r *fileReader) reserveSpace(info fs.FileInfo, byteCount int64) error {
 // that the remote has lost.
 func (r *fileReader) hashAndRestore(ctx context.Context, offset, length int64, checksum io.Writer) value.Ref {
 	content := io.TeeReader(io.NewSectionReader(r, offset, length), checksum)
-	if r.source.target.Losses.IsEmpty() {
+	if r.target.Losses.IsEmpty() {
 		return hashContent(ctx, content)
 	}
-	ref, hasLostObject := r.source.target.StoreLostObjects(pipeline.NewContextReader(ctx, content))
+	ref, hasLostObject := r.target.StoreLostObjects(pipeline.NewContextReader(ctx, content))
 	r.hasLostObject = r.hasLostObject || hasLostObject
 	return ref
 }

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"hash/maphash"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/object"
 )
 
 // fileOverhead covers the tree entries, the records and the index entries of one file.
@@ -34,38 +32,15 @@ type backlog struct {
 	announcement scanAnnouncement
 }
 
-// scanAnnouncement is what the commits of a backlog have declared to max-push-size.
-type scanAnnouncement struct {
-	// commit is the last one of the backlog, and deferredBytes the part of the deferred bytes that it or an ancestor has declared.
-	commit        bkv.Hash
-	deferredBytes int64
-	scans         []announcedScan
-	// compressionSaving is the fraction of the backlog's bytes that the last measured batch did not store.
-	compressionSaving float64
-}
-
-// announcedScan is a set of files that one scan has found, and that exceeds a batch.
-type announcedScan struct {
-	fileBytes, declaredBytes int64
-	// pendingBytes are expected to take firstRatio each, like those of the scan's first batch. The others have taken storedBytes.
-	pendingBytes, storedBytes int64
-	firstRatio                float64
-}
-
-// addBatch returns the stored size of the whole scan, after a batch of byteCount bytes that have taken ratio each. That batch may have
-// newer files, so its ratio says nothing about pendingBytes.
-func (s *announcedScan) addBatch(byteCount int64, ratio float64) int64 {
-	s.pendingBytes, s.storedBytes = max(s.pendingBytes-byteCount, 0), s.storedBytes+int64(float64(byteCount)*ratio)
-	return min(s.storedBytes+int64(float64(s.pendingBytes)*s.firstRatio), s.fileBytes)
-}
-
 // batchShare counts the bytes of one class of the files of a batch.
 type batchShare struct{ admittedBytes, skippedBytes, deferredBytes int64 }
 
 type admittedFile struct {
-	share     *batchShare
-	byteCount int64
-	isSkipped bool
+	share *batchShare
+	// byteCount is reserved for the file, and storedBytes is what it has added to the clone.
+	byteCount, storedBytes int64
+	// isCommitted is set once an earlier pass has committed it.
+	isSkipped, isCommitted bool
 }
 
 // batch admits the files of one commit: up to a quarter of the size limit, or one larger file, and only what the disk has room for.
@@ -77,14 +52,15 @@ type batch struct {
 	startTime time.Time
 
 	mutex sync.Mutex
-	// usage and collectionEvents are measured for the first file.
-	usage            *diskUsage
-	collectionEvents int64
-	admitted         map[uint64]admittedFile
+	// usage is measured for the first file.
+	usage    *diskUsage
+	admitted map[uint64]admittedFile
 	// retryShare has the files of previous.isRetried. The others have those that changed before and after previous.startTime.
 	backlogShare, newShare, retryShare batchShare
 	// deferredRetries holds the deferred files of retryShare.
 	deferredRetries []uint64
+	// deferredFiles has an element for each scan of previous.announcement, and one for the files that this pass has found.
+	deferredFiles [][]deferredFile
 	// announcement is the result of announceScan, which applies if the pass commits.
 	announcement scanAnnouncement
 	// missingBytes is the least that a refused file lacks.
@@ -115,9 +91,10 @@ func (b *batch) startPass() {
 		share.skippedBytes, share.deferredBytes = 0, 0
 	}
 	for pathHash, file := range b.admitted {
-		b.admitted[pathHash] = admittedFile{share: file.share, byteCount: file.byteCount}
+		file.isSkipped = false
+		b.admitted[pathHash] = file
 	}
-	b.deferredRetries = nil
+	b.deferredRetries, b.deferredFiles = nil, make([][]deferredFile, len(b.previous.announcement.scans)+1)
 }
 
 // reserveSpace implements bkv.ImportOptions.ReserveSpace.
@@ -126,7 +103,7 @@ func (b *batch) reserveSpace(path string, byteCount int64, changeTime time.Time)
 	defer b.mutex.Unlock()
 	pathHash := maphash.String(pathSeed, path)
 	if b.usage == nil {
-		b.collectionEvents, b.usage, b.admitted = b.disk.collectionEvents.Load(), new(b.disk.measureUsage()), map[uint64]admittedFile{}
+		b.usage, b.admitted = new(b.disk.measureUsage()), map[uint64]admittedFile{}
 	} else if _, isAdmitted := b.admitted[pathHash]; isAdmitted {
 		return nil
 	}
@@ -148,6 +125,7 @@ func (b *batch) reserveSpace(path string, byteCount int64, changeTime time.Time)
 	isFull := (share.admittedBytes > 0 && share.admittedBytes+byteCount > b.getMaxShare()) || (b.isPaused && share != &b.newShare) || isRetried
 	if reservedBytes := b.disk.reservedBytes.Add(byteCount); isFull || reservedBytes > room {
 		b.disk.reservedBytes.Add(-byteCount)
+		b.addDeferredFile(pathHash, byteCount)
 		if share.deferredBytes += byteCount; hasFailed {
 			b.deferredRetries = append(b.deferredRetries, pathHash)
 		}
@@ -156,6 +134,17 @@ func (b *batch) reserveSpace(path string, byteCount int64, changeTime time.Time)
 	share.admittedBytes += byteCount
 	b.admitted[pathHash] = admittedFile{share: share, byteCount: byteCount}
 	return nil
+}
+
+// addStoredBytes implements bkv.ImportOptions.AddStoredBytes.
+func (b *batch) addStoredBytes(path string, byteCount int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	pathHash := maphash.String(pathSeed, path)
+	if file, isAdmitted := b.admitted[pathHash]; isAdmitted {
+		file.storedBytes += byteCount
+		b.admitted[pathHash] = file
+	}
 }
 
 // addSkippedFile implements bkv.ImportOptions.ReportSkipped.
@@ -167,60 +156,6 @@ func (b *batch) addSkippedFile(path string) {
 		file.share.skippedBytes += file.byteCount
 		file.isSkipped = true
 		b.admitted[pathHash] = file
-	}
-}
-
-// isCommitting reports whether share has committed an eighth of a full one. Otherwise its deferred files may all fail, and a later batch
-// announces them.
-func (b *batch) isCommitting(share *batchShare) bool {
-	return b.usage != nil && share.admittedBytes-share.skippedBytes > max(min(b.getMaxShare(), b.usage.getImportRoom()), 0)/8
-}
-
-// announceScan adds to message the estimated stored size of the files that this scan has found, if those exceed the batch. The push of
-// the first batch is then refused whenever that of one commit for the whole scan would be. A later batch declares any growth of that estimate.
-func (b *batch) announceScan(message string) string {
-	total, next := b.sumShares(), b.previous.announcement
-	defer func() { b.announcement = next }()
-	var expectedBytes int64
-	for _, share := range b.listShares() {
-		if b.isCommitting(share) {
-			expectedBytes += share.deferredBytes
-		}
-	}
-	backlogBytes := total.admittedBytes
-	if b.newShare.deferredBytes == 0 { // otherwise the newer files join the backlog
-		backlogBytes -= b.newShare.admittedBytes
-	}
-	if backlogBytes > 0 && (expectedBytes > 0 || len(next.scans) > 0) {
-		growth := b.disk.Repository.MeasureSize() - b.usage.cloneSize
-		if events := b.disk.collectionEvents.Load(); events == b.collectionEvents && events%2 == 0 && growth > 0 {
-			next.compressionSaving = max(1-float64(growth)/float64(backlogBytes), 0)
-		}
-	}
-	ratio := 1 - next.compressionSaving
-	next.scans = slices.Clone(next.scans)
-	for index := range next.scans {
-		scan := &next.scans[index]
-		if size := scan.addBatch(backlogBytes, ratio); size > scan.declaredBytes {
-			message = object.AppendScanGrowth(message, object.ScanGrowth{DeclaredBytes: scan.declaredBytes, EstimatedBytes: size})
-			scan.declaredBytes = size
-		}
-	}
-	if expectedBytes <= next.deferredBytes {
-		return message
-	}
-	foundBytes := total.admittedBytes - total.skippedBytes + expectedBytes - next.deferredBytes
-	found := announcedScan{fileBytes: foundBytes, pendingBytes: foundBytes, firstRatio: ratio}
-	found.declaredBytes = found.addBatch(total.admittedBytes-total.skippedBytes, ratio)
-	next.deferredBytes, next.scans = expectedBytes, append(next.scans, found)
-	return object.AppendScanSize(message, found.declaredBytes)
-}
-
-// recordCommit ends a pass, which has made commit unless that is zero.
-func (b *batch) recordCommit(commit bkv.Hash) {
-	if !commit.IsZero() {
-		b.previous.announcement = b.announcement
-		b.previous.announcement.commit = commit
 	}
 }
 
@@ -239,7 +174,7 @@ func (b *batch) finish() backlog {
 		pendingBytes -= b.retryShare.deferredBytes
 	}
 	next.isRetried, next.isProgressing = b.listFailedFiles(), pendingBytes > 0
-	if next.announcement.deferredBytes = min(next.announcement.deferredBytes, pendingBytes); pendingBytes == 0 {
+	if pendingBytes == 0 {
 		next.announcement = scanAnnouncement{}
 	}
 	if !b.isPaused {

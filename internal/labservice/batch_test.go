@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -153,7 +152,7 @@ func TestOneIncompressibleBatchDoesNotRefuseACompressibleScan(t *testing.T) {
 	})
 }
 
-func TestKnownIssueNewFilesDuringABacklogCountAgainstMaxPushSize(t *testing.T) {
+func TestNewFilesDuringABacklogDoNotCountWithIt(t *testing.T) {
 	runWithOldFiles(t, func(t *testing.T) {
 		l := newLabWithLogBacklog(t)
 		var err error
@@ -164,7 +163,10 @@ func TestKnownIssueNewFilesDuringABacklogCountAgainstMaxPushSize(t *testing.T) {
 			MustSucceed(l.scanFiles())
 			err = l.syncBranch()
 		}
-		knownissue.ExpectFailure(t, "RL2", "--allow-large", err)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.expectUnsaved()
 	})
 }
 

@@ -25,8 +25,6 @@ type diskBudget struct {
 	reservedBytes atomic.Int64
 	// missingBytes is what a collection must free so that a file fits, or 0.
 	missingBytes atomic.Int64
-	// collectionEvents counts the starts and ends of collections.
-	collectionEvents atomic.Int64
 
 	// mutex is held during a collection. lastErr is the failure of the last one, which limitSize does not repeat before retryTime.
 	mutex     sync.Mutex
@@ -85,9 +83,7 @@ func (d *diskBudget) collectIfNeeded(ctx context.Context, ignoresRetryTime bool)
 	if !ignoresRetryTime && !startTime.After(d.retryTime) {
 		return d.lastErr
 	}
-	d.collectionEvents.Add(1)
 	result, err := d.Repository.CollectGarbage(ctx, bkv.GCOptions{MaxSize: max(targetSize, 1)})
-	d.collectionEvents.Add(1)
 	if result.FreedBytes > 0 {
 		d.Logger.Info("collected", "freed_bytes", result.FreedBytes, "size", result.Size, "unreachable_count", result.UnreachableCount,
 			"evicted_count", result.EvictedCount, "duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())

@@ -73,6 +73,7 @@ func (j *importJob) scanDirectory(ctx context.Context, isFullScan bool) (result 
 	b := j.startBatch(ctx, head)
 	options := j.config.getOptions(j.Repository.Directory())
 	options.SkipRecent, options.ReserveSpace, options.ReportSkipped = !isFullScan, b.reserveSpace, b.addSkippedFile
+	options.AddStoredBytes = b.addStoredBytes
 	options.IsLostFileSent = func(path string) bool { return j.files.addLostFile(path, j.hasSyncedSince) }
 	options.PrepareCommit = func(branch, message string) (string, error) {
 		return b.announceScan(message), cmp.Or(j.checkConfig(), checkBranch(j.branch, branch))

@@ -23,12 +23,33 @@ type Target struct {
 	Losses *loss.Set
 	// HasLocalObject reports whether the store of a lazy clone has a record of an object, even a corrupt one.
 	HasLocalObject func(object.Hash) (bool, error)
+	// WriteObject is Objects.Write, and also returns the number of bytes that it has added. Only WithByteCounter needs it.
+	WriteObject func(kind object.Kind, body []byte) (object.Hash, int, error)
 	// StoreDirectory holds Objects, and has room for a temporary copy of a value.
 	StoreDirectory string
 
 	// movableValues are values under Root that need not be stored under any key, and movableSizes their sizes.
 	movableValues map[value.Ref]bool
 	movableSizes  map[int64]bool
+}
+
+// WithByteCounter returns a copy of t that adds the size of each new record to byteCount.
+func (t Target) WithByteCounter(byteCount *atomic.Int64) Target {
+	t.Objects = countingStore{t.Objects, t.WriteObject, byteCount}
+	return t
+}
+
+type countingStore struct {
+	object.Reader
+	writeObject func(object.Kind, []byte) (object.Hash, int, error)
+	byteCount   *atomic.Int64
+}
+
+// Write implements object.Writer.
+func (s countingStore) Write(kind object.Kind, body []byte) (object.Hash, error) {
+	hash, byteCount, err := s.writeObject(kind, body)
+	s.byteCount.Add(int64(byteCount))
+	return hash, err
 }
 
 // maxMovableCount bounds the keys that AddMovableValues reads.

@@ -31,17 +31,23 @@ var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Write implements object.Writer. The object is durable after the next Flush or UpdateRefs.
 func (s *Store) Write(kind object.Kind, body []byte) (object.Hash, error) {
+	hash, _, err := s.WriteAndMeasure(kind, body)
+	return hash, err
+}
+
+// WriteAndMeasure is Write, and also returns the size of the new record with its index entry, or 0 if the object was stored already.
+func (s *Store) WriteAndMeasure(kind object.Kind, body []byte) (_ object.Hash, byteCount int, _ error) {
 	if !kind.IsValid() || len(body) > object.MaxSize {
-		return object.Hash{}, failure.Errorf(failure.ErrInvalid, "cannot store a %s of %d bytes; the limit is %d", kind, len(body), object.MaxSize)
+		return object.Hash{}, 0, failure.Errorf(failure.ErrInvalid, "cannot store a %s of %d bytes; the limit is %d", kind, len(body), object.MaxSize)
 	}
 	hash := object.ComputeHash(kind, body)
 	if s.hasValidRecord(hash) {
-		return hash, nil
+		return hash, 0, nil
 	}
 	buffer := recordBuffers.Get().(*[]byte)
 	defer recordBuffers.Put(buffer)
 	*buffer = pack.AppendRecord((*buffer)[:0], kind, body)
-	return hash, s.ReplaceRecord(hash, *buffer)
+	return hash, len(*buffer) + RecordChecksumSize + entrySize, s.ReplaceRecord(hash, *buffer)
 }
 
 // WriteRecord stores a record that the caller has verified against hash, unless the store has

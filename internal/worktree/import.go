@@ -37,6 +37,7 @@ type ImportOptions struct {
 	AcceptRecreated   bool
 	PrepareCommit     func(branch, message string) (string, error)
 	ReserveSpace      func(path string, byteCount int64, changeTime time.Time) error
+	AddStoredBytes    func(path string, byteCount int64)
 	IsLostFileSent    func(path string) bool
 	ReportSkipped     func(path string)
 	AddProgress       func(byteCount int64)
@@ -90,7 +91,8 @@ func (w *Worktree) ImportDirectory(ctx context.Context, directory string,
 func (w *Worktree) ImportJSONLines(ctx context.Context, input io.Reader, options ImportOptions) (ImportResult, error) {
 	if len(options.Exclude) > 0 || options.MinAge != 0 || options.MaxSize != 0 || options.Force || options.AddNew || options.Exclusive ||
 		len(options.AppendOnly) > 0 || options.SkipRecent || options.UseStatCache || options.CommitMessage != "" || options.PatternDirectory != "" ||
-		options.KeepReplacedLines || options.AcceptRecreated || options.PrepareCommit != nil || options.ReserveSpace != nil || options.IsLostFileSent != nil {
+		options.KeepReplacedLines || options.AcceptRecreated || options.PrepareCommit != nil || options.ReserveSpace != nil ||
+		options.AddStoredBytes != nil || options.IsLostFileSent != nil {
 		return ImportResult{}, failure.Errorf(failure.ErrInvalid,
 			"options other than --prefix, --delete and --max-delete apply to a directory, not to JSON Lines")
 	}
@@ -134,6 +136,7 @@ func (w *Worktree) runImport(ctx context.Context, options ImportOptions,
 			IsLazy:         w.Objects.IsLazy(),
 			Losses:         w.Graph.GetLosses(),
 			HasLocalObject: w.Store.Has,
+			WriteObject:    w.Store.WriteAndMeasure,
 			StoreDirectory: repo.GetStoreDirectory(w.Directory),
 		}
 		return readInput(i)

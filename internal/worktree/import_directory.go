@@ -55,6 +55,7 @@ func (i *importer) readDirectory(ctx context.Context, directory string, checksNo
 		PatternDirectory: i.options.PatternDirectory,
 		FindsLineChanges: i.options.KeepReplacedLines,
 		ReserveSpace:     i.options.ReserveSpace,
+		AddStoredBytes:   i.options.AddStoredBytes,
 		IsLostFileSent:   i.options.IsLostFileSent,
 		NeedsDownload:    func(err error) bool { return d.worktree.needsDownload(ctx, err) },
 		SkipsRecent:      i.options.SkipRecent,
@@ -160,11 +161,6 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 func (d *directoryImporter) prepareCommit() (string, error) {
 	if d.options.PrepareCommit == nil {
 		return d.options.CommitMessage, nil
-	}
-	if d.skippedCounts[filetree.SkipDeferred] > 0 {
-		if err := d.worktree.Store.Flush(); err != nil {
-			return "", err
-		}
 	}
 	return d.options.PrepareCommit(d.batch.after.Branch, d.options.CommitMessage)
 }

@@ -15,5 +15,15 @@
 - **Cause.** The clone's growth measures a whole batch. The images entered the ratio, which was then applied to all 30 MB.
 - **Fix.** Only a scan's first batch is extrapolated. A later one adds what it has stored, at most the size of its files from the backlog. So a scan is still refused once it has stored more than the limit.
 - **Rejected.** Ignoring batches with newer files, or subtracting those files' size: one growing log would then hide any scan.
-- **Cost.** A scan whose later files compress less is refused later, with up to the limit saved. Newer files still count once, since the store does not report the size of each file. That is a known issue.
+- **Cost.** A scan whose later files compress less is refused later, with up to the limit saved. Newer files still counted once.
 - **Test.** `TestOneIncompressibleBatchDoesNotRefuseACompressibleScan`.
+
+## Newer files counted with the backlog
+
+- **How it showed.** 15 images of 300 KB, one in each scan, beside a backlog of logs, were refused under a limit of 3 MB.
+- **Cause.** Both inputs were inferred: a batch's size from the clone's growth, and a file's scan from totals of deferred bytes.
+- **Fix.** Both are stored facts. The import reports what each file has added to the clone, and each scan keeps the hashes of its pending paths. A file counts only for the scan that has found it.
+  That removes the measurement of the clone, its flush, and the check for a concurrent collection.
+- **Rejected.** The file's change time as its scan: a rewritten file would start a second scan, and need a second `--allow-large`. A Bloom filter, which would fill up on a large backlog.
+- **Cost.** 12 bytes of memory for each deferred file.
+- **Test.** `TestNewFilesDuringABacklogDoNotCountWithIt`.
