@@ -85,7 +85,7 @@ func (r *fileReader) readSegments(ctx context.Context, info fs.FileInfo) (File, 
 		file.StatDigest = r.confirmStatDigest(statDigest)
 	}
 	file.IsGrowing = length < info.Size()
-	if len(obsolete) > 0 && r.source.options.FindsLineChanges {
+	if (len(obsolete) > 0 || keptLength == 0) && r.source.options.FindsLineChanges {
 		file.LineChange, err = r.findLineChange(ctx, info.Size())
 	}
 	return file, err

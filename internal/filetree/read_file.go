@@ -155,7 +155,7 @@ func (r *fileReader) describeFile(info fs.FileInfo, ref value.Ref) File {
 // ReadAt implements io.ReaderAt. Its errors are skipErrors, unlike those of the object store.
 func (r *fileReader) ReadAt(destination []byte, offset int64) (int, error) {
 	byteCount, err := r.file.ReadAt(destination, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if r.source.options.ReportActivity(); err != nil && !errors.Is(err, io.EOF) {
 		err = newAccessError(err)
 	}
 	return byteCount, err

@@ -31,7 +31,7 @@ const (
 	LinesDropped
 )
 
-// findLineChange compares the file, which has size bytes, with the segments of its key.
+// findLineChange compares the file, which has size bytes, with the segments of its key, or with its ordinary value.
 func (r *fileReader) findLineChange(ctx context.Context, size int64) (LineChange, error) {
 	var segments []tree.Entry
 	var length int64
@@ -41,6 +41,13 @@ func (r *fileReader) findLineChange(ctx context.Context, size int64) (LineChange
 		} else if segment.IsKey(entry.Key) {
 			segments, length = append(segments, tree.Entry{Value: entry.Value}), length+entry.Value.Size
 		}
+	}
+	if len(segments) == 0 {
+		stored, found, err := tree.Get(ctx, r.target.Objects, r.target.Root, []byte(r.key))
+		if err != nil || !found || stored.Size == 0 {
+			return LinesKept, err
+		}
+		segments, length = []tree.Entry{{Value: stored}}, stored.Size
 	}
 	startsWithSegments := func(content io.ReaderAt) bool {
 		var offset int64

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/store"
 )
 
 // minBatchDelay is the pause between two batches of a backlog.
@@ -38,6 +40,9 @@ func (j *importJob) importFiles(ctx context.Context) runResult {
 		for _, warning := range result.Warnings {
 			j.Logger.Warn("warning", "detail", warning)
 		}
+	}
+	if errors.Is(err, store.ErrPinExpired) {
+		run.err = failure.Errorf(errTemporary, "the directory did not respond, and a collection has run meanwhile, so the next scan starts again")
 	}
 	if err != nil {
 		return run

@@ -88,6 +88,8 @@ type generation struct {
 // Run repeats each job until ctx is done. A failure is logged and stored, and the job is retried. The jobs restart whenever
 // watch.toml changes, and none runs while it has a mistake.
 func (s *Service) Run(ctx context.Context) {
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
 	for ctx.Err() == nil {
 		g := s.newGeneration()
 		if previous := s.current.Swap(g); g.configErr != nil {
@@ -96,9 +98,24 @@ func (s *Service) Run(ctx context.Context) {
 			s.Logger.Info("config reloaded")
 			s.syncRequestTime.Store(&g.startTime) // a new prefix may need downloads
 		}
-		g.runJobs(ctx)
+		generationContext, stop := context.WithCancel(ctx)
+		hasEnded := make(chan struct{})
+		g.stop = stop
+		jobs.Go(func() {
+			defer close(hasEnded)
+			g.runJobs(generationContext)
+		})
+		<-generationContext.Done()
+		select {
+		case <-hasEnded:
+		case <-time.After(maxStopDelay):
+		}
 	}
 }
+
+// maxStopDelay bounds the wait for the jobs of the previous watch.toml. One that hangs, as on an unresponsive mount, stores no state and
+// starts no commit afterwards.
+const maxStopDelay = 10 * time.Second
 
 func (s *Service) newGeneration() *generation {
 	directory := s.Repository.Directory()
@@ -110,8 +127,6 @@ func (s *Service) newGeneration() *generation {
 }
 
 func (g *generation) runJobs(ctx context.Context) {
-	ctx, g.stop = context.WithCancel(ctx)
-	defer g.stop()
 	var runs []func(context.Context) runResult
 	for _, config := range g.config.Imports {
 		runs = append(runs, (&importJob{generation: g, config: config}).importFiles)

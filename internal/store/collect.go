@@ -60,11 +60,17 @@ func (p *pinSet) checkState(state State) error {
 
 // PinObjects prevents the removal of any object until unpin is called. A command needs it if it writes objects that it will
 // refer to, and does not hold one of the locks that a collection takes.
-func (s *Store) PinObjects(ctx context.Context) (unpin func(), _ error) {
+func (s *Store) PinObjects(ctx context.Context) (unpin func(), err error) {
+	unpin, _, err = s.pinAtRemovalCount(ctx)
+	return unpin, err
+}
+
+// pinAtRemovalCount is PinObjects, and also returns the current result of State.GetRemovalCount.
+func (s *Store) pinAtRemovalCount(ctx context.Context) (unpin func(), removalCount uint64, _ error) {
 	unlockShared := func() {}
 	// Any other failure, as in a read-only clone, is left to the command's first write.
 	if unlock, err := s.lockInternal(ctx, pinLock); errors.Is(err, failure.ErrUnreachable) || (err != nil && ctx.Err() != nil) {
-		return nil, err
+		return nil, 0, err
 	} else if err == nil {
 		defer unlock()
 		if acquired, err := s.Files.LockShared(pinLock); err == nil {
@@ -74,13 +80,14 @@ func (s *Store) PinObjects(ctx context.Context) (unpin func(), _ error) {
 	current, err := s.revalidateManifest()
 	if err != nil {
 		unlockShared()
-		return nil, err
+		return nil, 0, err
 	}
-	s.pins.addPins(current.state.GetRemovalCount(), 1)
+	removalCount = current.state.GetRemovalCount()
+	s.pins.addPins(removalCount, 1)
 	return func() {
-		s.pins.addPins(current.state.GetRemovalCount(), -1)
+		s.pins.addPins(removalCount, -1)
 		unlockShared()
-	}, nil
+	}, removalCount, nil
 }
 
 // ExcludePins makes PinObjects wait until unlock is called. It returns vfs.ErrLocked if there is a pin.

@@ -49,6 +49,11 @@ func (w *Worktree) Update(ctx context.Context, fill func(*Batch) error) error {
 		return err
 	}
 	defer unpin()
+	return w.runBatch(ctx, fill)
+}
+
+// runBatch is Update for a caller that has pinned the objects.
+func (w *Worktree) runBatch(ctx context.Context, fill func(*Batch) error) error {
 	batch := &Batch{worktree: w}
 	batch.sorter = batch.newSorter()
 	defer func() {

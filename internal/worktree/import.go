@@ -2,6 +2,7 @@ package worktree
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -14,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -105,11 +107,15 @@ func (w *Worktree) ImportJSONLines(ctx context.Context, input io.Reader, options
 	return w.runImport(ctx, options, func(i *importer) error { return i.readJSONLines(ctx, input) })
 }
 
+// idlePinTimeout is how long the import of a directory that delivers no entry and no byte delays a collection.
+const idlePinTimeout = time.Minute
+
 // importer is the state of one import.
 type importer struct {
 	options ImportOptions
 	target  staging.Target
 	batch   *Batch
+	pin     *store.IdlePin
 	result  ImportResult
 	// skippedCounts is the number of skipped files for each cause.
 	skippedCounts map[filetree.SkipCause]int64
@@ -124,8 +130,13 @@ func (w *Worktree) runImport(ctx context.Context, options ImportOptions,
 	if err := options.validate(); err != nil {
 		return ImportResult{}, err
 	}
-	i := &importer{options: options, skippedCounts: map[filetree.SkipCause]int64{}}
-	err := w.Update(ctx, func(batch *Batch) error {
+	pin, err := w.Store.PinObjectsWhileActive(ctx, idlePinTimeout)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	defer pin.Close()
+	i := &importer{options: options, pin: pin, skippedCounts: map[filetree.SkipCause]int64{}}
+	err = w.runBatch(ctx, func(batch *Batch) error {
 		head, err := w.ReadHead(ctx) // its objects stay from now on
 		if err != nil {
 			return err
@@ -141,13 +152,18 @@ func (w *Worktree) runImport(ctx context.Context, options ImportOptions,
 		}
 		return readInput(i)
 	})
-	if err != nil {
+	if err != nil && errors.Is(pin.Renew(ctx), store.ErrPinExpired) { // a freed object is no corruption
+		return ImportResult{}, store.ErrPinExpired
+	} else if err != nil {
 		return ImportResult{}, err
 	}
 	return i.result, i.checkComplete()
 }
 
 func (i *importer) readJSONLines(ctx context.Context, input io.Reader) error {
+	if err := i.pin.Hold(ctx); err != nil { // the input cannot be read again
+		return err
+	}
 	for record, err := range jsonl.Read(ctx, input, i.target, i.options.Prefix) {
 		switch {
 		case err != nil:
@@ -177,7 +193,9 @@ func (i *importer) readJSONLines(ctx context.Context, input io.Reader) error {
 // listEdits takes the write lock, and returns the edits of the input in key order. With DeleteMissing, they
 // delete each other key under the prefix for which isMissing returns true.
 func (i *importer) listEdits(ctx context.Context, isMissing func(key string) bool) (iter.Seq2[tree.Entry, error], error) {
-	if err := i.batch.LockHead(ctx); err != nil {
+	if err := i.pin.Hold(ctx); err != nil {
+		return nil, err
+	} else if err := i.batch.LockHead(ctx); err != nil {
 		return nil, err
 	}
 	edits := i.batch.sorter.Drain()

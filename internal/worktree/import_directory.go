@@ -3,6 +3,7 @@ package worktree
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -50,6 +52,13 @@ func (i *importer) readDirectory(ctx context.Context, directory string, checksNo
 			return err
 		}
 	}
+	readContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	renewPin := func() {
+		if errors.Is(i.pin.Renew(readContext), store.ErrPinExpired) { // listEdits returns any error
+			cancel()
+		}
+	}
 	options := filetree.ReadOptions{
 		AppendOnly:       i.options.AppendOnly,
 		PatternDirectory: i.options.PatternDirectory,
@@ -68,6 +77,7 @@ func (i *importer) readDirectory(ctx context.Context, directory string, checksNo
 		Directories:      &d.directories,
 		ReportSkipped:    d.skipFile,
 		ReportWarning:    i.addWarning,
+		ReportActivity:   renewPin,
 		AddProgress:      ensureCallback(i.options.AddProgress),
 	}
 	if i.options.UseStatCache {
@@ -88,7 +98,7 @@ func (i *importer) readDirectory(ctx context.Context, directory string, checksNo
 	if prefix := i.options.Prefix; prefix != "" && !strings.HasSuffix(prefix, "/") {
 		i.addWarning(fmt.Sprintf(`the prefix does not end in "/", so the key of a file "a.csv" is %q`, prefix+"a.csv"))
 	}
-	for files, err := range pipeline.Group(d.source.Read(ctx), filesPerSync, pipeline.CountOne) {
+	for files, err := range pipeline.Group(d.source.Read(readContext), filesPerSync, pipeline.CountOne) {
 		if err == nil {
 			err = d.addDurableFiles(ctx, files)
 		}
@@ -258,6 +268,12 @@ func (d *directoryImporter) addOutcome(outcome fileOutcome) error {
 	// Without this import, which may be skipped or discarded, such a file has an unknown version, and is no new file.
 	if outcome.isFound && (outcome.skipCause == "" || !outcome.file.Value.IsZero()) {
 		if err := d.unknownEdits.Add(tree.Entry{Key: outcome.file.Key, Value: baseline.Unknown}); err != nil {
+			return err
+		}
+	}
+	// The file has replaced this value, so that is its base if a reset drops the commit.
+	if outcome.isRecreated && d.options.CommitMessage != "" {
+		if err := d.unknownEdits.Add(tree.Entry{Key: outcome.file.Key, Value: outcome.current}); err != nil {
 			return err
 		}
 	}

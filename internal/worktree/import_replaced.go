@@ -10,11 +10,12 @@ import (
 	"github.com/cuvela/bkv/internal/value"
 )
 
-// keepReplacedLines passes to addEdit a copy, under a new key, of the append-only value that key had before the import.
+// keepReplacedLines passes to addEdit a copy, under a new key, of the value that the append-only file of key had before the import.
 func (d *directoryImporter) keepReplacedLines(ctx context.Context, key string, addEdit func(tree.Entry) error) error {
 	before := d.batch.before.StagedTree
+	// It is an ordinary value if another import, without AppendOnly, has stored the file.
 	manifest, _, err := tree.Get(ctx, d.target.Objects, before, []byte(key))
-	if err != nil || manifest.Size != segment.ManifestSize {
+	if err != nil || manifest.Size == 0 {
 		return err
 	}
 	copyKey := fmt.Sprintf("%s.replaced-%s-%.8s", key, d.worktree.GetTime().UTC().Format("20060102T150405Z"), manifest.Hash)
@@ -57,5 +58,5 @@ func (d *directoryImporter) mayHaveLostObject(ctx context.Context, root Hash, ke
 			return true
 		}
 	}
-	return walker.Flush(ctx) != nil || losses.IsLost(manifest.Hash)
+	return walker.AddValue(ctx, manifest, nil) != nil || walker.Flush(ctx) != nil
 }
