@@ -1,6 +1,7 @@
 package heal_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,31 +11,108 @@ import (
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-func TestKnownIssueReplacedServerTakesTheEvidenceOfASplitFromTheDates(t *testing.T) {
-	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		f.newLab("main").save(1)
-		rival := f.newLab("main")
-		backup, author := f.BackUp(0), f.newLab("main")
-		author.save(1)
-		saved := MustReturn(author.Resolve(t.Context(), "HEAD"))
-		f.ReplaceDisk(0, backup)
-		f.removeFiles("/feeds/witness-") // It has no fsync.
-		secondBackup := f.BackUp(1)
-		f.ReplaceDisk(1, "")
+// split is a branch main whose first server has lost a saved push unnoticed, and has then accepted others.
+type split struct {
+	*fixture
+	saved bkv.Hash
+	// dates follow the saved push, and each of the unsaved ones.
+	dates []time.Time
+}
+
+func (f *fixture) takeDate() time.Time {
+	time.Sleep(time.Hour)
+	defer time.Sleep(time.Hour)
+	return time.Now()
+}
+
+func (f *fixture) createSplit(t *testing.T, unsavedCount int) *split {
+	f.newLab("main").save(1)
+	s, rival := &split{fixture: f}, f.newLab("main")
+	backup, author := f.BackUp(0), f.newLab("main")
+	author.save(1)
+	s.saved = MustReturn(author.Resolve(t.Context(), "HEAD"))
+	f.ReplaceDisk(0, backup)
+	f.removeFiles("/feeds/witness-") // It has no fsync.
+	secondBackup := f.BackUp(1)
+	f.ReplaceDisk(1, "")
+	s.dates = []time.Time{f.takeDate()}
+	for range unsavedCount {
 		rival.commit(1, 10)
 		rival.push(bkv.ErrPartial)
-		f.ReplaceDisk(1, secondBackup)
-		time.Sleep(time.Hour)
-		date := time.Now()
-		time.Sleep(time.Hour)
-		MustReturn(f.newLab("main").Sync(t.Context(), bkv.SyncOptions{}))
+		s.dates = append(s.dates, f.takeDate())
+	}
+	f.ReplaceDisk(1, secondBackup)
+	return s
+}
+
+// checkDatesAfterReplacement replaces the second server, and returns an error if one of s.dates then omits the saved push.
+func (s *split) checkDatesAfterReplacement() error {
+	s.ReplaceDisk(1, "")
+	s.admit(newOperator(s.Remote), nil)
+	for index, date := range s.dates {
+		if head, err := s.resolveDate("main", date); err == nil && head != s.saved {
+			return fmt.Errorf("date %d gives the head %.12s without the saved push, expected %.12s or a refusal", index, head, s.saved)
+		}
+	}
+	return nil
+}
+
+func TestDateInAMergedSplitIsRefusedAfterAServerIsReplaced(t *testing.T) {
+	for _, unsavedCount := range []int{1, 4, 25} {
+		t.Run(fmt.Sprint("unsavedCount=", unsavedCount), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				s := f.createSplit(t, unsavedCount)
+				syncer := f.newLab("main")
+				MustReturn(syncer.Sync(t.Context(), bkv.SyncOptions{}))
+				merged, laterDate := MustReturn(syncer.Resolve(t.Context(), "HEAD")), f.takeDate()
+				syncer.save(1)
+				if err := s.checkDatesAfterReplacement(); err != nil {
+					t.Error(err)
+				}
+				if head, err := f.resolveDate("main", laterDate); head != merged {
+					t.Errorf("the date after the split gives %.12s and the error %v, expected %.12s", head, err, merged)
+				}
+			})
+		})
+	}
+}
+
+func TestDateInAnOutageIsAnsweredAfterAServerIsReplaced(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		labs, backup := []*lab{f.newLab("main"), f.newLab("main"), f.newLab("main")}, f.BackUp(1)
+		f.ReplaceDisk(1, "")
+		heads := map[time.Time]bkv.Hash{}
+		for index := range 25 { // Each sync merges, and so links to several moves.
+			next := labs[index%len(labs)]
+			next.commit(1, 10)
+			if _, err := next.Sync(t.Context(), bkv.SyncOptions{}); !errors.Is(err, bkv.ErrPartial) {
+				t.Fatalf("the sync has returned %v, expected %v", err, bkv.ErrPartial)
+			}
+			heads[f.takeDate()] = MustReturn(next.Resolve(t.Context(), "HEAD"))
+		}
+		f.ReplaceDisk(1, backup)
+		labs[0].save(1)
 		f.ReplaceDisk(1, "")
 		f.admit(newOperator(f.Remote), nil)
-
-		var failure error
-		if head, err := f.resolveDate("main", date); err == nil && head != saved {
-			failure = fmt.Errorf("the date gives the unsaved head %.12s, expected %.12s or a refusal", head, saved)
+		for date, expected := range heads {
+			if head, err := f.resolveDate("main", date); head != expected {
+				t.Errorf("the date %s gives %.12s and the error %v, expected %.12s", date, head, err, expected)
+			}
 		}
-		knownissue.ExpectFailure(t, "of a forgotten split", "gives the unsaved head", failure)
+	})
+}
+
+func TestKnownIssueSplitThatAnotherBranchHasMergedLeavesNoEvidenceForTheDates(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		s := f.createSplit(t, 1)
+		merger := f.newLab("main")
+		MustReturn(merger.Pull(t.Context(), bkv.PullOptions{}))
+		MustReturn(merger.SwitchToNewBranch(t.Context(), "other", "HEAD"))
+		SaveNewCommit(t, merger.Repository, "other")
+		MustReturn(merger.Switch(t.Context(), "main"))
+		MustReturn(merger.Merge(t.Context(), []string{"other"}, bkv.MergeOptions{}))
+		merger.save(1)
+		knownissue.ExpectFailure(t, "of a forgotten split", "without the saved push", s.checkDatesAfterReplacement())
 	})
 }

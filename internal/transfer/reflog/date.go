@@ -335,14 +335,12 @@ func (r Reader) findGap(estimates []*estimate, current commitlog.Move, date inte
 }
 
 // addRecoveredHeads adds to result the recovered branches of name that show a gap after the move of the first of estimates. One that
-// forks there has pushes that every server had lost. One that contains that move or the next may be all that is left of a divergence.
+// forks there has pushes that every server had lost. One that contains that move or the next may be all that is left of a divergence,
+// and so may the link of a later push.
 func (r Reader) addRecoveredHeads(ctx context.Context, name string, estimates []*estimate, date interval, result *doubt) error {
 	found, losses := estimates[0], r.session.GetSnapshot().Losses
 	mayHaveForked := hasLossBetween(losses, 0, math.MaxInt64, interval{date.earliest, math.MaxInt64})
-	mayBeOneSided := func(own, other move) bool {
-		return own.Kind == commitlog.MovePush && !own.IsMirrored && own.Head == other.Head &&
-			slices.ContainsFunc(losses, func(loss commitlog.Loss) bool { return loss.HadIntactPeer && loss.Order > own.Order })
-	}
+	mayBeOneSided := func(own, other move) bool { return own.Head == other.Head && isOneSided(own.Move, losses) }
 	last := estimates[len(estimates)-1]
 	isDoubtful := [2]bool{mayBeOneSided(found.current, last.current), mayBeOneSided(found.next, last.next)}
 	if found.next.Head.IsZero() || !mayHaveForked && isDoubtful == [2]bool{} {
@@ -365,6 +363,14 @@ func (r Reader) addRecoveredHeads(ctx context.Context, name string, estimates []
 			err = failure.Ignore(err, failure.ErrCorrupt)
 			result.addCandidates(gapCause, found.current.Head, record.GetMove().Head)
 		}
+	}
+	if err != nil || result.cause != "" || isDoubtful == [2]bool{} {
+		return err
+	}
+	hasMerged, err := r.hasMergedLostMove(ctx, found)
+	if hasMerged {
+		result.addCandidates(gapCause, found.current.Head)
+		result.candidates = append(result.candidates, "a commit that a later push has merged")
 	}
 	return err
 }

@@ -1,7 +1,21 @@
-# A date gives an unsaved head after a split and a replacement (open)
+# A date gives an unsaved head after a split and a replacement (partly open)
 
 - **Found by** simulation seed 7000000000305.
 - **How it showed.** A rollback removed a saved push from the first server, and its witness was lost. That server accepted another push, and a sync later merged the two heads. After the second server's replacement, a date of the split gave the unsaved head.
-- **Cause.** Only the difference of the two records showed the split. The replacement counts as a loss with an intact peer, so `addRecoveredHeads` does not run, and it would ignore a head that the next move contains.
-- **Fix.** 629faab9 refuses the date if the split has `recovered/` branches, as in that seed. A split that a sync merges before any maintenance has none, and stays open.
-- **Test.** `TestKnownIssueReplacedServerTakesTheEvidenceOfASplitFromTheDates`.
+- **Cause.** Only the difference of the two records showed the split. The replacement counts as a loss with an intact peer, so `addRecoveredHeads` did not run, and it would ignore a head that the next move contains.
+- **Fix.** 629faab9 refuses the date if the split has `recovered/` branches, as in that seed. Without those, the slice of the merge still has a link with the ref and the sequence of the lost move.
+  So a date beside an unmirrored move that precedes a return reads the headers of the following moves, up to the first mirrored one. It is refused if one links to a move that the record lacks.
+  That also covers what release 0.5 has written.
+- **Cost.** Only such a date pays: a header and a trailer for each of up to 1,024 moves, in up to five batches.
+- **Still open.** A merge that was pushed to another branch first is behind a link to that branch. A split can also have over 1,024 partial pushes.
+- **Tests.** `TestDateInAMergedSplitIsRefusedAfterAServerIsReplaced`, and `TestDateInAnOutageIsAnsweredAfterAServerIsReplaced` against false refusals.
+  `TestKnownIssueSplitThatAnotherBranchHasMergedLeavesNoEvidenceForTheDates` is expected to fail.
+
+These were judged from the code, and not built:
+
+| option | why not |
+|---|---|
+| Refuse every date beside an unmirrored move that precedes a return | It is the only complete rule. But the ordinary failure of a disk would make every date of its outage ambiguous for good. So would the first return on a copy, or on a single server that has become a pair, for all earlier dates. |
+| Refuse at any link to another ref | A fast-forward to another branch's upload is never mirrored, so healthy histories would be refused. |
+| Follow the links to other refs, or have no limit | One date could read a header for each push of the fleet. |
+| The push of the merge writes the `recovered/` branches | It sees the split only if it reads both records, so a partial push would store nothing, and neither would release 0.5. |

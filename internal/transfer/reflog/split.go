@@ -1,0 +1,78 @@
+package reflog
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// The push that merges a split links to the last move of each side. That link outlasts the record of a server that is replaced.
+
+// The batches of a search grow from firstSplitMoveCount moves. It ends after maxSplitMoveCount, since no move from a copy, or from
+// before the addition of a second server, is mirrored.
+const firstSplitMoveCount, maxSplitMoveCount = 4, 1024
+
+// isOneSided reports whether only one server may have had next, and the other has lost its record since.
+func isOneSided(next commitlog.Move, losses []commitlog.Loss) bool {
+	return next.Kind == commitlog.MovePush && !next.IsMirrored &&
+		slices.ContainsFunc(losses, func(loss commitlog.Loss) bool { return loss.HadIntactPeer && loss.Order > next.Order })
+}
+
+// hasMergedLostMove reports whether a move of found.next or later may have merged one that the record lacks. The search includes the
+// first move that is not one-sided.
+func (r Reader) hasMergedLostMove(ctx context.Context, found *estimate) (hasMerged bool, _ error) {
+	ref, losses := found.record.Ref, r.session.GetSnapshot().Losses
+	isInRecord := map[slice.Address]bool{found.current.Slice: true}
+	err := found.member.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error {
+		start, end := found.next.Sequence, found.next.Sequence+maxSplitMoveCount
+		for count := int64(firstSplitMoveCount); start < end; start, count = start+count, min(4*count, end-start-count) {
+			var roots []slice.Link
+			isLast := start+count > m.GetCachedRecord(ref).GetMove().Sequence
+			for next, err := range m.IterateExpectedMoves(ctx, ref, start+count-1, count+1) {
+				if err != nil {
+					return err
+				} else if next.Sequence < start {
+					break
+				} else if !isOneSided(next, losses) {
+					roots, isLast = nil, true
+				}
+				roots, isInRecord[next.Slice] = append(roots, slice.Link{Address: next.Slice, Commit: slice.Abbreviate(next.Head)}), true
+			}
+			var err error
+			if hasMerged, err = r.linksToLostMove(ctx, m, ref, roots, isInRecord); err != nil || hasMerged || isLast {
+				return err
+			}
+		}
+		return nil
+	})
+	return hasMerged, err
+}
+
+// linksToLostMove reports whether one of roots, or an upload without a move that it reaches, is unreadable, or links to a move of ref
+// that m lacks. isInRecord has the slices of some moves of that record.
+func (r Reader) linksToLostMove(ctx context.Context, m *replica.Member, ref commitlog.RefID, roots []slice.Link, isInRecord map[slice.Address]bool,
+) (bool, error) {
+	var hasLostMove atomic.Bool
+	closure, err := catchup.Walk{
+		Visit: func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+			return catchup.FindWholeSlices(ctx, r.session, m, addresses, func(slice.Address) bool { return true })
+		},
+		SelectLinks: func(ctx context.Context, links []slice.Link) ([]slice.Link, error) {
+			named := slices.DeleteFunc(slices.Clone(links), func(link slice.Link) bool {
+				return link.Ref != ref.Digest || link.IsTag || isInRecord[link.Address]
+			})
+			err := replica.RunParallel(ctx, named, func(ctx context.Context, link slice.Link) error {
+				own, err := m.FindMove(ctx, ref, link.Sequence)
+				hasLostMove.CompareAndSwap(false, own.Slice != link.Address && slice.Abbreviate(own.Head) != link.Commit)
+				return err
+			})
+			return slices.DeleteFunc(links, func(link slice.Link) bool { return link.IsPart() || !link.Ref.IsZero() }), err
+		},
+	}.Run(ctx, roots)
+	return hasLostMove.Load() || len(closure.ListLost()) > 0, err
+}
