@@ -36,32 +36,6 @@ func TestKnownIssueStepsLeaveBitRotInAnUnsavedUploadBeforeASavedOne(t *testing.T
 	})
 }
 
-func TestKnownIssueSingleServerThatHasLostARecordIsHashedWhole(t *testing.T) {
-	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
-		const pushCount, pushSize = 20, 100 << 10
-		AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) { environment.Sizes.ReturnHash = 128 << 10 })
-		main := f.newLab("main")
-		for range pushCount {
-			main.commit(1, pushSize)
-			main.push(nil)
-		}
-		f.pushTwoBranches()
-		f.removeRecords("older")
-		MustReturn(newOperator(f.Remote).GetRemoteStatus(t.Context(), ""))
-		if f.isInService(0) {
-			t.Fatal("the server is in service after the loss of a record")
-		}
-		_, byteCount := f.CountReads(func() { f.repair(bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt) })
-		var failure error
-		if !f.isInService(0) {
-			t.Fatal("the repair has not returned the server to service")
-		} else if byteCount >= pushCount*pushSize {
-			failure = fmt.Errorf("the return has read %d bytes, which is the whole store", byteCount)
-		}
-		knownissue.ExpectFailure(t, "DV6", "the whole store", failure)
-	})
-}
-
 func TestKnownIssueVerifyKeepsATemporaryStoreForEachServer(t *testing.T) {
 	servers, temporaryDirectory := NewLocal(t, 2), t.TempDir()
 	SaveNewCommit(t, servers.CloneFrom(), "first")

@@ -93,6 +93,13 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 	if err == nil && progress.HadPacks {
 		c.HashesFound = true
 	}
+	if err == nil && t.isSingleWithLoss(m) && progress.HashReason == "" && t.request.Mode != backend.RepairFull {
+		var mayLack bool
+		if mayLack, err = t.mayLackSlice(ctx, m, c, progress); mayLack && err == nil {
+			progress.HashReason = reasonNoPeer
+			err = progress.store(ctx, m)
+		}
+	}
 	var pass scrubProgress // A quick repair must not succeed while a slice is known to be lost.
 	if err == nil && t.isChecked != nil && t.request.Mode != backend.RepairFull {
 		pass, err = readScrubProgress(ctx, m)
@@ -135,7 +142,7 @@ func (t *task) prepareStale(ctx context.Context, m *replica.Member, c *catchup.C
 		progress.HashReason = reasonSeeded
 	case reasons&commitlog.StaleSyncFailure != 0:
 		progress.HashReason = reasonSyncFailure
-	case !isPeerTrusted || t.isRestoredInPlace:
+	case (!isPeerTrusted && !t.isSingleWithLoss(m)) || t.isRestoredInPlace:
 		progress.HashReason = reasonNoPeer
 	}
 	isExpired, batchSize, maxBatchSize := t.startReturnTimer(), len(refs), len(refs)
@@ -186,7 +193,7 @@ func (t *task) prepareRecords(ctx context.Context, m *replica.Member, c *catchup
 	if err == nil && hasKeptIdentity(m) {
 		rewritten, err = rewriteLastUploads(ctx, m, c, records)
 	}
-	if err == nil && progress.HashReason == "" {
+	if err == nil && progress.HashReason == "" && !t.isSingleWithLoss(m) {
 		broken, err = t.findBroken(ctx, m, records, getSource(m), t.newRewritingVisitor(m, c))
 	}
 	// findBroken trusts a move that the other member has too, but both may have lost its upload before the entries arrived.
