@@ -73,6 +73,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [storm-measurement.md](storm-measurement.md): Measuring the storm over OpenSSH, and what a push costs a server
 - [storm-tail.md](storm-tail.md): The slowest pushes of a storm with faults
 - [fresh-stall-timeout.md](fresh-stall-timeout.md): A stall's timeout from a fresh measurement
+- [black-holes-in-a-burst.md](black-holes-in-a-burst.md): Black holes in a burst
 - [unconfirmed-heads.md](unconfirmed-heads.md): Heads that no confirmation covers
 - [push-cost.md](push-cost.md): What one push costs a server and a client
 - [sftp-requests.md](sftp-requests.md): Fewer SFTP requests, and what they cost
