@@ -119,7 +119,8 @@ func (s Store) recordSuccess(sizer *WriteSizer, size int, startTime time.Time) {
 	sizer.recordSuccess(size, startTime)
 }
 
-// replaceFile replaces a file of a pack, and creates its directory if necessary.
+// replaceFile replaces a file of a pack, and creates its directory if necessary. A file that root has made append-only
+// cannot be replaced, and need not be if it has the same bytes.
 func (s Store) replaceFile(ctx context.Context, filePath string, data []byte) error {
 	return s.replaceFileWhile(ctx, filePath, data, func() error { return nil })
 }
@@ -132,5 +133,18 @@ func (s Store) replaceFileWhile(ctx context.Context, filePath string, data []byt
 			err = s.Client.ReplaceWhile(ctx, filePath, data, onInterruption)
 		}
 	}
+	if errors.Is(err, transport.ErrRejected) && s.hasDurableFile(ctx, filePath, data) {
+		return nil
+	}
 	return err
+}
+
+// hasDurableFile reports whether filePath durably has exactly data. Its writer may have died before the fsync of the directory,
+// and the read follows that fsync, since a power loss before it can undo the rename.
+func (s Store) hasDurableFile(ctx context.Context, filePath string, data []byte) bool {
+	if s.SyncDirectory(ctx, path.Base(path.Dir(filePath))) != nil {
+		return false
+	}
+	stored, err := s.Client.ReadImmutable(ctx, filePath, 0, int64(len(data))+1)
+	return err == nil && bytes.Equal(stored, data)
 }

@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/packstore"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -19,7 +21,7 @@ import (
 // docs/backups.md. rejectedCount counts the truncates that this has prevented.
 func startAppendOnlyPair(t *testing.T) (_ *Remote, rejectedCount *atomic.Int64) {
 	servers, rejectedCount := startRemote(t, 2), &atomic.Int64{}
-	isProtected := regexp.MustCompile(`^format$|/state$|/(heads|tags)/|/packs/.*\.(data|[0-9a-f]+-[0-9a-f-]+)$`).MatchString
+	isProtected := regexp.MustCompile(`^format$|/(state|absent|marks)$|/(heads|tags|feeds)/|/packs/[^/]+/[^./][^/]*\.[^/]+$`).MatchString
 	for index, root := range servers.Roots {
 		servers = withWriteHook(servers, index, func(operation, path string, write func() error) error {
 			if _, err := os.Stat(filepath.Join(root, path)); err != nil || operation == "append" || !isProtected(path) {
@@ -77,4 +79,26 @@ func TestAppendOnlyPairHealsALossOfData(t *testing.T) {
 			servers.ExpectOnEachServer(lab, "main")
 		})
 	}
+}
+
+func TestAppendOnlyPairIsMaintainedAfterAnIncompleteRollback(t *testing.T) {
+	servers, _ := startAppendOnlyPair(t)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "saved")
+	// The owner of an interrupted append has sealed its pack. Its truncate was rejected, so the lock has stayed.
+	for _, path := range servers.GlobFiles(0, "packs/*.data") {
+		EditFile(path, func(data []byte) []byte { return append(data, "uncommitted"...) })
+		MustSucceed(os.WriteFile(strings.TrimSuffix(path, packstore.DataSuffix)+packstore.SealSuffix, nil, 0o600))
+	}
+	servers.Servers[0].ClockOffset.Store(int64(time.Hour))
+	const lockPattern = "store-*/" + packstore.LockDirectory + "/*"
+	if len(servers.GlobFiles(0, lockPattern)) == 0 {
+		t.Fatal("the pack has no lock")
+	}
+
+	MustReturn(servers.CloneLazily().PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+	if locks := servers.GlobFiles(0, lockPattern); len(locks) > 0 {
+		t.Errorf("maintenance has left the locks %v, expected none", locks)
+	}
+	servers.ExpectIntact(lab)
 }
