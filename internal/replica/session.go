@@ -106,6 +106,8 @@ type Member struct {
 	witnessCount atomic.Int64
 	// failure excludes the server from the rest of the operation, and staleness says why the snapshots exclude it.
 	failure, staleness error
+	// isUnreadable is set by a failure that is no refusal of a write.
+	isUnreadable bool
 	// finding is a loss that this clone has found in the member's epoch, and refutedFinding the last one that a read has ended.
 	finding, refutedFinding *finding
 	// isRefreshed is set once the current operation has read the member's snapshot.
@@ -168,7 +170,7 @@ func (s *Session) Fork() *Session {
 	fork.Config.IsExclusive = false
 	for _, m := range s.Members {
 		copied := newMember(fork, m.URL, m.clone())
-		copied.Client, copied.Random = m.Client, m.Random
+		copied.Client, copied.Random, copied.isUnreadable = m.Client, m.Random, m.isUnreadable
 		copied.failure, copied.staleness, copied.finding, copied.refutedFinding = m.failure, m.staleness, m.finding, m.refutedFinding
 		fork.Members = append(fork.Members, copied)
 	}
