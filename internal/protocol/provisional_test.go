@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -49,21 +48,11 @@ func TestRepeatedStatusSyncsAProvisionalEntryOnce(t *testing.T) {
 func TestGCFreesNoValueOfAProvisionalEntryThatItCannotSync(t *testing.T) {
 	reader, isReadOnly, _ := startWithProvisionalHead(t)
 	isReadOnly.Store(true)
-	if result, err := reader.CollectGarbage(t.Context(), bkv.GCOptions{MaxSize: 1}); !errors.Is(err, bkv.ErrRefused) || result.EvictedCount > 0 {
-		t.Errorf("gc has evicted %d objects and returned %v, expected none and ErrRefused", result.EvictedCount, err)
+	if result, err := reader.CollectGarbage(t.Context(), bkv.GCOptions{MaxSize: 1}); !errors.Is(err, bkv.ErrUnreachable) || errors.Is(err, bkv.ErrRefused) || result.EvictedCount > 0 {
+		t.Errorf("gc has evicted %d objects and returned %v, expected none and ErrUnreachable", result.EvictedCount, err)
 	}
 	isReadOnly.Store(false)
 	if result := MustReturn(reader.CollectGarbage(t.Context(), bkv.GCOptions{MaxSize: 1})); result.EvictedCount == 0 {
 		t.Error("gc has evicted nothing, although it can sync the entry")
 	}
-}
-
-func TestKnownIssueGCReportsAnEntryThatItCannotSyncAsARefusedPush(t *testing.T) {
-	reader, isReadOnly, _ := startWithProvisionalHead(t)
-	isReadOnly.Store(true)
-	_, err := reader.CollectGarbage(t.Context(), bkv.GCOptions{MaxSize: 1})
-	if !errors.Is(err, bkv.ErrRefused) {
-		err = nil
-	}
-	knownissue.ExpectFailure(t, "RP6", "is not known to be durable", err)
 }

@@ -18,7 +18,7 @@ import (
 // health or corruption, because of it.
 
 // ErrProvisional means that an entry is not known to be durable, and that this client cannot write to its record.
-var ErrProvisional = failure.Errorf(failure.ErrRefused, "a power loss of the server can still remove an entry")
+var ErrProvisional = failure.Errorf(failure.ErrUnreachable, "a power loss of the server can still remove an entry")
 
 // IsDurable reports whether an fsync is known to have covered the entry of record on m, which is in service. It is true without an
 // entry. peerRecord is that of the same ref on the other server, or zero.
