@@ -69,6 +69,8 @@ type markUpdate struct {
 	stored [2][]commitlog.Mark
 	// listings are those of runPass, or nil.
 	listings [2]replica.RecordListing
+	// discardedHeads have the ref and the head of each line of `absent` that has moved a ref back. Only runPass reads them.
+	discardedHeads markSet
 }
 
 // newMarkUpdate returns nil unless every member answers. budget may be nil.
@@ -167,7 +169,9 @@ func (u *markUpdate) readPass(ctx context.Context) (pass markPass, _ error) {
 
 // runPass updates the refs from pass.NextRef on. It stores its progress after each batch, and returns catchup.ErrStopped at a limit.
 func (u *markUpdate) runPass(ctx context.Context, pass markPass) error {
-	if err := u.open(ctx); err != nil {
+	if err := u.readDiscardedHeads(ctx); err != nil {
+		return err
+	} else if err := u.open(ctx); err != nil {
 		return err
 	}
 	if err := u.runOn(ctx, u.members, func(ctx context.Context, m *replica.Member) (err error) {
@@ -312,7 +316,9 @@ func (u *markUpdate) updateRefs(ctx context.Context, refs []commitlog.RefID) err
 		u.marks.apply(mark.Mark)
 		u.missing = append(u.missing, mark)
 	}
-	if err := u.recordLoss(ctx, selectLostMarks(missing)); err != nil {
+	if err := u.acceptDiscardedHeads(ctx, refs); err != nil {
+		return err
+	} else if err := u.recordLoss(ctx, selectLostMarks(missing)); err != nil {
 		return err
 	}
 	u.lost = lost
@@ -426,6 +432,7 @@ func (h *Healer) RequireMarks(ctx context.Context) error {
 				return err
 			}
 		}
+		t.session.StoreSettings()
 		missing, err := t.updateAllMarks(ctx, false)
 		t.reportMissingMarks(missing)
 		return err

@@ -90,22 +90,52 @@ func TestSecondLossOfARestoredHeadNeedsAnotherAcceptance(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSecondLossOfARestoredHeadWithoutAFirstMarkIsExcused(t *testing.T) {
+// repairSecondLoss discards a head without a mark, lets its author restore it, removes that entry, and returns the error of a repair.
+// afterAcceptance and afterRestore follow those steps.
+func (f *fixture) repairSecondLoss(afterAcceptance, afterRestore func()) error {
+	f.newLab("main").save(1)
+	author, witnessSize := f.newLab("main"), f.sumSizes(0, "/witness-")
+	head := author.save(1)
+	for index := range f.Servers { // The mark of that push has not arrived.
+		MustSucceed(os.Truncate(f.listFiles(index, "/witness-")[0], witnessSize))
+	}
+	f.deletePack(author.getValue(head))
+	f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+	afterAcceptance()
+	sizes := []int64{MustReturn(os.Stat(f.getRecordPath(0, "main"))).Size(), MustReturn(os.Stat(f.getRecordPath(1, "main"))).Size()}
+	MustReturn(author.Sync(f.T.Context(), bkv.SyncOptions{}))
+	afterRestore()
+	for index, size := range sizes {
+		MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
+	}
+	_, err := newOperator(f.Remote).Repair(f.T.Context(), bkv.RepairOptions{})
+	return err
+}
+
+// removeAcceptances leaves the marks that an acceptance by release 0.5 does.
+func (f *fixture) removeAcceptances() { f.removeFiles("/" + replica.MarkPath) }
+
+func TestSecondLossOfARestoredHeadWithoutAFirstMarkIsReported(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		f.newLab("main").save(1)
-		author, witnessSize := f.newLab("main"), f.sumSizes(0, "/witness-")
-		head := author.save(1)
-		for index := range f.Servers { // The mark of that push has not arrived.
-			MustSucceed(os.Truncate(f.listFiles(index, "/witness-")[0], witnessSize))
+		if err := f.repairSecondLoss(func() {}, func() {}); !errors.Is(err, bkv.ErrCorrupt) {
+			t.Errorf("the repair has returned %v, expected ErrCorrupt", err)
 		}
-		f.deletePack(author.getValue(head))
 		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
-		sizes := []int64{MustReturn(os.Stat(f.getRecordPath(0, "main"))).Size(), MustReturn(os.Stat(f.getRecordPath(1, "main"))).Size()}
-		MustReturn(author.Sync(t.Context(), bkv.SyncOptions{}))
-		for index, size := range sizes {
-			MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
+		f.repair(bkv.RepairOptions{}, nil)
+	})
+}
+
+func TestSecondLossOfAHeadThatRelease05HasDiscardedIsReportedAfterAPass(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		if err := f.repairSecondLoss(f.removeAcceptances, func() { f.repair(bkv.RepairOptions{}, nil) }); !errors.Is(err, bkv.ErrCorrupt) {
+			t.Errorf("the repair has returned %v, expected ErrCorrupt", err)
 		}
-		_, failure := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{})
+	})
+}
+
+func TestKnownIssueSecondLossOfAHeadThatRelease05HasDiscardedIsExcusedBeforeAPass(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		failure := f.repairSecondLoss(f.removeAcceptances, func() {})
 		if failure == nil {
 			failure = errors.New("the repair has not reported the second loss")
 		} else if errors.Is(failure, bkv.ErrCorrupt) {

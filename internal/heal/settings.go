@@ -35,6 +35,9 @@ func (h *Healer) Configure(ctx context.Context, name, value string) (settings ma
 			return nil
 		})
 	})
+	if err == nil && value != "" {
+		t.session.StoreSettings()
+	}
 	settings = maps.Clone(defaultSettings)
 	maps.Copy(settings, t.session.GetSnapshot().Settings)
 	_, err = t.finish(ctx, err, "reached")

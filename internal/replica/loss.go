@@ -247,7 +247,7 @@ func (s *Session) flagFindings(ctx context.Context) {
 	})
 }
 
-// lossFile is the only file that a session writes without being exclusive.
+// lossFile is also written by a session that is not exclusive.
 type lossFile struct {
 	Findings []finding
 	// LostURLs were out of service when they were last contacted.

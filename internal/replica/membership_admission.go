@@ -59,6 +59,26 @@ func (s *Session) selectAdmissionBase() commitlog.Snapshot {
 	return base
 }
 
+// StoreSettings follows a change of the settings or the required features, and durably stores them for this clone's next admission.
+// Unlike SaveState, it needs no exclusive session, so that change waits for no transfer. A failure is a warning.
+func (s *Session) StoreSettings() {
+	if s.Config.Files == nil {
+		return
+	}
+	if err := s.Config.Files.WriteFile(getFileName(s.Config, settingsSuffix), s.GetSnapshot().Encode(), true); err != nil {
+		s.Config.Environment.OnWarning(fmt.Sprintf("cannot store the settings of remote %q in this clone: %v", s.Config.Name, err))
+	}
+}
+
+// applyStoredSettings gives base the settings and the required features of StoreSettings, if those are newer.
+func (s *Session) applyStoredSettings(base *commitlog.Snapshot) error {
+	data, err := readFile(s.Config, settingsSuffix)
+	if stored, decodeErr := commitlog.DecodeSnapshot(data); decodeErr == nil && stored.Repository == base.Repository && stored.Supersedes(*base) {
+		base.Settings, base.RequiredFeatures = stored.Settings, stored.RequiredFeatures
+	}
+	return err
+}
+
 // checkReadmission fails if a retired m would take the place of a server that may have the only copy of later pushes.
 func (s *Session) checkReadmission(m *Member, base commitlog.Snapshot) error {
 	if !m.hasRetirementNotice() || len(s.ListUsable()) > 0 {
@@ -115,6 +135,9 @@ func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (a
 		return nil, failure.Errorf(failure.ErrServerLost, "the server that %s would replace may have the only copy of saved commits; "+
 			"bring that disk back, or run `bkv repair --admit`: %v",
 			admitted[0].URL, admitted[0].GetPeer().GetError())
+	}
+	if err := s.applyStoredSettings(&next); err != nil {
+		return nil, err
 	}
 	next = next.NewVersion(s.GenerateID())
 	generation := next.Generation

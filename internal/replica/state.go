@@ -150,6 +150,8 @@ const (
 	// syncedSuffix is a copy of the state that was last written durably. A power loss can tear the other during any write.
 	syncedSuffix = "-synced"
 	lossSuffix   = "-losses"
+	// settingsSuffix has the snapshot of the last call of StoreSettings.
+	settingsSuffix = "-settings"
 )
 
 func getFileName(config backend.Config, suffix string) string {
