@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -19,7 +20,8 @@ const MaxFileSize = 256 << 20
 // A side file starts with two slots. Each describes one version of the contents by four uint32
 // fields: sequence number, offset, length, and the CRC-32 of those three and the contents. An
 // unsynced write goes to unused bytes and then to the older slot. That is atomic without creating
-// or renaming a file, which would wait for the file system's journal.
+// or renaming a file, which would wait for the file system's journal. A durable write does the same,
+// but only beside a version that is known to be durable. It ends by storing that fact in the older slot.
 const (
 	slotSize       = 16
 	slotFieldsSize = 12
@@ -38,6 +40,23 @@ func (v fileVersion) encodeSlot(contents []byte) []byte {
 		slot = binary.LittleEndian.AppendUint32(slot, field)
 	}
 	return binary.LittleEndian.AppendUint32(slot, updateChecksum(updateChecksum(0, slot[:slotFieldsSize]), contents))
+}
+
+// getDurabilityMarker returns the invalid version whose slot states that v and the name of its file are durable.
+func (v fileVersion) getDurabilityMarker() fileVersion {
+	return fileVersion{sequence: v.sequence - 1, offset: math.MaxUint32}
+}
+
+// markDurable follows the sync of v in file. A failure only makes the next durable write replace the file.
+func (v fileVersion) markDurable(file vfs.File) {
+	marker := v.getDurabilityMarker()
+	_, _ = file.WriteAt(marker.encodeSlot(nil), marker.getSlotOffset())
+}
+
+// isMarkedDurable reports whether file, which has a whole header, has the result of markDurable.
+func (v fileVersion) isMarkedDurable(file []byte) bool {
+	marker := v.getDurabilityMarker()
+	return bytes.HasPrefix(file[marker.getSlotOffset():], marker.encodeSlot(nil))
 }
 
 // findNewestVersion returns the newest valid version in a side file, and whether no slot claims to
@@ -118,15 +137,23 @@ func (s *Store) writeOwnFile(name string, data []byte) error {
 
 func (s *Files) writeLockedFile(name string, data []byte, durable bool) error {
 	path := s.getFilePath(name)
-	if !durable {
-		if err := s.overwriteFile(path, data); !errors.Is(err, fs.ErrNotExist) && !vfs.IsMediaError(err) {
+	mayOverwrite := !durable || len(data) <= maxUnusedFileSize
+	if mayOverwrite {
+		if err := s.overwriteFile(path, data, durable); !errors.Is(err, fs.ErrNotExist) && !vfs.IsMediaError(err) {
 			return err
 		}
 	}
 	first := fileVersion{sequence: 1, offset: fileHeaderSize, length: uint32(len(data))}
 	file := append(make([]byte, fileHeaderSize, fileHeaderSize+len(data)), data...)
 	copy(file[first.getSlotOffset():], first.encodeSlot(data))
-	return vfs.ReplaceFile(s.fsys, path, file, durable)
+	if err := vfs.ReplaceFile(s.fsys, path, file, durable); err != nil || !durable || !mayOverwrite {
+		return err
+	}
+	if replaced, err := s.fsys.OpenFile(path, os.O_RDWR); err == nil {
+		defer replaced.Close()
+		first.markDurable(replaced)
+	}
+	return nil
 }
 
 // checkDirectory fails with ErrReplaced, so that the state of one repository is not written to another.
@@ -147,8 +174,9 @@ func (s *Store) lockSideFiles() (unlock func(), err error) {
 const maxUnusedFileSize = 64 << 10
 
 // overwriteFile adds a version in place. It returns fs.ErrNotExist if the file must be replaced
-// instead, because it has no valid version or is mostly unused.
-func (s *Files) overwriteFile(path string, data []byte) error {
+// instead, because it has no valid version or is mostly unused. With durable, so must a file without
+// a durability marker: its writer may have been killed before a sync, or that may have failed.
+func (s *Files) overwriteFile(path string, data []byte, durable bool) error {
 	file, err := s.fsys.OpenFile(path, os.O_RDWR)
 	if err != nil {
 		return err
@@ -159,7 +187,7 @@ func (s *Files) overwriteFile(path string, data []byte) error {
 		return err
 	}
 	current, found, isLatest := findNewestVersion(contents)
-	if !found || !isLatest || len(contents) > 4*len(data)+maxUnusedFileSize {
+	if !found || !isLatest || len(contents) > 4*len(data)+maxUnusedFileSize || (durable && !current.isMarkedDurable(contents)) {
 		return fs.ErrNotExist
 	}
 	if bytes.Equal(contents[current.offset:current.getEnd()], data) {
@@ -172,6 +200,11 @@ func (s *Files) overwriteFile(path string, data []byte) error {
 	if _, err := file.WriteAt(data, int64(next.offset)); err != nil {
 		return err
 	}
-	_, err = file.WriteAt(next.encodeSlot(data), next.getSlotOffset())
+	if _, err = file.WriteAt(next.encodeSlot(data), next.getSlotOffset()); err != nil || !durable {
+		return err
+	}
+	if err = file.Sync(); err == nil {
+		next.markDurable(file)
+	}
 	return err
 }
