@@ -23,14 +23,16 @@ func (h *Healer) CheckCorruptions(ctx context.Context, rewrites bool) {
 	fork := New(h.session.Fork())
 	t := fork.newTask()
 	_ = t.session.ContinueOperation(ctx, func(ctx context.Context) error {
-		return t.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error { return t.checkCorruptions(ctx, m, rewrites) })
+		return t.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
+			return t.checkCorruptions(ctx, m, rewrites, rewrites)
+		})
 	})
 }
 
 // RewriteCorruptions is a replica.Step that writes again the slices of which this clone has read corrupt bytes on m. A slice without
 // an intact copy is no error.
 func (h *Healer) RewriteCorruptions(ctx context.Context, m *replica.Member) error {
-	err := New(h.session).newTask().checkCorruptions(ctx, m, true)
+	err := New(h.session).newTask().checkCorruptions(ctx, m, true, false)
 	if errors.Is(err, catchup.ErrSourceFailed) {
 		m.GetPeer().SetError(err)
 		return nil
@@ -38,7 +40,8 @@ func (h *Healer) RewriteCorruptions(ctx context.Context, m *replica.Member) erro
 	return err
 }
 
-func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites bool) error {
+// checkCorruptions is CheckCorruptions for m. With searches it calls continueReachSearch, which may write to m.
+func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites, searches bool) error {
 	list := slices.DeleteFunc(replica.ListCorruptions(t.session.Config), func(c replica.Corruption) bool { return c.URL != m.URL })
 	if len(list) == 0 {
 		return nil
@@ -72,7 +75,11 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 		return err
 	}
 	// m need not have a slice that none of its moves reaches, as after a restore, a salvage or a partial push to the other server.
-	isReached, err := t.findReached(ctx, m, slices.Concat(slices.Collect(maps.Values(unreadable))...), !t.isUnbounded())
+	candidates := slices.SortedFunc(slices.Values(slices.Concat(slices.Collect(maps.Values(unreadable))...)), catchup.CompareLocations)
+	isReached, err := t.findReached(ctx, m, candidates, !t.isUnbounded())
+	if err == nil && isReached == nil && searches {
+		isReached, err = t.continueReachSearch(ctx, m, candidates)
+	}
 	for corruption, addresses := range unreadable {
 		if isReached != nil && !slices.ContainsFunc(addresses, func(address slice.Address) bool { return isReached[address] }) {
 			t.session.UpdateCorruptions(nil, []replica.Corruption{corruption})

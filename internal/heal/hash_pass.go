@@ -113,7 +113,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 			err = named.queueMoves(ctx, records)
 		}
 	}
-	if isAtStart := progress.Ref == (commitlog.RefID{}) && progress.Sequence > 0; err == nil && !isStale(m) {
+	if isAtStart := progress.Ref == (commitlog.RefID{}) && progress.Sequence > 0; err == nil && !isStale(m) && progress.isUnreadable == nil {
 		if t.request.Mode == backend.RepairFull {
 			err = checkEveryWitness(ctx, m, math.MaxInt64, m.CheckPosition)
 		} else if isAtStart {

@@ -31,6 +31,10 @@ type inventory struct {
 	// Addresses is the encoding of lastSlices.
 	Addresses  []byte
 	lastSlices map[codec.ID]slice.Address
+	// Gaps is the encoding of gaps, which has the sorted ranges before each of lastSlices in which update has met no slice. It is a hint:
+	// release 0.5 drops it, and a range can hold the slices of moves that the record lacks.
+	Gaps []byte `json:",omitempty"`
+	gaps map[codec.ID][]packstore.Range
 	// isReadOnly keeps update from storing it.
 	isReadOnly bool
 }
@@ -62,12 +66,45 @@ func readInventory(ctx context.Context, session *replica.Session, m *replica.Mem
 			stored.lastSlices[address.Pack] = address
 		}
 	}
+	stored.gaps = map[codec.ID][]packstore.Range{}
+	for decoder := codec.NewDecoder(stored.Gaps); decoder.Len() > 0; {
+		if packID, gap := decoder.ReadID(), (packstore.Range{From: decoder.ReadInt(), To: decoder.ReadInt()}); !decoder.HasFailed() {
+			stored.gaps[packID] = append(stored.gaps[packID], gap)
+		}
+	}
 	return &stored, err
+}
+
+// addSlice records that a move reaches address.
+func (v *inventory) addSlice(address slice.Address) {
+	gaps, end := v.gaps[address.Pack], v.lastSlices[address.Pack].GetEnd()
+	if address.GetEnd() > end {
+		v.lastSlices[address.Pack], gaps = address, append(gaps, packstore.Range{From: end, To: address.GetEnd()})
+	}
+	var remaining []packstore.Range
+	for _, gap := range gaps {
+		if gap.From < address.Offset {
+			remaining = append(remaining, packstore.Range{From: gap.From, To: min(gap.To, address.Offset)})
+		}
+		if gap.To > address.GetEnd() {
+			remaining = append(remaining, packstore.Range{From: max(gap.From, address.GetEnd()), To: gap.To})
+		}
+	}
+	v.gaps[address.Pack] = remaining
+}
+
+// listCoveredRanges returns the ranges of the pack up to its last slice, without its gaps.
+func (v *inventory) listCoveredRanges(packID codec.ID) (covered []packstore.File) {
+	var start int64
+	for _, gap := range v.gaps[packID] {
+		covered, start = append(covered, packstore.File{Range: packstore.Range{From: start, To: gap.From}}), gap.To
+	}
+	return append(covered, packstore.File{Range: packstore.Range{From: start, To: v.lastSlices[packID].GetEnd()}})
 }
 
 // getSize returns about the size of the file.
 func (v *inventory) getSize() int64 {
-	return int64(len(v.Addresses)*4/3 + len(v.Cursors)*inventoryCursorSize)
+	return int64((len(v.Addresses)+len(v.Gaps))*4/3 + len(v.Cursors)*inventoryCursorSize)
 }
 
 // listSlices returns the slices of v, sorted by location.
@@ -117,10 +154,8 @@ func (v *inventory) update(ctx context.Context, session *replica.Session, m *rep
 		if err != nil {
 			return 0, false, err
 		}
-		for _, address := range addresses {
-			if address.GetEnd() > v.lastSlices[address.Pack].GetEnd() {
-				v.lastSlices[address.Pack] = address
-			}
+		for _, address := range slices.SortedFunc(slices.Values(addresses), catchup.CompareLocations) {
+			v.addSlice(address)
 		}
 		if err := v.write(ctx, m); err != nil {
 			return 0, false, err
@@ -141,9 +176,12 @@ func (v *inventory) write(ctx context.Context, m *replica.Member) error {
 	if v.isReadOnly {
 		return nil
 	}
-	v.Addresses = nil
+	v.Addresses, v.Gaps = nil, nil
 	for _, address := range v.listSlices() {
 		v.Addresses = slice.AppendAddress(v.Addresses, address)
+		for _, gap := range v.gaps[address.Pack] {
+			v.Gaps = codec.AppendInt(codec.AppendInt(append(v.Gaps, address.Pack[:]...), gap.From), gap.To)
+		}
 	}
 	return writeDerivedFile(ctx, m, inventoryFileName, v)
 }

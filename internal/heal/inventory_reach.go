@@ -89,7 +89,7 @@ func (t *task) hasInventoryOnEither(ctx context.Context, m *replica.Member, size
 	return len(addresses) == 0, nil
 }
 
-// markInventory updates the inventory of m, and returns marks that cover each pack up to its slice there. It returns nil if finishBatch
+// markInventory updates the inventory of m, and returns marks that cover each pack up to its slice there, without the gaps. It returns nil if finishBatch
 // ends the update.
 func (t *task) markInventory(ctx context.Context, m *replica.Member, absent *catchup.Absent, finishBatch batchFinisher) (*marks, error) {
 	packs, err := readInventory(ctx, t.session, m, absent)
@@ -100,8 +100,8 @@ func (t *task) markInventory(ctx context.Context, m *replica.Member, absent *cat
 	}
 	progress, err := readScrubProgress(ctx, m) // The inventory lacks the parts of a lost slice.
 	covered := map[codec.ID][]packstore.File{}
-	for packID, last := range packs.lastSlices {
-		covered[packID] = []packstore.File{{Range: packstore.Range{To: last.GetEnd()}}}
+	for packID := range packs.lastSlices {
+		covered[packID] = packs.listCoveredRanges(packID)
 	}
 	return &marks{storeWalk: storeWalk{member: m, absent: absent, covered: covered, lost: progress.Lost}}, err
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -14,6 +13,8 @@ import (
 type findingCase struct {
 	// rollbackReplay is Sizes.RollbackReplay.
 	rollbackReplay int64
+	// hashBatch is Sizes.HashBatch. With 1, one sync does not end the search.
+	hashBatch int64
 	// isFollowed puts a saved upload behind the corrupt one in its pack.
 	isFollowed bool
 }
@@ -30,7 +31,9 @@ var undecidedCases = map[string]findingCase{
 // syncWithUnreachedFinding returns a clone that has found an unsaved upload corrupt on both servers, and has then synced a commit.
 func (f *fixture) syncWithUnreachedFinding(c findingCase) *lab {
 	ctx := f.T.Context()
-	AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) { environment.Sizes.RollbackReplay = c.rollbackReplay })
+	AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) {
+		environment.Sizes.RollbackReplay, environment.Sizes.HashBatch = c.rollbackReplay, c.hashBatch
+	})
 	f.newLab("main").save(12)
 	if size := f.sumSizes(0, "/heads/"); size <= largeRemoteReplay {
 		f.T.Fatalf("the records have %d bytes, expected more than %d", size, largeRemoteReplay)
@@ -82,20 +85,79 @@ func TestSyncEndsTheFindingOfAnUnreachedSlice(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFindingOfAnUnreachedSliceOutlivesASyncOnALargeRemote(t *testing.T) {
-	const bugID, reason = "seed 9000104000189", "IsSaved is false with 2 lost servers"
+func TestSyncEndsTheFindingOfAnUnreachedSliceThatTheInventoryLeavesUndecided(t *testing.T) {
 	for name, c := range undecidedCases {
 		t.Run(name, func(t *testing.T) {
 			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-				reader := f.syncWithUnreachedFinding(c)
-				knownissue.ExpectFailure(t, bugID, reason, reader.checkSavedStatus())
-				if c.isFollowed { // No update of the inventory decides this case.
-					MustSucceed(RunMaintenanceStep(t.Context(), reader.Repository))
-					knownissue.ExpectFailure(t, bugID, reason, reader.checkSavedStatus())
+				expectError(t, "checkSavedStatus", f.syncWithUnreachedFinding(c).checkSavedStatus(), nil)
+			})
+		})
+	}
+}
+
+// syncUntilSaved returns the number of syncs, each of a new commit, after which the status of l is saved, or maxCount.
+func (l *lab) syncUntilSaved(maxCount int) (syncCount int) {
+	for ; syncCount < maxCount && l.checkSavedStatus() != nil; syncCount++ {
+		l.commit(1, valueSize)
+		MustReturn(l.Sync(l.f.T.Context(), bkv.SyncOptions{}))
+	}
+	return syncCount
+}
+
+func TestSyncsContinueTheSearchForAnUnreachedSlice(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		const maxSyncCount = 40
+		reader := f.syncWithUnreachedFinding(findingCase{rollbackReplay: 1, hashBatch: 1, isFollowed: true})
+		if syncCount := reader.syncUntilSaved(maxSyncCount); syncCount < 2 || syncCount == maxSyncCount {
+			t.Errorf("syncCount is %d, expected at least 2 and less than %d", syncCount, maxSyncCount)
+		}
+	})
+}
+
+func TestSearchKeepsTheFindingOfAReachedSlice(t *testing.T) {
+	for _, hashBatch := range []int64{0, 1} {
+		t.Run(fmt.Sprint("hashBatch=", hashBatch), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				const maxSyncCount = 12
+				AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) {
+					environment.Sizes.RollbackReplay, environment.Sizes.HashBatch = 1, hashBatch
+				})
+				f.newLab("main").save(1)
+				reader, author := f.newLab("main"), f.newLab("other")
+				value := author.getValue(author.save(1))
+				author.save(3)
+				for index := range f.Servers {
+					f.corruptValue(index, value)
+				}
+				_, err := reader.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{})
+				expectError(t, "VerifyRemote", err, bkv.ErrCorrupt)
+				if syncCount := reader.syncUntilSaved(maxSyncCount); syncCount < maxSyncCount {
+					t.Errorf("the status is saved after %d syncs, although no server has a saved value", syncCount)
 				}
 			})
 		})
 	}
+}
+
+func TestStepsSettleBitRotInAnUnsavedUploadBeforeASavedOne(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) {
+			environment.Sizes.RollbackReplay, environment.Sizes.EveryPassRefCount = 1, 1
+		})
+		winner := f.newLab("main")
+		winner.save(1)
+		lab := f.newLab("main")
+		lab.save(1)
+		MustReturn(winner.Pull(t.Context(), bkv.PullOptions{}))
+		winner.save(1)
+		value := lab.getValue(lab.commit(2, valueSize))
+		ExpectPush(t, lab.Repository, bkv.PushRefused, bkv.ErrRefused)
+		MustSucceed(SwitchTo(t.Context(), lab.Repository, "other", "main~1"))
+		SaveNewCommit(t, lab.Repository, "saved")
+		f.corruptValue(1, value)
+		f.runSteps()
+		f.verify(false, nil)
+	})
 }
 
 func TestRepairAndFullMaintenanceEndTheFindingOfAnUnreachedSlice(t *testing.T) {
@@ -108,6 +170,7 @@ func TestRepairAndFullMaintenanceEndTheFindingOfAnUnreachedSlice(t *testing.T) {
 		for name, c := range undecidedCases {
 			t.Run(command+", "+name, func(t *testing.T) {
 				runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+					c.hashBatch = 1
 					reader := f.syncWithUnreachedFinding(c)
 					f.expectAlone(0)
 					f.expectAlone(1)

@@ -92,7 +92,7 @@ func (t *task) settleUnreached(ctx context.Context, m *replica.Member) error {
 }
 
 // settleUnreachedWithin is settleUnreached for at most maxByteCount bytes of uploads, and returns about the bytes that it has read. If
-// markReached finds the remote too large for a bounded step, it takes the uploads behind the slices of the inventory. isStopped is set
+// markReached finds the remote too large for a bounded step, it takes the uploads behind the slices of the inventory and in its gaps. isStopped is set
 // if finishBatch has ended the update of that.
 func (t *task) settleUnreachedWithin(ctx context.Context, m *replica.Member, maxByteCount int64, finishBatch batchFinisher,
 ) (byteCount int64, isStopped bool, _ error) {

@@ -6,6 +6,6 @@
 
 **Cause.** Above 1 MiB of records, nothing decided whether a move reaches a slice. A step checked only the last 1,024 witnesses.
 
-**Fix.** No move reaches a slice behind the one that the inventory has for its pack, and a repair or `maintain` walks all moves for the others. A hash pass checks every witness in resumable batches, at about 600 bytes for each push. Starting epochs after each gap file was rejected: a skipped sequence needs no lost entry. Bit rot in an unsaved upload that a saved one follows in its pack is still left to `repair`, or to a `maintain` that ends a hash pass.
+**Fix.** No move reaches a slice behind the one that the inventory has for its pack, and a repair or `maintain` walks all moves for the others. A hash pass checks every witness in resumable batches, at about 600 bytes for each push. Starting epochs after each gap file was rejected: a skipped sequence needs no lost entry. Bit rot in an unsaved upload that a saved one follows in its pack needed [another fix](N49-bit-rot-before-a-saved-upload.md).
 
 **Test.** `TestCloneForgetsTheCorruptionOfACollectedUpload`, `TestStepsEndTheReportOfALostEntryThatManyPushesFollow`, `TestStepsSettleBitRotInAnUnsavedUpload`.

@@ -9,14 +9,18 @@
 - The stored inventory lacks more than that many bytes of records. The seed's sync ends with its read of the inventory, which fits this case. The seed still fails so at 5d267e08. Its slice is a part of an upload that no move names, which a clone's lookup reads after a `repair --accept-loss` has voided the inventory.
 - A reached slice follows the corrupt one in its pack. The inventory has only the last slice of each pack, so a bounded step does not end that finding either.
 
-**Fix.** None yet. Both cases need a walk beyond the bound of a transfer, and dropping an undecided finding could hide the corruption of saved data. `repair` or `maintain` in the clone that has the finding ends it.
+**Fix.** If the bounded call decides nothing, the clone runs the header walk of a return to service, which is exact and resumable, and keeps its position in a local file.
+Each transfer that writes, and each step, continues it for about 1 MiB or 16 batches. The finding ends when the walk does without having met the slice. A walk that meets it is not repeated.
 
-These were considered later, and not built:
+**Cost.** Those reads, only in a clone with an undecided finding. They follow the push's verdict. The status stays `Not saved` during the walk, which at 1.5 TB takes thousands of syncs by calculation; `maintain` ends it at once.
 
 | option | why not |
 |---|---|
+| Decide by the [gaps of the inventory](N49-bit-rot-before-a-saved-upload.md) | It takes constant time, but is inexact. The inventory follows no link that names a move, and a catch-up can omit that move, so a gap can hold saved data. |
+| Keep the position and the result on the server | Any client could continue the walk, but a stored "unreached" would also end a later finding, after a move has come to reach the slice. |
 | Store with a finding that no move had reached its slice | Only `verify` knows that. The seed's finding comes from a lookup. |
 | Ask the object index, which has an entry for each slice | It is a hint, and still has the slices of broken moves, so neither answer decides. |
 | End the finding after a later pass of the scrub has not listed the slice | It needs no person, but takes up to 40 days at 1.5 TB, and `status` is wrong until then. |
 
-**Tests.** `TestKnownIssueFindingOfAnUnreachedSliceOutlivesASyncOnALargeRemote`, `TestRepairAndFullMaintenanceEndTheFindingOfAnUnreachedSlice`, `TestSyncEndsTheFindingOfAnUnreachedSlice`. They get the unreached slice from a killed push and the finding from `verify`, where the seed has a restore and a sync.
+**Tests.** `TestSyncEndsTheFindingOfAnUnreachedSliceThatTheInventoryLeavesUndecided`, `TestSyncsContinueTheSearchForAnUnreachedSlice`, `TestSearchKeepsTheFindingOfAReachedSlice`, `TestRepairAndFullMaintenanceEndTheFindingOfAnUnreachedSlice`.
+They get the unreached slice from a killed push and the finding from `verify`, where the seed has a restore and a sync.
