@@ -6,12 +6,11 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
-	"github.com/cuvela/bkv/internal/slice"
 )
 
 // An acceptance records that the loss of a marked head was accepted. A member gets it only after the release of that mark. So a mark
@@ -51,38 +50,44 @@ func (u *markUpdate) acceptDiscardedHeads(ctx context.Context, refs []commitlog.
 	for acceptance := range u.acceptances {
 		delete(u.discardedHeads, getMarkKey(acceptance))
 	}
-	for _, discarded := range u.discardedHeads.listSorted() {
-		if _, isUpdated := slices.BinarySearchFunc(refs, discarded.Ref, commitlog.RefID.Compare); !isUpdated {
+	discarded := u.discardedHeads.listSorted()
+	for _, ref := range listMarkedRefs(discarded) {
+		if _, isUpdated := slices.BinarySearchFunc(refs, ref, commitlog.RefID.Compare); !isUpdated {
 			continue
 		}
-		var isPending atomic.Bool
-		if err := u.runOn(ctx, u.members, func(ctx context.Context, m *replica.Member) error {
-			hasMoved, err := hasMovedFrom(ctx, m, discarded)
-			isPending.CompareAndSwap(false, !hasMoved)
+		var formerHeads [2]map[object.Hash]bool
+		if err := u.runOn(ctx, u.members, func(ctx context.Context, m *replica.Member) (err error) {
+			formerHeads[m.GetIndex()], err = readFormerHeads(ctx, m, ref)
 			return err
 		}); err != nil {
 			return err
-		} else if !isPending.Load() { // Otherwise the head still has its first mark, which an interrupted acceptance must release.
-			u.addAcceptance(discarded)
+		}
+		for _, mark := range discarded {
+			// The line precedes the move, and an interrupted `--accept-loss` must still release the first mark.
+			isPending := slices.ContainsFunc(u.members, func(m *replica.Member) bool {
+				return m.GetCachedRecord(ref).GetMove().Head == mark.Head && !formerHeads[m.GetIndex()][mark.Head]
+			})
+			if mark.Ref == ref && !isPending && (formerHeads[0][mark.Head] || formerHeads[1][mark.Head]) {
+				u.addAcceptance(mark)
+			}
 		}
 	}
 	return nil
 }
 
-// hasMovedFrom reports whether the record of mark.Ref on m has another head than mark, or has recently left and regained that one.
-func hasMovedFrom(ctx context.Context, m *replica.Member, mark commitlog.Mark) (bool, error) {
-	if m.GetCachedRecord(mark.Ref).GetMove().Head != mark.Head {
-		return true, nil
-	}
-	moveCount := 0
-	for move, err := range m.IterateMoves(ctx, mark.Ref, math.MaxInt64) {
-		if moveCount++; err != nil || moveCount > maxComparedMoveCount {
-			return false, err
-		} else if move.Head != mark.Head && move.Previous == slice.Abbreviate(mark.Head) {
-			return true, nil
+// readFormerHeads returns the heads that the last maxComparedMoveCount moves of ref on m have replaced.
+func readFormerHeads(ctx context.Context, m *replica.Member, ref commitlog.RefID) (map[object.Hash]bool, error) {
+	isFormer, moveCount := map[object.Hash]bool{}, 0
+	var next commitlog.Move
+	for move, err := range m.IterateMoves(ctx, ref, math.MaxInt64) {
+		if err != nil || moveCount > maxComparedMoveCount {
+			return isFormer, err
+		} else if moveCount > 0 && move.Head != next.Head {
+			isFormer[move.Head] = true
 		}
+		next, moveCount = move, moveCount+1
 	}
-	return false, nil
+	return isFormer, nil
 }
 
 // compareWithAcceptances returns the marks of the members that have an acceptance. outdated are those that precede one on each member
