@@ -67,6 +67,30 @@ func TestReadOnlyCloneUsesAServerAgainOnceItsPackIsHealed(t *testing.T) {
 	})
 }
 
+func TestReadOnlyCloneUsesAServerAgainOnceItsPackDirectoryHasReturned(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		author := f.newLab("main")
+		valuePath, _ := f.findValue(1, author.getValue(author.save(1)))
+		monitor, packs := f.newReadOnlyClone(), filepath.Dir(filepath.Dir(valuePath))
+		expectLostCount := func(when string, expected int) {
+			if status := MustReturn(monitor.GetStatus(t.Context(), "")); len(status.LostServers) != expected {
+				t.Fatalf("the lost servers are %q %s, expected %d", status.LostServers, when, expected)
+			}
+		}
+		MustReturn(monitor.Fetch(t.Context(), bkv.FetchOptions{}))
+		MustSucceed(os.Rename(packs, packs+"-moved"))
+		expectHealth(t, monitor, bkv.ServerHealthy, bkv.ServerLost)
+		expectLostCount("without the directory", 1)
+		MustSucceed(os.Mkdir(packs, 0o777))
+		MustReturn(monitor.Fetch(t.Context(), bkv.FetchOptions{}))
+		expectLostCount("with an empty directory", 1)
+		MustSucceed(os.Remove(packs))
+		MustSucceed(os.Rename(packs+"-moved", packs))
+		expectHealth(t, monitor, bkv.ServerHealthy, bkv.ServerHealthy)
+		expectLostCount("after its return", 0)
+	})
+}
+
 // zeroRecords makes the records of the server at index read as zeros until the result is called.
 func (f *fixture) zeroRecords(index int) (restore func()) {
 	contents := map[string][]byte{}

@@ -3,10 +3,14 @@ package replica
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/slice"
 )
 
@@ -15,7 +19,7 @@ import (
 // maxEvidenceCount bounds the evidence that one finding keeps.
 const maxEvidenceCount = 256
 
-// evidence is what a member was found to lack: a position in the file Path, an entry of Ref, or a slice.
+// evidence is what a member was found to lack: a position in the file Path, an entry of Ref, a slice, or a directory.
 type evidence struct {
 	Path     string             `json:",omitzero"`
 	Position commitlog.Position `json:",omitzero"`
@@ -27,11 +31,24 @@ type evidence struct {
 	// IsUnreadable means instead that the server could not read all of [From, To) in Path.
 	IsUnreadable bool `json:",omitzero"`
 
-	Slice slice.Address `json:",omitzero"`
+	Slice     slice.Address `json:",omitzero"`
+	Directory string        `json:",omitzero"`
 }
 
 func newEntryEvidence(ref commitlog.RefID, entry commitlog.Entry) evidence {
 	return evidence{Ref: ref, From: entry.Start, To: entry.Start + 1, Nonce: entry.Nonce}
+}
+
+// listPackEvidence returns the evidence of a missing packstore.PackDirectory. An empty one can take its place, so that includes the slices
+// of the heads that the clone has seen on m.
+func (m *Member) listPackEvidence() []evidence {
+	missing, seen := []evidence{{Directory: m.Files.GetPath(packstore.PackDirectory)}}, m.ListSeenMoves()
+	for _, name := range slices.Sorted(maps.Keys(seen)) {
+		if len(missing) < maxEvidenceCount && m.IsEvidence(seen[name]) && !seen[name].Slice.IsZero() {
+			missing = append(missing, evidence{Slice: seen[name].Slice})
+		}
+	}
+	return missing
 }
 
 // isRefuted reports whether m has what e names.
@@ -39,6 +56,9 @@ func (e evidence) isRefuted(ctx context.Context, m *Member) (bool, error) {
 	if e.IsUnreadable {
 		extent, err := m.Files.ReadExtent(ctx, e.Path, e.From, e.To-e.From)
 		return err == nil && extent.UnreadableEnd == 0 && extent.GetEnd() == e.To, err
+	} else if e.Directory != "" {
+		_, err := m.Client.Stat(ctx, e.Directory)
+		return err == nil, failure.Ignore(err, fs.ErrNotExist)
 	} else if e.Path != "" {
 		return m.Files.hasPosition(ctx, e.Path, e.Position)
 	} else if !e.Slice.IsZero() {

@@ -315,7 +315,7 @@ func (m *Member) ExplainAbsence(ctx context.Context, err error) error {
 	if err := m.Files.CheckDirectory(ctx); err != nil {
 		return err
 	} else if errors.Is(packsErr, fs.ErrNotExist) && m.GetError() == nil {
-		return m.ReportLoss(commitlog.StaleLoss, "the directory %q is missing", packstore.PackDirectory)
+		return m.reportEvidence(fmt.Sprintf("the directory %q is missing", packstore.PackDirectory), m.listPackEvidence()...)
 	}
 	return failure.Errorf(failure.ErrCorrupt, "a path of the remote is missing: %s; run `bkv repair`", err.Error())
 }
