@@ -40,6 +40,25 @@ func (s *syncMerger) mergeBranch(ctx context.Context) (mayOffer bool, err error)
 	return !s.options.FastForwardOnly && (len(s.listing.Branches) > 0 || allowsUnrelated), err
 }
 
+// fastForwardToCommonHead is branchsync.Request.FastForwardToCommonHead.
+func (s *syncMerger) fastForwardToCommonHead(ctx context.Context) bool {
+	if len(s.listing.Branches) != 1 || s.listing.Branches[0].SplitCommit.IsZero() {
+		return false
+	}
+	branch := s.listing.Branches[0]
+	bases, err := s.repository.graph.FindMergeBases(ctx, branch.Commit, branch.SplitCommit)
+	if err != nil || len(bases) != 1 {
+		return false
+	}
+	merged, err := s.repository.local.mergeIntoBranch(ctx, s.branch, []Ref{{Name: s.remote.Name + "/" + branch.Name, Commit: bases[0]}}, MergeOptions{FastForwardOnly: true})
+	if err != nil || merged.Commit != bases[0] {
+		return false
+	}
+	s.result.Merge = merged
+	s.repository.options.Remote.warn(fmt.Sprintf("two later pushes to %s have reached one server each, and conflict; the next sync reports that", branch.Name))
+	return true
+}
+
 // mergeOrRestore merges the fetched branch. If that is refused, it undoes the merges of the earlier
 // rounds and merges again, so that the error describes the branch as the sync leaves it.
 //

@@ -44,6 +44,9 @@ type Request struct {
 	Fetch func(ctx context.Context) error
 	// Merge merges the last fetched head into the local branch. It reports whether another client may merge the result.
 	Merge func(ctx context.Context) (mayOffer bool, err error)
+	// FastForwardToCommonHead follows a conflict of Merge. If the fetched heads of the servers have diverged, it tries to fast-forward the
+	// local branch to the commit that has all of their common history.
+	FastForwardToCommonHead func(ctx context.Context) (hasSucceeded bool)
 }
 
 // Result is the result of Run, which is also meaningful with an error.
@@ -122,6 +125,10 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 			if errors.Is(err, object.ErrMissing) && s.tracker.Store.IsLazy() && !hasRefetched {
 				hasRefetched = true
 				continue
+			}
+			// Both heads follow the merge that has saved this sync's commit, and neither is saved. Their conflict is that of the next sync.
+			if s.isSavedBeforePull && errors.Is(err, failure.ErrConflict) && s.FastForwardToCommonHead(ctx) {
+				mayOffer, err = false, nil
 			}
 		}
 		if !s.isSavedBeforePull && (errors.Is(err, failure.ErrConflict) || (s.hasOffered && errors.Is(err, failure.ErrInvalid))) {
