@@ -314,8 +314,26 @@ func (h *history) inferAncestors(moves map[*salvagedRef][]commitlog.Move) {
 			if !isReached && len(lost) == 1 {
 				addAncestor(lost[0], previous.Head)
 			}
+			for _, hash := range h.listLinearCommits(move, previous) {
+				if gap := h.gaps[hash]; gap != nil && len(gap.Ancestors) == 0 {
+					addAncestor(hash, previous.Head)
+				}
+			}
 		}
 	}
+}
+
+// listLinearCommits returns the commits of the damaged upload of move if each of them descends from the head of previous. That is so if
+// the upload links only to that head, and has one commit for each generation between the two: the longest path then needs them all.
+func (h *history) listLinearCommits(move, previous commitlog.Move) []object.Hash {
+	damaged := h.salvage.damaged[move.Slice]
+	if damaged == nil || !damaged.hasTable || !slices.Contains(damaged.commits, move.Head) || int64(len(damaged.commits)) != move.Generation-previous.Generation ||
+		slices.ContainsFunc(damaged.header.Links, func(link slice.Link) bool {
+			return link.Commit != slice.Abbreviate(previous.Head) && (!link.IsPart() || link.Address.CommitLength > 0)
+		}) {
+		return nil
+	}
+	return damaged.commits
 }
 
 // inferParents returns the only lost commit of the damaged upload at address, with its parents and its loss.Entry.Witness. Each commit and
