@@ -277,6 +277,9 @@ func (w *world) drainInbox() bool {
 
 // runFor handles the events of the next duration of simulated time.
 func (w *world) runFor(duration time.Duration) {
+	for ; duration >= maxWaitTime; duration -= maxWaitTime / 2 { // runUntil would take the delay itself for a timeout.
+		w.runFor(maxWaitTime / 2)
+	}
 	hasElapsed := false
 	w.scheduleEvent(duration, func() { hasElapsed = true })
 	w.runUntil("a delay", func() bool { return hasElapsed })
