@@ -123,7 +123,7 @@ func (x *Index) checkDirectories(ctx context.Context, mapping Mapping, names *fi
 			}
 		}
 	}
-	if err := x.findRecreated(ctx, statuses); err != nil {
+	if err := x.findRecreated(ctx, statuses, mapping.IsExclusive); err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(entries, func(entry tree.Entry) bool { return isLegacyEntry(entry.Value) }) {
@@ -218,7 +218,7 @@ func (x *Index) replaceMarkers(ctx context.Context, mapping Mapping, statuses []
 			}
 		}
 		x.markedPaths[status.path] = true
-		edits[status.bindingKey] = encodeAsRef(status.binding)
+		edits[status.bindingKey], edits[status.bindingKey+storeSuffix] = encodeAsRef(status.binding), x.getStoreEntry()
 	}
 	x.Root, err = tree.Apply(ctx, x.Objects, x.Root, iterateEdits(edits))
 	return err

@@ -73,6 +73,7 @@ func (x *Index) forgetDirectories(ctx context.Context, r *Record, mapping Mappin
 		}
 		entries = append(entries, entry)
 	}
+	mapping.IsExclusive = mapping.IsExclusive || r.IsExclusive
 	statuses, err := x.checkDirectories(ctx, mapping, mapping.newNameMap(ctx, x.Objects, r.Files), entries)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,8 @@ package baseline
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"iter"
 
 	"github.com/cuvela/bkv/internal/filetree"
@@ -12,26 +14,40 @@ import (
 )
 
 // A directory is recreated if it has replaced the recorded one, and shows that no other clone has used it: it accepts a marker and
-// has none, or it has the last marker of some directory of this clone, as a renamed one or a disk that is mounted late does. Its files
-// have no base, since they may be older copies. Record.Former still shows whether anybody else has changed their keys.
+// has none, or it has the last marker of some directory of this clone, as a renamed one or a disk that is mounted late does. One that refuses
+// a marker must be declared exclusive. Its files have no base, since they may be older copies.
+// Record.Former still shows whether anybody else has changed their keys.
 
 const (
 	// formerBindingSuffix follows the key of a binding, for the one that it has replaced in a recreated directory.
 	formerBindingSuffix = "/former"
 	// pendingBindingSuffix follows that key while a recreated directory is marked, so that a crash leaves no foreign marker.
 	pendingBindingSuffix = "/pending"
+	// storeSuffix follows that key, for the store that has written the binding. Without markers, a restored clone looks like a new directory.
+	storeSuffix = "/store"
 )
 
 // findRecreated sets isRecreated in each of statuses.
-func (x *Index) findRecreated(ctx context.Context, statuses []directoryStatus) error {
+func (x *Index) findRecreated(ctx context.Context, statuses []directoryStatus, isExclusive bool) error {
 	isReplaced := func(status directoryStatus) bool {
 		return status.exists && status.token == filetree.Marker{} && status.binding != binding{} && !isLegacyEntry(status.entry)
 	}
 	isForeign, err := x.selectForeignMarkers(ctx, statuses, isReplaced)
 	for index, status := range statuses {
-		statuses[index].isRecreated = isReplaced(status) && !isForeign[status.Marker] && filetree.CanWriteMarker(status.path)
+		if !isReplaced(status) || isForeign[status.Marker] || err != nil {
+			continue
+		} else if statuses[index].isRecreated = filetree.CanWriteMarker(status.path); !statuses[index].isRecreated && isExclusive {
+			var store value.Ref
+			store, _, err = tree.Get(ctx, x.Objects, x.Root, []byte(status.bindingKey+storeSuffix))
+			statuses[index].isRecreated = store == x.getStoreEntry()
+		}
 	}
 	return err
+}
+
+// getStoreEntry returns the value of a key with storeSuffix.
+func (x *Index) getStoreEntry() value.Ref {
+	return encodeAsRef(sha256.Sum256(fmt.Append(nil, x.StoreID)))
 }
 
 // selectForeignMarkers returns the markers that no binding expects, among those of the statuses for which isSelected is true. A

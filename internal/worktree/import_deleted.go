@@ -17,7 +17,7 @@ const filesPerHistorySearch = 1 << 16
 
 // checkNewFiles turns into a conflict each of outcomes that adds a file which may predate the deletion of its key, unless the
 // history shows that the key has never existed. A file at a listed path was created since the last import, and needs no search.
-// It also applies skipOlderVersions.
+// It also applies skipOlderVersions and recordStaleExports.
 func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq2[fileOutcome, error]) iter.Seq2[fileOutcome, error] {
 	if d.options.Force || d.batch.after.Commit.IsZero() {
 		return outcomes
@@ -25,7 +25,7 @@ func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq
 	return func(yield func(fileOutcome, error) bool) {
 		for group, err := range pipeline.Group(outcomes, filesPerHistorySearch, pipeline.CountOne) {
 			if err == nil {
-				err = cmp.Or(d.skipDeletedKeys(ctx, group), d.skipOlderVersions(ctx, group))
+				err = cmp.Or(d.skipDeletedKeys(ctx, group), d.skipOlderVersions(ctx, group), d.recordStaleExports(ctx, group))
 			}
 			if err != nil {
 				yield(fileOutcome{}, err)

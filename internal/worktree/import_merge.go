@@ -61,6 +61,8 @@ type fileOutcome struct {
 	isDiscarded bool
 	// isRecreated is set if the file is staged without a base, unless it is an earlier version of its key.
 	isRecreated bool
+	// isExported is that of keyVersions.
+	isExported bool
 }
 
 // keyVersions holds the versions of one key. A zero value is absent.
@@ -75,6 +77,8 @@ type keyVersions struct {
 	isDiscarded bool
 	// isOverwritten is set if another value has replaced the import of recorded before its commit.
 	isOverwritten bool
+	// isExported is set if the key has changed since an export wrote recorded.
+	isExported bool
 	// isUnavailable is set if only a download can show base.
 	isUnavailable bool
 	// isRecreated is set by findRecreatedFiles.
@@ -123,7 +127,7 @@ func (m *fileMerger) mergeFiles(ctx context.Context, files []tree.Entry) (outcom
 			return nil, err
 		}
 		outcome.file = tree.Entry{Key: []byte(versions.key), Value: versions.file}
-		outcome.current, outcome.isDiscarded = versions.current, versions.isDiscarded
+		outcome.current, outcome.isDiscarded, outcome.isExported = versions.current, versions.isDiscarded, versions.isExported
 		outcome.isCommitted = versions.file == outcome.staged && versions.file == versions.committed
 		outcome.isFound = versions.recorded.IsZero() && (versions.file == versions.current || versions.base == baseline.Unknown)
 		outcome.isNew = outcome.skipCause == "" && !versions.file.IsZero() && versions.recorded.IsZero() && versions.current.IsZero()
@@ -202,6 +206,7 @@ func (m *fileMerger) findBases(ctx context.Context, allVersions []*keyVersions) 
 		return explainCorruptBaseline(err)
 	}
 	for _, versions := range changedKeys {
+		versions.isExported = origins[versions.key] == baseline.Origin{} && staged[versions.key].IsZero()
 		versions.isOverwritten = origins[versions.key].IsOverwritten || (!staged[versions.key].IsZero() && versions.current != merged[versions.key])
 	}
 	for _, versions := range newFiles {

@@ -33,11 +33,12 @@ const maxComparedBytes = 64 << 20
 type fileChecker struct {
 	*Worktree
 	listing                *filetree.Listing
+	index                  *baseline.Index
 	record                 baseline.Record
 	savedCommit, savedTree Hash
 	lostCount              int
 	comparedBytes          atomic.Int64
-	// savedOrigins caches the results of isOriginSaved.
+	// savedOrigins caches the results of isCommitSaved.
 	savedOrigins sync.Map
 }
 
@@ -52,7 +53,7 @@ func (w *Worktree) VisitUnsavedFiles(ctx context.Context, directory string, opti
 	if err := cmp.Or(mappingErr, indexErr, err); err != nil {
 		return err
 	}
-	c := &fileChecker{Worktree: w, savedCommit: savedCommit, savedTree: tree.EmptyRoot, lostCount: w.countLostObjects()}
+	c := &fileChecker{Worktree: w, index: index, savedCommit: savedCommit, savedTree: tree.EmptyRoot, lostCount: w.countLostObjects()}
 	if c.record, err = index.ReadRecord(ctx, mapping, tree.EmptyRoot); err != nil {
 		return explainCorruptBaseline(err)
 	}
@@ -101,7 +102,8 @@ func (c *fileChecker) checkFiles(ctx context.Context, files []filetree.ListedFil
 		case err != nil:
 			state.Cause, state.Reason = filetree.SkipUnreadable, err.Error()
 		case matchesStatEntry(stats[file.Key], digest, version, c.lostCount):
-			if version == saved[file.Key] || c.isOriginSaved(ctx, file.Key) || c.isFollowedVersion(ctx, file.Key, version) {
+			if version == saved[file.Key] || c.isOriginSaved(ctx, file.Key) || c.isFollowedVersion(ctx, file.Key, version) ||
+				c.isDescendantSaved(ctx, file.Key, version) {
 				continue
 			}
 			state.Cause, state.Reason = SkipUnsaved, "it is imported, but not known to be on every server"
@@ -117,14 +119,24 @@ func (c *fileChecker) checkFiles(ctx context.Context, files []filetree.ListedFil
 func (c *fileChecker) isOriginSaved(ctx context.Context, key string) bool {
 	origins, err := c.record.GetOrigins(ctx, c.Store, []string{key})
 	origin := origins[key]
-	if err != nil || origin.Commit.IsZero() || origin.IsOverwritten || c.savedCommit.IsZero() {
+	return err == nil && !origin.IsOverwritten && c.isCommitSaved(ctx, origin.Commit)
+}
+
+// isDescendantSaved reports whether recordStaleExports has found version in the history of a saved commit.
+func (c *fileChecker) isDescendantSaved(ctx context.Context, key string, version value.Ref) bool {
+	commit, err := c.index.GetDescendant(ctx, tree.Entry{Key: []byte(key), Value: version})
+	return err == nil && c.isCommitSaved(ctx, commit)
+}
+
+func (c *fileChecker) isCommitSaved(ctx context.Context, commit Hash) bool {
+	if commit.IsZero() || c.savedCommit.IsZero() {
 		return false
 	}
-	isSaved, found := c.savedOrigins.Load(origin.Commit)
+	isSaved, found := c.savedOrigins.Load(commit)
 	if !found {
-		isAncestor, err := c.Graph.IsAncestor(ctx, origin.Commit, c.savedCommit)
+		isAncestor, err := c.Graph.IsAncestor(ctx, commit, c.savedCommit)
 		isSaved = isAncestor && err == nil
-		c.savedOrigins.Store(origin.Commit, isSaved)
+		c.savedOrigins.Store(commit, isSaved)
 	}
 	return isSaved.(bool)
 }

@@ -20,6 +20,8 @@ type Worktree struct {
 	recentFiles     filetree.RecentFiles
 	// olderVersions holds each fileVersion that skipOlderVersions has found in the history, so that no later scan searches again.
 	olderVersions sync.Map
+	// absentVersions holds each fileVersion that recordStaleExports has not found.
+	absentVersions sync.Map
 	// prefetchedRoots holds, for each prefix, the staged tree of the last PrefetchKeys.
 	prefetchedRoots sync.Map
 }

@@ -1,0 +1,54 @@
+package worktree_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	. "github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/filetree"
+)
+
+// importReadOnly is importFiles while the directory refuses a marker, also from root.
+func (w *workingDirectory) importReadOnly(options ImportOptions, expectedSkipped ...string) {
+	w.t.Helper()
+	const immutableFlag = 0x10 // FS_IMMUTABLE_FL
+	directory := mustReturn(os.Open(w.path))
+	defer directory.Close()
+	mustSucceed(directory.Chmod(0o555))
+	defer func() { mustSucceed(directory.Chmod(0o755)) }()
+	if flags, err := unix.IoctlGetUint32(int(directory.Fd()), unix.FS_IOC_GETFLAGS); err == nil &&
+		unix.IoctlSetPointerInt(int(directory.Fd()), unix.FS_IOC_SETFLAGS, int(flags|immutableFlag)) == nil {
+		defer func() { mustSucceed(unix.IoctlSetPointerInt(int(directory.Fd()), unix.FS_IOC_SETFLAGS, int(flags))) }()
+	}
+	if filetree.CanWriteMarker(w.path) || filetree.GetDirectoryID(w.path) == (filetree.DirectoryID{}) {
+		w.t.Skip("the directory cannot be made read-only, or has no stable identity")
+	}
+	w.importFiles(options, expectedSkipped...)
+}
+
+func TestReadOnlyDirectoryCanBeRecreatedIfItIsExclusive(t *testing.T) {
+	for _, isExclusive := range []bool{false, true} {
+		w := &workingDirectory{t, mustInit(t), t.TempDir()}
+		options := ImportOptions{AcceptRecreated: true, CommitMessage: "scan", Exclusive: isExclusive}
+		recreate := func(content string) {
+			mustSucceed(os.Rename(w.path, filepath.Join(t.TempDir(), "earlier")))
+			mustSucceed(os.Mkdir(w.path, 0o777))
+			w.writeFile("result", content)
+		}
+		w.writeFile("result", "monday")
+		w.importReadOnly(options)
+		restored := w.copyClone()
+		if recreate("tuesday"); !isExclusive {
+			w.importReadOnly(options, "result:conflict")
+			continue
+		}
+		w.importReadOnly(options)
+		w.expectValue("result", "tuesday")
+		restored.importReadOnly(options, "result:conflict") // it cannot know of that import, which somebody may have reverted
+		recreate("monday")
+		w.importReadOnly(options, "result:conflict")
+	}
+}
