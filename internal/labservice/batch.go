@@ -33,7 +33,12 @@ type backlog struct {
 }
 
 // batchShare counts the bytes of one class of the files of a batch.
-type batchShare struct{ admittedBytes, skippedBytes, deferredBytes int64 }
+type batchShare struct {
+	admittedBytes, skippedBytes, deferredBytes int64
+	// smallBytes is the part of admittedBytes in files of up to half a share. A share also takes one larger file.
+	smallBytes   int64
+	hasLargeFile bool
+}
 
 type admittedFile struct {
 	share *batchShare
@@ -43,13 +48,16 @@ type admittedFile struct {
 	isSkipped, isCommitted bool
 }
 
-// batch admits the files of one commit: up to a quarter of the size limit, or one larger file, and only what the disk has room for.
+// batch admits the files of one commit: up to a quarter of the size limit, and one large file, and only what the disk has room for.
 type batch struct {
 	disk     *diskBudget
 	previous backlog
 	// isPaused defers the files of the backlog while the earlier batches are being saved.
 	isPaused  bool
 	startTime time.Time
+	// priorityPath is the hash of a path that newShare admits even if it is full. Files that change in every interval never join the
+	// backlog, so the deferred ones get that priority in turn, by their hashes. nextPriorityPath is the next one, or else priorityPath.
+	priorityPath, nextPriorityPath uint64
 
 	mutex sync.Mutex
 	// usage is measured for the first file.
@@ -73,7 +81,7 @@ func (b *batch) listShares() []*batchShare {
 
 func (b *batch) sumShares() (total batchShare) {
 	for _, share := range b.listShares() {
-		total = batchShare{total.admittedBytes + share.admittedBytes, total.skippedBytes + share.skippedBytes, total.deferredBytes + share.deferredBytes}
+		total.admittedBytes, total.deferredBytes = total.admittedBytes+share.admittedBytes, total.deferredBytes+share.deferredBytes
 	}
 	return total
 }
@@ -122,16 +130,24 @@ func (b *batch) reserveSpace(path string, byteCount int64, changeTime time.Time)
 	} else if !changeTime.Before(b.previous.startTime) {
 		share = &b.newShare
 	}
-	isFull := (share.admittedBytes > 0 && share.admittedBytes+byteCount > b.getMaxShare()) || (b.isPaused && share != &b.newShare) || isRetried
+	isLarge, hasPriority := byteCount > b.getMaxShare()/2, share == &b.newShare && pathHash == b.priorityPath
+	isFull := (isLarge && share.hasLargeFile) || (!isLarge && share.smallBytes+byteCount > b.getMaxShare())
+	isFull = (isFull && !hasPriority) || (b.isPaused && share != &b.newShare) || isRetried
 	if reservedBytes := b.disk.reservedBytes.Add(byteCount); isFull || reservedBytes > room {
 		b.disk.reservedBytes.Add(-byteCount)
 		b.addDeferredFile(pathHash, byteCount)
 		if share.deferredBytes += byteCount; hasFailed {
 			b.deferredRetries = append(b.deferredRetries, pathHash)
+		} else if share == &b.newShare && pathHash-b.priorityPath-1 < b.nextPriorityPath-b.priorityPath-1 { // the subtractions wrap around
+			b.nextPriorityPath = pathHash
 		}
 		return bkv.ErrBatchFull
 	}
-	share.admittedBytes += byteCount
+	if share.admittedBytes += byteCount; isLarge {
+		share.hasLargeFile = true
+	} else {
+		share.smallBytes += byteCount
+	}
 	b.admitted[pathHash] = admittedFile{share: share, byteCount: byteCount}
 	return nil
 }

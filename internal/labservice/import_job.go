@@ -26,7 +26,9 @@ type importJob struct {
 	// pollFailureTime is zero unless isOnline waits for a sync.
 	pollFailureTime time.Time
 	backlog         backlog
-	files           fileTracker
+	// priorityPath is that of the next batch.
+	priorityPath uint64
+	files        fileTracker
 }
 
 func (j *importJob) importFiles(ctx context.Context) runResult {
@@ -105,7 +107,9 @@ func (j *importJob) scanDirectory(ctx context.Context, isFullScan bool) (result 
 		}
 	}
 	if next := b.finish(); err == nil {
-		j.backlog = next
+		if j.backlog = next; isFullScan { // only that reads the growing files
+			j.priorityPath = b.nextPriorityPath
+		}
 	}
 	return result, err
 }
@@ -129,7 +133,7 @@ func (j *importJob) isOnline(ctx context.Context) bool {
 
 // startBatch lets a backlog proceed only as fast as it is saved and freed. While the syncs fail, only the disk limits it.
 func (j *importJob) startBatch(ctx context.Context, head bkv.Ref) *batch {
-	b := &batch{disk: &j.disk, previous: j.backlog, startTime: time.Now()}
+	b := &batch{disk: &j.disk, previous: j.backlog, startTime: time.Now(), priorityPath: j.priorityPath, nextPriorityPath: j.priorityPath}
 	if j.backlog.startTime.IsZero() {
 		return b
 	}

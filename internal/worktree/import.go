@@ -80,7 +80,7 @@ func (w *Worktree) ImportDirectory(ctx context.Context, directory string,
 		return ImportResult{}, failure.Errorf(failure.ErrInvalid, "UseStatCache and ReserveSpace cannot be combined with DeleteMissing or Force")
 	}
 	result, err := w.runImport(ctx, options, func(i *importer) error { return i.readDirectory(ctx, directory, false) })
-	if w.needsDownload(ctx, err) { // the check of each file's nodes is slow, and rarely needed
+	if w.needsDownload(ctx, err) || (options.UseStatCache && w.mayBeAcceptedLoss(err)) { // the check of each file's nodes is slow, and rarely needed
 		result, err = w.runImport(ctx, options, func(i *importer) error { return i.readDirectory(ctx, directory, true) })
 	}
 	if w.needsDownload(ctx, err) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tree"
@@ -236,7 +237,11 @@ func (d *directoryImporter) addFile(file filetree.File) error {
 		d.segmentedFiles[string(file.Key)] = file
 	}
 	if file.StatDigest != (filetree.StatDigest{}) {
-		if err := d.statEdits.Add(tree.Entry{Key: file.Key, Value: getStatEntry(file.StatDigest, file.Value, d.lostCount)}); err != nil {
+		version := file.Value
+		if !file.IsAppendOnly { // its key may have segments, and matchesStatEntry accepts this for both forms
+			version = segment.GetManifestRef(file.Value)
+		}
+		if err := d.statEdits.Add(tree.Entry{Key: file.Key, Value: getStatEntry(file.StatDigest, version, d.lostCount)}); err != nil {
 			return err
 		}
 	}

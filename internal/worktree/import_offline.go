@@ -20,10 +20,15 @@ func (w *Worktree) needsDownload(ctx context.Context, err error) bool {
 	return errors.Is(err, object.ErrMissing) && lazy.IsWithoutDownloads(ctx) && w.Objects.IsLazy()
 }
 
-// getLocalValues is tree.GetMany, with the value of fallback for each key whose nodes need a download.
+// mayBeAcceptedLoss reports whether err shows a missing object, on a remote that has accepted a loss.
+func (w *Worktree) mayBeAcceptedLoss(err error) bool {
+	return errors.Is(err, object.ErrMissing) && !w.Graph.GetLosses().IsEmpty()
+}
+
+// getLocalValues is tree.GetMany, with the value of fallback for each key whose nodes need a download, or are lost.
 func (w *Worktree) getLocalValues(ctx context.Context, root Hash, keys []string, fallback map[string]value.Ref) (map[string]value.Ref, error) {
 	values, err := tree.GetMany(ctx, w.Objects, root, keys)
-	if !w.needsDownload(ctx, err) {
+	if !w.needsDownload(ctx, err) && !w.mayBeAcceptedLoss(err) {
 		return values, err
 	}
 	values = map[string]value.Ref{}

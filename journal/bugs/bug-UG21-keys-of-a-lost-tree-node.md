@@ -18,3 +18,6 @@ Each merge with an earlier base would also still need the lost leaf. `verify` no
 
 **Check (model-labelled): not a limit.** The argument holds for the write of one key. But an explicit deletion of a prefix that covers the whole range has one result in both histories, and needs no entry of
 the leaf. The keys could be written after that. It is not built, as the diff, the push and each merge with an earlier base read the leaf, so the row stays a refusal.
+
+**One such file stopped a whole lab.** A test with a watcher showed that one file in the lost range failed every scan, so 201 other files stayed unsaved, and `status` of a full clone could not list them.
+A scan now repeats with the check of each file's nodes that an offline scan uses, and skips only the files that need the lost one. `TestFilesInALostTreeNodeStopNoOtherFile` shows that.
