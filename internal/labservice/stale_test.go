@@ -37,3 +37,20 @@ func TestExportedFileStaysSavedAfterAChangeOfItsKey(t *testing.T) {
 		l.expectUnsaved("local:unsaved")
 	})
 }
+
+func TestFileWhoseValueIsOnlyStagedFailsTheImport(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 1), "")
+		CommitKey(t, l.repository, testPrefix+"a.csv", "old")
+		l.writeFile("a.csv", "new")
+		l.expectScanError("`bkv put KEY --file FILE` and `bkv commit")
+		MustSucceed(l.repository.PutBytes(t.Context(), testPrefix+"a.csv", []byte("new")))
+		l.writeFile("other", "1")
+		_ = l.scanFiles() // it records the version
+		l.expectScanError("staged change")
+		l.expectValue("other", "1")
+		MustReturn(l.repository.Commit(t.Context(), "Settle the conflict"))
+		l.saveFiles()
+		l.expectUnsaved()
+	})
+}

@@ -2,10 +2,13 @@ package worktree
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -41,6 +44,31 @@ func (d *directoryImporter) stageSegments(ctx context.Context) error {
 		}
 	}
 	return d.batch.applyEdits(ctx, edits.Drain())
+}
+
+// reportUncommittedFiles reports each file whose version somebody has staged, since a scan commits only its own changes.
+func (d *directoryImporter) reportUncommittedFiles(ctx context.Context) error {
+	head := d.batch.before
+	if !d.options.UseStatCache || d.options.CommitMessage == "" || !head.HasStagedChanges() {
+		return nil
+	}
+	skippedKeys := slices.Sorted(slices.Values(d.skippedKeys))
+	for change, err := range tree.Diff(ctx, d.target.Objects, head.Tree, head.StagedTree, []byte(d.options.Prefix)) {
+		if errors.Is(err, object.ErrMissing) { // the other files must be committed, and `status` lists this one
+			return nil
+		} else if err != nil {
+			return err
+		}
+		key := string(change.Key)
+		recorded, err := d.worktree.getRecorded(ctx, d.record.Files, key)
+		if err != nil {
+			return err
+		} else if _, isSkipped := slices.BinarySearch(skippedKeys, key); !isSkipped && !recorded.IsZero() && recorded == change.New &&
+			!d.source.IsExcluded(key) && !d.source.IsMissing(key) {
+			d.addSkippedFile(filetree.SkippedFile{Path: d.getPath(change.Key), Key: key, Cause: SkipConflict, Reason: stagedChangeReason})
+		}
+	}
+	return nil
 }
 
 // commitChanges commits what the batch has staged, unless that is nothing. Whatever was staged before it stays staged.

@@ -154,6 +154,9 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 	if err := d.stageSegments(ctx); err != nil {
 		return err
 	}
+	if err := d.reportUncommittedFiles(ctx); err != nil {
+		return err
+	}
 	message, err := d.prepareCommit()
 	if err != nil {
 		return err

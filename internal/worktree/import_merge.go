@@ -228,7 +228,7 @@ func (m *fileMerger) mergeFile(ctx context.Context, versions *keyVersions) (file
 	case !m.isForced && segment.AreEquivalent(base, file):
 		return newStaleOutcome(tree.Change{Old: base, New: current}), nil
 	case m.isCommitting && current != versions.committed:
-		return fileOutcome{skipCause: SkipConflict, skipReason: "its key has a staged change; commit that, or discard it with `bkv restore KEY`"}, nil
+		return fileOutcome{skipCause: SkipConflict, skipReason: stagedChangeReason}, nil
 	case m.isForced:
 		return fileOutcome{staged: file}, nil
 	case versions.isRecreated:
@@ -298,11 +298,13 @@ func newStaleOutcome(change tree.Change) fileOutcome {
 		repo.GetChangeKind(change), command)}
 }
 
+const stagedChangeReason = "its key has a staged change; commit that, or discard it with `bkv restore KEY`"
+
 // The safe ways to settle a conflict.
 const (
-	existingFileAdvice = "combine them in the file and run `bkv put KEY --file FILE`, or move the file out of the directory and export again"
+	existingFileAdvice = "combine them in the file and " + filetree.SaveAdvice + ", or move the file out of the directory and export again"
 	exclusiveAdvice    = "if only this clone imports the directory, declare that once with `bkv import --exclusive`, or `exclusive = true` in watch.toml"
-	deletedKeyAdvice   = "move the file out of the directory, or add it again with `bkv put KEY --file FILE`"
+	deletedKeyAdvice   = "move the file out of the directory, or " + filetree.SaveAdvice
 	missingFileAdvice  = "`bkv rm KEY` deletes the key, and `bkv export` writes the file"
 )
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -59,7 +60,7 @@ func (d *directoryImporter) skipOlderVersions(ctx context.Context, outcomes []fi
 		case isOlder[key] || found[key]:
 			d.worktree.olderVersions.Store(fileVersion{key, outcome.file.Value}, true)
 			outcomes[index] = fileOutcome{file: outcome.file, skipCause: SkipConflict, skipReason: "its directory was replaced, and it has an " +
-				"earlier value of its key, as after a restore; `bkv put KEY --file FILE` returns to that value"}
+				"earlier value of its key, as after a restore; to return to that value, " + filetree.SaveAdvice}
 		}
 	}
 	return ctx.Err()
