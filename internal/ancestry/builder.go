@@ -139,13 +139,14 @@ func (b *Builder) Finish(ctx context.Context) (name string, file, manifest []byt
 	return next.id.String(), file, encodeManifest(append(slices.Clip(kept), next)), err
 }
 
-// ErrNotReproducible means that a fault of this machine, such as a flipped bit, has changed one of two builds of a segment.
-var ErrNotReproducible = errors.New("two builds of a segment of the ancestry index differ")
+// ErrNotReproducible means that a fault of this machine, such as a flipped bit, has changed one of two builds of a segment, or of the terms of a commit.
+var ErrNotReproducible = errors.New("two builds of a part of an index differ")
 
-// hashingReader verifies each commit again, since both builds read the same copy.
-type hashingReader struct{ CommitReader }
+// HashingReader is the reader of a second build. It verifies each object again, since both builds read the same copy.
+type HashingReader struct{ CommitReader }
 
-func (r hashingReader) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+// Read returns ErrNotReproducible if the object does not match hash.
+func (r HashingReader) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
 	kind, body, err := r.CommitReader.Read(ctx, hash)
 	if body = slices.Clone(body); err == nil && object.ComputeHash(kind, body) != hash {
 		err = ErrNotReproducible
@@ -156,7 +157,7 @@ func (r hashingReader) Read(ctx context.Context, hash object.Hash) (object.Kind,
 // Confirm repeats Add of heads and Finish, from the files of the manifest previous, and fails unless that gives the manifest next again.
 // That has the digest of the new segment. Checksums cover the bytes only from there on, and a wrong segment would spread to all later ones.
 func (b *Builder) Confirm(ctx context.Context, previous, next []byte, heads []object.Hash) error {
-	second, err := NewBuilder(ctx, Open(previous, b.readFile, hashingReader{b.commits}))
+	second, err := NewBuilder(ctx, Open(previous, b.readFile, HashingReader{b.commits}))
 	if err == nil {
 		second.Progress, second.Limits = b.Progress, b.Limits
 		err = second.Add(ctx, heads)

@@ -82,6 +82,7 @@ func Open(ctx context.Context, server Server) (x *Index, err error) {
 	}
 	if err == nil {
 		x.runs.ReduceMerges()
+		x.runs.ConfirmRuns()
 	}
 	return x, err
 }

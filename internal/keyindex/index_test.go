@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -251,6 +252,53 @@ func TestKnownIssueWrongEntryOfTheKeyIndexOmitsACommit(t *testing.T) {
 		omission = errors.New("the index omits the commit")
 	}
 	knownissue.ExpectFailure(t, "N16", "omits the commit", omission)
+}
+
+// flippingSource changes the name of a key in each tree node, from read number firstFaultyRead to lastFaultyRead.
+type flippingSource struct {
+	*memorySource
+	readCount, firstFaultyRead, lastFaultyRead int
+}
+
+func (s *flippingSource) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	kind, body, err := s.memorySource.Read(ctx, hash)
+	if kind == object.KindNode {
+		if s.readCount++; s.firstFaultyRead <= s.readCount && s.readCount <= s.lastFaultyRead {
+			body = bytes.Replace(body, []byte("key"), []byte("kex"), 1)
+		}
+	}
+	return kind, body, err
+}
+
+func TestMemoryFaultOfTheIndexingMachineStoresNoWrongEntry(t *testing.T) {
+	t.Parallel()
+	for _, faultyReads := range [][2]int{{1, 2}, {3, 4}, {1, 100}} {
+		h := createHistory(t, [][]string{{"key", "last"}})
+		source := &flippingSource{memorySource: h.source, firstFaultyRead: faultyReads[0], lastFaultyRead: faultyReads[1]}
+		if _, err := h.openIndex().Update(t.Context(), source, 1, func(context.Context) error { return nil }); !errors.Is(err, ancestry.ErrNotReproducible) {
+			t.Errorf("with the faulty reads %v, Update returned %v, expected ErrNotReproducible", faultyReads, err)
+		}
+		h.repairIndex(1)
+		if positions, err := h.findCandidates("key"); len(positions) != 1 {
+			t.Errorf("with the faulty reads %v, the candidates are %v, %v; expected one", faultyReads, positions, err)
+		}
+	}
+}
+
+func TestRunWhoseBuildsDifferIsNotStored(t *testing.T) {
+	t.Parallel()
+	h := createHistory(t, [][]string{{"key"}})
+	x, entry := h.openIndex(), objectindex.Entry{}
+	cursor, err := x.readCursor(t.Context(), 1)
+	MustSucceed(t, err)
+	err = x.runs.AddFrom(t.Context(), objectindex.Cursor{}, cursor, 1, func(visit func(*objectindex.Entry)) error {
+		entry.Hash[0] ^= 1
+		visit(&entry)
+		return nil
+	})
+	if offset := h.openIndex().runs.GetCursor().Offset; !errors.Is(err, objectindex.ErrNotReproducible) || offset != 0 {
+		t.Errorf("AddFrom returned %v, and the cursor is at %d; expected ErrNotReproducible and 0", err, offset)
+	}
 }
 
 // Release 0.5 lists such a commit. A repair that marked it as unlisted would leave neither its terms nor the mark in the runs that a lookup reads.

@@ -1,10 +1,13 @@
 package keyindex
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
@@ -25,6 +28,8 @@ type termList struct {
 	file     *staging.TemporaryFile
 	fileSize int64
 	buffer   []byte
+	// checksum is the CRC-32 of the hashes that a second comparison has given.
+	checksum uint32
 }
 
 func (l *termList) getCount() int { return (int(l.fileSize) + len(l.buffer)) / termSize }
@@ -52,12 +57,14 @@ func describeFileError(cause error) error {
 	return fmt.Errorf("cannot use a temporary file for the keys of a commit; check TMPDIR: %s", cause.Error())
 }
 
-// visitTerms may be called concurrently.
+// visitTerms fails, after the last call of visit, if the hashes do not match l.checksum. It may be called concurrently.
 func (l *termList) visitTerms(visit func(hash []byte)) error {
+	var checksum uint32
 	visitAll := func(data []byte) {
 		for hash := range slices.Chunk(data, termSize) {
 			visit(hash)
 		}
+		checksum = crc32.Update(checksum, crc32.IEEETable, data)
 	}
 	data := make([]byte, min(l.fileSize, termBufferSize))
 	for offset := int64(0); offset < l.fileSize; offset += termBufferSize {
@@ -66,7 +73,9 @@ func (l *termList) visitTerms(visit func(hash []byte)) error {
 		}
 		visitAll(data)
 	}
-	visitAll(l.buffer)
+	if visitAll(l.buffer); checksum != l.checksum {
+		return ancestry.ErrNotReproducible
+	}
 	return nil
 }
 
@@ -77,8 +86,33 @@ func (l *termList) clear() {
 	*l = termList{}
 }
 
-// addCommit adds the terms of a commit to l, which is empty. It leaves l so after an error, or if the commit exceeds limits.
+// addCommit adds the terms of a commit to l, which is empty. It leaves l so after an error, or if the commit exceeds limits. No query can
+// detect an omitted term, so it compares the commit twice.
 func (l *termList) addCommit(ctx context.Context, source Source, hash object.Hash, limits commitLimits) (isWithinLimits bool, err error) {
+	var fileErr error
+	isWithinLimits, err = visitCommitTerms(ctx, source, hash, limits.nodeCount, func(term Term) bool {
+		fileErr = l.addTerm(term)
+		return fileErr == nil && l.getCount() <= limits.termCount
+	})
+	if err = cmp.Or(fileErr, err); isWithinLimits && err == nil {
+		isWithinLimits, err = visitCommitTerms(ctx, ancestry.HashingReader{CommitReader: source}, hash, limits.nodeCount, func(term Term) bool {
+			l.addToChecksum(term)
+			return true
+		})
+	}
+	if isWithinLimits = isWithinLimits && err == nil; !isWithinLimits {
+		l.clear()
+	}
+	return isWithinLimits, err
+}
+
+func (l *termList) addToChecksum(term Term) {
+	hash := term.computeHash()
+	l.checksum = crc32.Update(l.checksum, crc32.IEEETable, hash[:termSize])
+}
+
+// visitCommitTerms ends early once addTerm returns false for the term of a key, or the comparison exceeds nodeLimit.
+func visitCommitTerms(ctx context.Context, source object.Reader, hash object.Hash, nodeLimit int, addTerm func(Term) bool) (isComplete bool, _ error) {
 	commit, err := object.ReadCommit(ctx, source, hash)
 	if err != nil {
 		return false, err
@@ -91,18 +125,13 @@ func (l *termList) addCommit(ctx context.Context, source Source, hash object.Has
 		}
 		roots = append(roots, parent.Tree)
 	}
-	var fileErr error
-	addTerm := func(term Term) bool {
-		fileErr = l.addTerm(term)
-		return fileErr == nil && l.getCount() <= limits.termCount
-	}
 	if len(roots) < 2 {
 		addTerm(Author + Term(commit.Author))
 	} else if commit.IsForeignMerge() {
 		addTerm(unlisted)
 	}
 	previous := ""
-	isWithinLimits, err = tree.VisitChangedKeys(ctx, source, commit.Tree, roots, limits.nodeCount, func(key string) bool {
+	return tree.VisitChangedKeys(ctx, source, commit.Tree, roots, nodeLimit, func(key string) bool {
 		for end := range len(key) {
 			if key[end] == '/' && (len(previous) <= end || previous[:end+1] != key[:end+1]) && !addTerm(Prefix+Term(key[:end+1])) {
 				return false
@@ -111,11 +140,4 @@ func (l *termList) addCommit(ctx context.Context, source Source, hash object.Has
 		previous = key
 		return addTerm(Key + Term(key))
 	})
-	if !isWithinLimits {
-		l.clear()
-	}
-	if fileErr != nil {
-		return false, fileErr
-	}
-	return isWithinLimits, err
 }

@@ -34,7 +34,7 @@ const largeNodeLimit = 16 << 10
 
 // Source has the objects of the remote.
 type Source interface {
-	object.Reader
+	ancestry.CommitReader
 	// FetchNodes downloads commits with the tree nodes of their small uploads, and returns their locations. It adds up to bulkSize bytes
 	// of the nodes of the first large uploads.
 	FetchNodes(ctx context.Context, commits []object.Hash, bulkSize int64) (map[object.Hash]objectindex.Location, error)
@@ -186,6 +186,7 @@ func (b *batch) addChunk(ctx context.Context, source Source, commits []ancestry.
 		next, err := listedCommit{locations[commits[index].Hash], lists[index]}, errs[index]
 		if err == nil && !isListed[index] {
 			if isListed[index], err = next.terms.addCommit(ctx, source, commits[index].Hash, largeLimits); err == nil && !isListed[index] {
+				next.terms.addToChecksum(unlisted)
 				err = next.terms.addTerm(unlisted)
 			}
 		}

@@ -83,6 +83,7 @@ type Index struct {
 	directory    string
 	verifyCursor VerifyFunc
 	policy       mergePolicy
+	confirmsRuns bool
 	requestSlots chan struct{}
 
 	view  atomic.Pointer[view]

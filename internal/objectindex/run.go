@@ -138,19 +138,40 @@ func (r *run) getLayout() bucket.Layout {
 	return layout
 }
 
-// writeRun stores sorted entries, which must be all those of the interval that lie in region.
-func (x *Index) writeRun(ctx context.Context, fromOffset int64, to Cursor, region bucket.Region, entries []byte) (*run, error) {
-	r := &run{fromOffset: fromOffset, to: to, region: region, entryCount: len(entries) / entrySize}
-	if r.entryCount > maxEntryCount {
-		return nil, failure.Errorf(failure.ErrInvalid, "%d index entries share a %d-bit hash prefix, above the limit of %d",
-			r.entryCount, region.Depth, maxEntryCount)
+// ErrNotReproducible means that a fault of this machine, such as a flipped bit, has changed one of two builds of a run.
+var ErrNotReproducible = errors.New("two builds of an index run differ")
+
+// ConfirmRuns makes x build each run twice before it stores that, for an index in which no reader can detect a wrong entry. It precedes any
+// other use of x.
+func (x *Index) ConfirmRuns() { x.confirmsRuns = true }
+
+// writeRun stores the sorted result of readEntries, which must be all entries of the interval that lie in region.
+func (x *Index) writeRun(ctx context.Context, fromOffset int64, to Cursor, region bucket.Region, readEntries func() ([]byte, error)) (*run, error) {
+	r := &run{fromOffset: fromOffset, to: to, region: region}
+	data, err := r.encodeFile(readEntries)
+	if err == nil && x.confirmsRuns {
+		digest := codec.ComputeDigest(data)
+		if data, err = r.encodeFile(readEntries); err == nil && codec.ComputeDigest(data) != digest {
+			err = ErrNotReproducible
+		}
 	}
-	r.setDigest, r.duplicateDigest = entryLayout.ComputeDigests(entries)
-	data, err := bucket.Encode(r.getLayout(), entries)
 	if err != nil {
 		return nil, err
 	}
 	return r, x.writeFile(ctx, r.getName(), data)
+}
+
+// encodeFile sets the count and the digests of r, and returns its file.
+func (r *run) encodeFile(readEntries func() ([]byte, error)) ([]byte, error) {
+	entries, err := readEntries()
+	if err != nil {
+		return nil, err
+	} else if r.entryCount = len(entries) / entrySize; r.entryCount > maxEntryCount {
+		return nil, failure.Errorf(failure.ErrInvalid, "%d index entries share a %d-bit hash prefix, above the limit of %d",
+			r.entryCount, r.region.Depth, maxEntryCount)
+	}
+	r.setDigest, r.duplicateDigest = entryLayout.ComputeDigests(entries)
+	return bucket.Encode(r.getLayout(), entries)
 }
 
 func (x *Index) newReader(r *run, requestCost int64) *bucket.RangeReader {

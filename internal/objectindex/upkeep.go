@@ -55,11 +55,7 @@ func (x *Index) AddFrom(ctx context.Context, from, to Cursor, entryCount int, so
 		return joinGaps(current.findGaps(region, to.Offset)).EndOffset <= from.Offset
 	})
 	written, err := mapConcurrently(ctx, getRunConcurrency(), regions, func(ctx context.Context, region bucket.Region) (*run, error) {
-		entries, err := encodeRegion(source, region, entryCount>>region.Depth)
-		if err != nil {
-			return nil, err
-		}
-		return x.writeRun(ctx, from.Offset, to, region, entries)
+		return x.writeRun(ctx, from.Offset, to, region, func() ([]byte, error) { return encodeRegion(source, region, entryCount>>region.Depth) })
 	})
 	if err == nil {
 		err = x.publishRuns(ctx, current, written, to)
@@ -199,6 +195,10 @@ func (x *Index) executeStep(ctx context.Context, step mergeStep) (*run, error) {
 		}
 		defer smallProcessMergeSlot.Release(1)
 	}
+	return x.writeRun(ctx, step.inputs[0].fromOffset, step.inputs[len(step.inputs)-1].to, step.region, func() ([]byte, error) { return x.mergeInputs(ctx, step) })
+}
+
+func (x *Index) mergeInputs(ctx context.Context, step mergeStep) ([]byte, error) {
 	lists, err := mapConcurrently(ctx, maxConcurrentRequests, step.inputs, func(ctx context.Context, r *run) ([]byte, error) {
 		entries, err := readRegion(ctx, x.newReader(r, 0), step.region)
 		if err != nil {
@@ -209,7 +209,7 @@ func (x *Index) executeStep(ctx context.Context, step mergeStep) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	return x.writeRun(ctx, step.inputs[0].fromOffset, step.inputs[len(step.inputs)-1].to, step.region, mergeEntries(lists...))
+	return mergeEntries(lists...), nil
 }
 
 // MergeAll merges until each hash is served by one run, apart from gaps and from runs that other
