@@ -32,8 +32,9 @@ type additions struct {
 	added       []*node
 	addedClocks []byte
 	addedStarts []byte
-	// Index.mutex also guards addedForks.
-	addedForks []byte
+	// Index.mutex also guards addedForks, and maxAddedChain, which is the highest chain in added.
+	addedForks    []byte
+	maxAddedChain uint32
 	// tips has the last position of each chain, or 0 if that is unknown. Only a builder reads those of the files.
 	tips []uint32
 	// isUnstored has commits that the files certainly lack.
@@ -259,7 +260,7 @@ func (x *Index) startRun(ctx context.Context, n *node, parents []*node) error {
 	}
 	if err != nil {
 		return err
-	} else if chain == maxChainCount { // A fork has 16 bits for a chain.
+	} else if chain == maxChainCount {
 		return errTooManyChains
 	} else if chain == len(x.tips) {
 		x.tips = append(x.tips, 0)

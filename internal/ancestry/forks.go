@@ -54,11 +54,12 @@ func JoinRuns(parts []Run, childCounts map[object.Hash]int) (runs []Run) {
 func (x *Index) addForks(n *node, parents []*node) {
 	for _, parent := range parents {
 		if n.runLength == 1 && parent.position != n.beforeRun && !parent.isMerge() {
-			for _, field := range []uint32{parent.position, n.position, parent.chain<<16 | n.chain} {
+			for _, field := range []uint32{parent.position, n.position, parent.chain<<16 | n.chain&math.MaxUint16} {
 				x.addedForks = binary.LittleEndian.AppendUint32(x.addedForks, field)
 			}
 		}
 	}
+	x.maxAddedChain = max(x.maxAddedChain, n.chain)
 	n.forkCount = uint32(x.last.forkStart + x.last.forkCount + int64(len(x.addedForks)/forkSize))
 }
 
@@ -76,12 +77,31 @@ func (x *Index) readForks(ctx context.Context, start, end int64, children clock)
 	columns, err := x.readExtents(ctx, extents)
 	x.mutex.Lock()
 	columns = append(columns, x.addedForks)
+	chainCount := max(uint32(x.last.chainCount), x.maxAddedChain+1)
 	x.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
 	parents := map[uint32][]uint32{}
-	for fork := range slices.Chunk(slices.Concat(columns...), forkSize) {
-		if chains := binary.LittleEndian.Uint32(fork[8:]); children.containsNode(&node{chain: chains & math.MaxUint16, position: binary.LittleEndian.Uint32(fork[4:])}) {
-			parents[chains>>16] = append(parents[chains>>16], binary.LittleEndian.Uint32(fork))
+	addFork := func(parent, child *node) {
+		if children.containsNode(child) {
+			parents[parent.chain] = append(parents[parent.chain], parent.position)
 		}
+	}
+	// A fork has the low 16 bits of each chain. Where those fit several chains, the nodes decide.
+	var ambiguousPositions []uint32
+	for fork := range slices.Chunk(slices.Concat(columns...), forkSize) {
+		parent := &node{position: binary.LittleEndian.Uint32(fork), chain: uint32(binary.LittleEndian.Uint16(fork[10:]))}
+		child := &node{position: binary.LittleEndian.Uint32(fork[4:]), chain: uint32(binary.LittleEndian.Uint16(fork[8:]))}
+		if min(parent.chain, child.chain)+1<<16 < chainCount {
+			ambiguousPositions = append(ambiguousPositions, parent.position, child.position)
+		} else {
+			addFork(parent, child)
+		}
+	}
+	nodes, err := x.readNodes(ctx, ambiguousPositions)
+	for index := 0; index < len(nodes) && err == nil; index += 2 {
+		addFork(nodes[index], nodes[index+1])
 	}
 	return parents, err
 }

@@ -2,7 +2,6 @@ package ancestry
 
 import (
 	"context"
-	"errors"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -152,26 +151,6 @@ func TestQueueEndsDespiteALongLineAfterAWrongGeneration(t *testing.T) {
 	}
 }
 
-// A fork names each of its chains in 16 bits.
-func TestQueryBeyondTheLastChainGivesNoWrongRuns(t *testing.T) {
-	t.Parallel()
-	h := &history{}
-	root := h.addLine(1, 1)
-	var branches []object.Hash
-	for range maxChainCount {
-		branches = append(branches, h.addCommit(2, root...))
-	}
-	fork := h.addLine(1, 3, root...)
-	heads := slices.Concat(h.addLine(1, 4, fork...), h.addLine(1, 5, fork...))
-	x := Open(nil, nil, newLocalReader(t, h))
-	_, err := x.findNodes(t.Context(), branches, maxUnindexedCount)
-	MustSucceed(t, err)
-	expected := h.walkRuns(slices.Concat(fork, heads), nil)
-	if runs, err := (Pair{x}).ListRuns(t.Context(), heads, root, nil); !errors.Is(err, errTooManyChains) && !slices.Equal(runs, expected) {
-		t.Errorf("ListRuns = %v, %v; expected %v or errTooManyChains", runs, err, expected)
-	}
-}
-
 // It measures the heap, so it does not run in parallel.
 func TestUnindexedCommitsKeepNoMessages(t *testing.T) {
 	const commitCount, messageSize = 64, 512 << 10
@@ -194,4 +173,33 @@ func TestUnindexedCommitsKeepNoMessages(t *testing.T) {
 	}
 	runtime.KeepAlive(commits)
 	runtime.KeepAlive(h)
+}
+
+// A fork names each of its chains in 16 bits. The random history has chains whose low bits are equal.
+func TestIndexAnswersBeyond65536Chains(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	h := newRandomHistory(random, 200)
+	connected := slices.Clone(h.hashes)
+	s := newServer(t, random, h, len(connected))
+	for range 1<<16 - Open(s.manifest, nil, nil).last.chainCount {
+		h.addCommit(1)
+	}
+	MustSucceed(t, s.addSegment(t.Context(), h, h.hashes))
+	h.hashes = connected
+	for range 200 {
+		h.addCommit(0, h.drawCommits(random, 1+random.IntN(2))...)
+	}
+	for _, isStored := range []bool{false, true} {
+		if isStored {
+			MustSucceed(t, s.addSegment(t.Context(), h, h.hashes))
+		}
+		x := Open(s.manifest, s.readFile, &lazyReader{Memory: &h.objects})
+		for range 30 {
+			MustSucceed(t, h.checkAnswers(t, Pair{x}, h.drawCommits(random, 3), h.drawCommits(random, 3), math.MaxInt))
+		}
+		if len(x.tips) <= 1<<16 {
+			t.Errorf("the index has only %d chains", len(x.tips))
+		}
+	}
 }

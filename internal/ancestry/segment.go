@@ -29,7 +29,7 @@ const (
 	maxRequestCount  = 256
 	// The limits bound what a decoder allocates.
 	maxColumnSize  = 1 << 30
-	maxChainCount  = 1 << 16
+	maxChainCount  = 1 << 20
 	maxCommitCount = 1<<24 - 1
 )
 
