@@ -88,11 +88,8 @@ func (d *Downloader) getAncestry(ctx context.Context, failed ancestry.Pair, err 
 	return c.pair
 }
 
-// openAncestry returns the indexes of those servers of a pair that answer and have one.
+// openAncestry returns the indexes of those servers that answer and have one.
 func (d *Downloader) openAncestry(ctx context.Context) (pair ancestry.Pair) {
-	if len(d.session.Members) != len(pair) {
-		return pair
-	}
 	r, _, err := d.start(ctx)
 	if err != nil {
 		return pair

@@ -40,11 +40,8 @@ func (d *Downloader) OpenKeyIndex(ctx context.Context, m *replica.Member) (*keyi
 	})
 }
 
-// QueryKeys implements keyindex.Remote. Only the servers of a pair have indexes.
+// QueryKeys implements keyindex.Remote.
 func (d *Downloader) QueryKeys(ctx context.Context, query func(context.Context, *keyindex.Index) error) (isAnswered bool) {
-	if len(d.session.Members) < 2 {
-		return false
-	}
 	r, _, err := d.start(ctx)
 	if err != nil {
 		return false

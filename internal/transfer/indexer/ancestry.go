@@ -60,7 +60,7 @@ func (u *update) readAncestryFile(ctx context.Context, name string, offset, leng
 
 func (u *update) needsAncestry() bool {
 	losses, _ := u.session.Config.Local.Graph.GetLosses().ListEntries() // No descendant of a lost commit can be indexed.
-	return len(u.session.GetSnapshot().Members) == 2 && u.index.GetStats().EntryCount >= cmp.Or(u.session.GetSizes().AncestryObjectCount, minAncestryEntryCount) && !slices.ContainsFunc(losses, loss.Entry.IsGap)
+	return u.index.GetStats().EntryCount >= cmp.Or(u.session.GetSizes().AncestryObjectCount, minAncestryEntryCount) && !slices.ContainsFunc(losses, loss.Entry.IsGap)
 }
 
 // extendAncestry adds a segment to the ancestry index if one is due, or removes the corrupt ones. It reports whether work remains.
