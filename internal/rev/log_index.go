@@ -25,8 +25,9 @@ import (
 // The ancestry index lists a range of up to maxRangeCount commits, and up to rangeFactor times the expected ones.
 const maxRangeCount, rangeFactor = 100_000, 100
 
-// The terms of the directories of some prefixes replace a walk if they leave up to maxWiderCandidateCount commits.
-const maxWiderCandidateCount = 10_000
+// The terms of the directories of some prefixes replace a walk if they leave up to maxWiderCandidateCount commits, or one in minWiderGain
+// of the history. A walk compares every commit, but downloads them in bulk.
+const maxWiderCandidateCount, minWiderGain = 10_000, 4
 
 // splitTerms divides f into a filter that selects the commits with one of terms, and the rest. terms is empty if the key index has none for f.
 func (f LogFilter) splitTerms() (terms []keyindex.Term, indexed, rest LogFilter) {
@@ -45,6 +46,10 @@ func (f LogFilter) splitTerms() (terms []keyindex.Term, indexed, rest LogFilter)
 		terms, indexed.Author, rest.Author = []keyindex.Term{keyindex.Author + keyindex.Term(f.Author)}, f.Author, ""
 	}
 	return terms, indexed, rest
+}
+
+func isWiderSearchCheaper(candidateCount, commitCount int) bool {
+	return candidateCount <= max(maxWiderCandidateCount, commitCount/minWiderGain)
 }
 
 // hasGap reports whether a commit is lost. Only a walk has rules for that.
@@ -136,7 +141,7 @@ func (r *Resolver) logByIndex(ctx context.Context, filter LogFilter, span commit
 		if err == nil && len(indexed.Prefixes) > 0 && filter.Author == "" {
 			candidates, expectations, err = addMerges(ctx, index, ancestors, candidates)
 		}
-		if err != nil || len(rest.Prefixes) > 0 && len(indexed.Prefixes) > 0 && len(candidates) > maxWiderCandidateCount {
+		if err != nil || len(rest.Prefixes) > 0 && len(indexed.Prefixes) > 0 && !isWiderSearchCheaper(len(candidates), int(ancestors.LastPosition)) {
 			return err
 		}
 		excluded, err := index.FindAncestors(ctx, span.excluded)
