@@ -115,6 +115,10 @@ type BranchSync interface {
 	// WaitForMerge waits until the branch contains the offered commit, and merges the offers itself if it becomes the leader. It
 	// moves no local ref. After true, a Push without MayOffer shows whether the merge is saved. After false, the sync fetches again.
 	WaitForMerge(ctx context.Context, commit object.Hash) (isMerged bool, err error)
+	// ReserveBranch follows a refused round that has made an offer, and asks the other writers to wait until ReleaseBranch, for a bounded
+	// time. Meanwhile Push makes no offer. It is repeated after each further refused round.
+	ReserveBranch(ctx context.Context)
+	ReleaseBranch(ctx context.Context)
 	// CancelOffers follows a Fetch whose merge has failed, and withdraws the offers of this sync, and those
 	// that the clone's interrupted syncs have left.
 	CancelOffers(ctx context.Context) Cancellation

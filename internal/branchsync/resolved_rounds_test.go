@@ -3,19 +3,27 @@ package branchsync_test
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
 const maxOvertakeCount = 40
 
 // syncBesideFasterWriter runs a sync with a resolution. Another client changes the resolved key before each of its first maxOvertakeCount entries.
+// That client sees no reservation, since it cannot read the offers file.
 func syncBesideFasterWriter(t *testing.T) (slow *bkv.Repository, overtakeCount int, err error) {
 	servers := StartLocal(t, 1)
-	fast := servers.CloneFrom()
+	fast := servers.WithReadHook(0, func(path string) error {
+		if strings.Contains(path, "/offers/") {
+			return fs.ErrNotExist
+		}
+		return nil
+	}).CloneFrom()
 	SaveNewCommit(t, fast, "base")
 	slow = servers.WithAppendHook(0, func(path string, data []byte) error {
 		if IsEntryAppend(path, data) && overtakeCount < maxOvertakeCount {
@@ -38,7 +46,47 @@ func TestSyncWithResolutionsEndsBesideAFasterWriter(t *testing.T) {
 	ExpectValue(t, slow, "HEAD", "status", "slow")
 }
 
-func TestKnownIssueSyncWithResolutionsIsRefusedBesideAFasterWriter(t *testing.T) {
-	_, _, err := syncBesideFasterWriter(t)
-	knownissue.ExpectFailure(t, "CO9", "has moved during each of 8 rounds", err)
+// Another client begins a change of the resolved key before each entry of the sync, and that entry waits for it unless it yields.
+func TestSyncWithResolutionsIsSavedBesideAFasterWriter(t *testing.T) {
+	for name, publish := range map[string]func(*bkv.Repository) error{
+		"push": func(fast *bkv.Repository) error {
+			_, err := fast.Push(t.Context(), bkv.PushOptions{})
+			return err
+		},
+		"sync": func(fast *bkv.Repository) error {
+			_, err := fast.Sync(t.Context(), bkv.SyncOptions{})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const yieldTimeout = 2 * time.Second
+			servers, overtakeCount := StartLocal(t, 1), 0
+			fast, idle := servers.CloneFrom(), make(chan error, 1)
+			SaveNewCommit(t, fast, "base")
+			idle <- nil
+			slow := servers.WithAppendHook(0, func(path string, data []byte) error {
+				if !IsEntryAppend(path, data) || len(idle) == 0 {
+					return nil
+				}
+				<-idle
+				overtakeCount++
+				CommitKey(t, fast, "status", fmt.Sprint(overtakeCount))
+				go func() { idle <- publish(fast) }()
+				select {
+				case err := <-idle:
+					idle <- err
+				case <-time.After(yieldTimeout):
+				}
+				return nil
+			}).CloneFrom()
+			CommitKey(t, slow, "status", "slow")
+			if _, err := slow.Sync(t.Context(), bkv.SyncOptions{Merge: bkv.MergeOptions{Resolutions: []bkv.Resolution{{Key: "status", Take: bkv.TakeOurs}}}}); err != nil {
+				t.Errorf("the sync returned %v after %d changes of the other client", err, overtakeCount)
+			}
+			if err := <-idle; err != nil && !errors.Is(err, bkv.ErrRefused) && !errors.Is(err, bkv.ErrConflict) {
+				t.Errorf("the other client's last %s returned %v, expected a refusal or a conflict", name, err)
+			}
+			ExpectValue(t, servers.CloneFrom(), "main", "status", "slow")
+		})
+	}
 }

@@ -21,9 +21,9 @@ import (
 // commit unless it had to do without the server that refused it.
 const maxRefusalCount = 6
 
-// maxResolvedRoundCount bounds the refused pushes of a sync with resolutions. No leader applies those, so a faster client that keeps
-// changing a resolved key can overtake every round.
-const maxResolvedRoundCount = 8
+// No leader applies resolutions, so a faster client that keeps changing a resolved key would overtake every round. A sync with resolutions
+// therefore reserves the branch after maxUnreservedRoundCount refused pushes. It ends after maxResolvedRoundCount, since no client has to wait.
+const maxUnreservedRoundCount, maxResolvedRoundCount = 2, 8
 
 // maxCancelCount bounds the rounds of a sync that has a conflict, and whose branch moves whenever it cancels its offers.
 const maxCancelCount = 6
@@ -83,6 +83,7 @@ func Run(ctx context.Context, tracker *tracking.Session, request Request) (Resul
 	}
 	if !isDone && err == nil {
 		err = s.runRounds(ctx)
+		s.remote.ReleaseBranch(ctx)
 	}
 	if s.remote.Close(); s.hasSaved && s.result.Status == backend.UpToDate {
 		s.result.Status = backend.Saved
@@ -165,6 +166,8 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 		}
 		if refusedRoundCount++; s.HasResolutions && refusedRoundCount == maxResolvedRoundCount {
 			return fmt.Errorf("the remote branch has moved during each of %d rounds, so sync again once the other writers of the resolved keys pause: %w", refusedRoundCount, err)
+		} else if s.HasResolutions && refusedRoundCount >= maxUnreservedRoundCount {
+			s.remote.ReserveBranch(ctx)
 		}
 		if refusalCounts[commit]++; refusalCounts[commit] == maxRefusalCount {
 			return fmt.Errorf("the refusing server's head cannot be fetched, so check it with `bkv verify` on the remote: %w", err)

@@ -86,6 +86,8 @@ type Sync struct {
 	merged *commitlog.Item
 	// uploadTime is when scope was last known to be current.
 	uploadTime time.Time
+	// reservation is nil except between ReserveBranch and ReleaseBranch.
+	reservation *reservation
 
 	tasks             sync.WaitGroup
 	stopProbe         context.CancelFunc
@@ -224,7 +226,7 @@ func (s *Sync) ConfirmSaved(_ context.Context, commit object.Hash) bool {
 // Push implements backend.BranchSync.
 func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (pushed backend.PushResult, _ error) {
 	defer func() { s.isSaved = s.isSaved || pushed.Status.IsAccepted() }()
-	head, mayOffer := request.Heads[0], request.MayOffer
+	head, mayOffer := request.Heads[0], request.MayOffer && s.reservation == nil
 	if receipt := s.findReceipt(ctx, head.Commit, mayOffer); receipt != nil && len(replica.ListCorruptions(s.session.Config)) == 0 {
 		if result, err := s.acceptReceipt(ctx, head, receipt); result.Status != "" {
 			return result, err
@@ -378,7 +380,7 @@ func getTakeoverDelay(m *replica.Member) time.Duration {
 
 // WaitForMerge implements backend.BranchSync.
 func (s *Sync) WaitForMerge(ctx context.Context, commit object.Hash) (isMerged bool, _ error) {
-	if commit != s.upload.Head {
+	if commit != s.upload.Head || s.reservation != nil {
 		return false, nil
 	}
 	var activityCount, receiptCount, offerCount, gatherCount int
