@@ -110,7 +110,7 @@ func (r *Rule) mergeRecordNames(records versions[*recordSequence]) ([]string, er
 			case name != text:
 				return nil, fmt.Errorf("one side changed or deleted one of several records %.40q, and the other did not only append; "+
 					"set record_start if the line is part of a record", text)
-			case isMoved[name]:
+			case isMoved[name] && !r.ignoresMoves:
 				return nil, fmt.Errorf("one side changed or deleted the record %.40q, and the other moved it or added it again", text)
 			}
 		}

@@ -1,6 +1,10 @@
 package rules
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/cuvela/bkv/internal/sliceutil"
+)
 
 // KeepsLines reports whether result has every line of text in the same order. That is a cheap proof that no record has moved.
 func KeepsLines(text, result []byte) bool {
@@ -56,6 +60,22 @@ func (r *Rule) SplitMoves(moves []RecordPair, text []byte) (kept, reversed []Rec
 		}
 	}
 	return kept, reversed
+}
+
+// IgnoreMoves returns a rule like r that also deletes a record which the other side has in another position.
+func (r *Rule) IgnoreMoves() *Rule {
+	adapted := *r
+	adapted.ignoresMoves = true
+	return &adapted
+}
+
+// CompareRecords returns the texts of the records that after adds to before and deletes from it. isOrdered is set if r can read both, and
+// their other records have the same order.
+func (r *Rule) CompareRecords(before, after []byte) (added, deleted []string, isOrdered bool) {
+	oldRecords, newRecords := r.parseRecords(before), r.parseRecords(after)
+	isReadable := (len(before) == 0 || len(oldRecords.names) > 0) && (len(after) == 0 || len(newRecords.names) > 0)
+	return sliceutil.Map(listUnshared(newRecords, oldRecords), getRowKey), sliceutil.Map(listUnshared(oldRecords, newRecords), getRowKey),
+		isReadable && keepsOrder(oldRecords, newRecords)
 }
 
 // parseRecords returns none for a text that r cannot merge.
