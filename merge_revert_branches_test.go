@@ -5,17 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 // Labs and an analyst write three contents on three branches, to a key without a rule or to the elements of one with a rule. A clean
 // revert of the labs restores each element that only they have edited, and keeps each that they have not. It should conflict only if the
-// history has the analyst's commits, or merges between the branches.
+// history has the analyst's commits.
 func TestRevertOfRepeatedValuesOnBranchesAgreesWithModel(t *testing.T) {
 	t.Parallel()
 	cleanCount := 0
-	var needlessConflict error
 	for seed := range uint64(1000) {
 		ctx, random := t.Context(), rand.New(rand.NewPCG(seed, 0))
 		format, hasRule, hasAnalyst, hasMerges := listElementFormats()[seed%3], seed/3%2 == 0, seed/6%2 == 0, seed/12%2 == 0
@@ -62,10 +59,8 @@ func TestRevertOfRepeatedValuesOnBranchesAgreesWithModel(t *testing.T) {
 		}
 		merged := readElements()
 		if _, err := repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{}); err != nil {
-			if !errors.Is(err, ErrConflict) {
+			if !errors.Is(err, ErrConflict) || isEditedByAnalyst == [3]bool{} {
 				t.Errorf("seed %d: the revert of %q fails: %v", seed, trace, err)
-			} else if !hasAnalyst && !hasMerges {
-				needlessConflict = fmt.Errorf("seed %d: the revert of %q fails: %w", seed, trace, err)
 			}
 			continue
 		}
@@ -79,5 +74,4 @@ func TestRevertOfRepeatedValuesOnBranchesAgreesWithModel(t *testing.T) {
 	if cleanCount < 400 {
 		t.Errorf("%d clean reverts, expected at least 400", cleanCount)
 	}
-	knownissue.ExpectFailure(t, "RA9", "between the selected commits", needlessConflict)
 }

@@ -39,9 +39,8 @@ type nestedState struct {
 	isIndexed map[object.Hash]bool
 	// conflict is the value of a key that has no single current value.
 	conflict value.Ref
-	// isResolved is nil, or has the keys of mayBeResolved. mayAllBeResolved is set if a record does not list its keys.
-	isResolved       map[string]bool
-	mayAllBeResolved bool
+	// resolvedKeys is nil, or has the keys of mayBeResolved.
+	resolvedKeys *ResolvedKeys
 	// ownChanges memoizes findOwnChanges.
 	ownChanges map[string]*ownChanges
 	editCache
@@ -96,23 +95,19 @@ func (m *merger) readDivergentCommits(ctx context.Context, members []object.Hash
 
 // mayBeResolved reports whether a merge that some head lacks may have resolved key.
 func (m *merger) mayBeResolved(ctx context.Context, key string) (bool, error) {
-	if m.nested.isResolved == nil {
+	if m.nested.resolvedKeys == nil {
 		commits, err := m.readDivergentCommits(ctx, m.heads)
 		if err != nil {
 			return false, err
 		}
-		m.nested.isResolved = map[string]bool{}
+		m.nested.resolvedKeys = &ResolvedKeys{}
 		for _, hash := range commits {
 			if commit := m.cache.commits[hash]; len(commit.Parents) > 1 {
-				keys, _, isComplete := decodeRecord(commit.MergeRecord)
-				m.nested.mayAllBeResolved = m.nested.mayAllBeResolved || !isComplete
-				for _, key := range keys {
-					m.nested.isResolved[key] = true
-				}
+				m.nested.resolvedKeys.AddMerge(commit)
 			}
 		}
 	}
-	return m.nested.mayAllBeResolved || m.nested.isResolved[key], nil
+	return m.nested.resolvedKeys.MayContain(key), nil
 }
 
 func listHeads(steps []step) (heads []object.Hash) {

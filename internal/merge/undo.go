@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -27,13 +28,13 @@ type Inverter struct {
 	merger  *merger
 	objects object.ReadWriter
 	set     rules.Set
-	// interleaved has an entry for each key that gets interleavedBase.
-	interleaved []tree.Entry
+	// isInterleaved has the keys that get interleavedBase.
+	isInterleaved map[string]bool
 }
 
 // NewInverter returns an Inverter for the commit ours.
 func NewInverter(ctx context.Context, objects object.ReadWriter, ours object.Hash, options Options) (*Inverter, error) {
-	inverter := &Inverter{merger: newMerger(objects, ours, nil, options), objects: objects, set: options.Rules}
+	inverter := &Inverter{merger: newMerger(objects, ours, nil, options), objects: objects, set: options.Rules, isInterleaved: map[string]bool{}}
 	ref, err := inverter.merger.cache.readKey(ctx, ours, RulesKey)
 	if err == nil && options.Rules == nil {
 		inverter.set, err = ReadRules(ctx, objects, ref)
@@ -42,15 +43,22 @@ func NewInverter(ctx context.Context, objects object.ReadWriter, ours object.Has
 	return inverter, failure.Ignore(err, failure.ErrInvalid) // ApplyInverses reports malformed rules
 }
 
-// ApplyInverses is ApplyChange for the commits base and target, which have Old and New of each result of InvertChanges.
+// HasRule reports whether a rule merges key.
+func (i *Inverter) HasRule(key string) bool { return i.set.Find(key) != nil }
+
+// ForgetKey lets the caller replace the result of InvertChanges for key.
+func (i *Inverter) ForgetKey(key string) { delete(i.isInterleaved, key) }
+
+// ApplyInverses is ApplyChange for the commits base and target, which have Old and New of each result of InvertChanges. It may be repeated.
 func (i *Inverter) ApplyInverses(ctx context.Context, base object.Hash, target Head) (Result, error) {
-	cache := i.merger.cache
+	m := newMerger(i.objects, i.merger.ours, nil, i.merger.options)
+	cache := m.cache
 	if err := cache.readCommits(ctx, []object.Hash{base}); err != nil {
 		return Result{}, err
 	}
-	slices.SortFunc(i.interleaved, func(a, b tree.Entry) int { return slices.Compare(a.Key, b.Key) })
-	root, err := applyEntries(ctx, cache.objects, cache.getTree(base), i.interleaved)
-	if err == nil && len(i.interleaved) > 0 { // A sentinel stays in memory.
+	interleaved := sliceutil.Map(slices.Sorted(maps.Keys(i.isInterleaved)), func(key string) tree.Entry { return tree.Entry{Key: []byte(key), Value: interleavedBase} })
+	root, err := applyEntries(ctx, cache.objects, cache.getTree(base), interleaved)
+	if err == nil && len(interleaved) > 0 { // A sentinel stays in memory.
 		commit := *cache.commits[base]
 		commit.Tree = root
 		base, err = cache.objects.Write(object.KindCommit, commit.Encode())
@@ -58,7 +66,7 @@ func (i *Inverter) ApplyInverses(ctx context.Context, base object.Hash, target H
 	if err != nil {
 		return Result{}, err
 	}
-	return i.merger.applyChange(ctx, base, target)
+	return m.applyChange(ctx, base, target)
 }
 
 // InvertChanges returns the inverse of changes, which are of key, children first, and need not be on one line of history.
@@ -83,7 +91,7 @@ func (i *Inverter) InvertChanges(ctx context.Context, key string, changes []tree
 		isSeparable = !slices.ContainsFunc(changes, func(next tree.Change) bool { return next.Old != inverse.New })
 	}
 	if !isSeparable {
-		i.interleaved = append(i.interleaved, tree.Entry{Key: []byte(key), Value: interleavedBase})
+		i.isInterleaved[key] = true
 	}
 	return inverse, err
 }

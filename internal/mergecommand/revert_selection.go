@@ -40,7 +40,7 @@ func (m *Merger) RevertSelection(ctx context.Context, selection CommitSelection,
 	if err != nil {
 		return Result{}, err
 	}
-	changes, commits, err := m.combineChanges(ctx, commits, selection.Prefix)
+	changes, changing, err := m.listSelectedChanges(ctx, commits, selection.Prefix)
 	if err != nil {
 		return Result{}, err
 	}
@@ -48,11 +48,13 @@ func (m *Merger) RevertSelection(ctx context.Context, selection CommitSelection,
 		return Result{}, failure.Errorf(failure.ErrKeyNotFound, "no commit by %q in that period changes a key that starts with %q", selection.Author, selection.Prefix)
 	}
 	const maxListedCommits = 1000
-	message := fmt.Sprintf("Revert %d commits by %.200s\n\nThis reverts the changes under the prefix %q of:", len(commits), selection.Author, selection.Prefix)
-	for _, commit := range commits[:min(len(commits), maxListedCommits)] {
+	message := fmt.Sprintf("Revert %d commits by %.200s\n\nThis reverts the changes under the prefix %q of:", len(changing), selection.Author, selection.Prefix)
+	for _, commit := range changing[:min(len(changing), maxListedCommits)] {
 		message += "\n" + commit.Hash.String()
 	}
-	result, err := m.commitTree(ctx, message, options, func(head repo.Head) (merge.Result, error) { return m.undoChanges(ctx, head, changes, options.Options) })
+	result, err := m.commitTree(ctx, message, options, func(head repo.Head) (merge.Result, error) {
+		return m.undoChanges(ctx, head, commits, changes, options.Options)
+	})
 	if result.Status == merge.StatusUpToDate {
 		result.Reason = "the branch already lacks the changes of the selected commits"
 	}
@@ -101,9 +103,9 @@ type storedValue struct {
 	root Hash
 }
 
-// combineChanges returns the changes that commits, which lists children first, make to each key under prefix, newest first and combined
-// by changeCombiner. changing has the commits with a change.
-func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, prefix string) (changes map[string][]valueChange, changing []repo.Commit, _ error) {
+// listSelectedChanges returns the changes that commits, which lists children first, make to each key under prefix, newest first. changing has
+// the commits with a change.
+func (m *Merger) listSelectedChanges(ctx context.Context, commits []repo.Commit, prefix string) (changes map[string][]valueChange, changing []repo.Commit, _ error) {
 	changes = map[string][]valueChange{}
 	for index, commit := range commits {
 		parentTree, err := m.ReadTree(ctx, cmp.Or(commit.Parents...))
@@ -125,25 +127,22 @@ func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, pref
 			changing = append(changing, commit)
 		}
 	}
-	combiner := newChangeCombiner(m.Graph, commits)
-	for key, ofKey := range changes {
-		combined, err := combiner.combineChanges(ctx, ofKey)
-		if changes[key] = combined; err != nil {
-			return nil, nil, err
-		}
-	}
 	return changes, changing, nil
 }
 
 // undoChanges merges the inverse of changes into head. Each value that it takes is computed, or is in the history of the current
 // branch, so a lazy clone has it, or the remote has saved it.
-func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[string][]valueChange, options merge.Options) (merge.Result, error) {
+func (m *Merger) undoChanges(ctx context.Context, head repo.Head, commits []repo.Commit, changes map[string][]valueChange, options merge.Options) (merge.Result, error) {
+	combiner := newChangeCombiner(m.Graph, commits)
 	inverter, err := merge.NewInverter(ctx, m.Objects, head.Commit, options)
 	if err != nil {
 		return merge.Result{}, err
 	}
 	bases, targets := map[string]storedValue{}, map[string]storedValue{}
 	for key, ofKey := range changes {
+		if ofKey, err = combiner.combineChanges(ctx, slices.Clone(ofKey)); err != nil {
+			return merge.Result{}, err
+		}
 		// Commits that end at their own first value have nothing to undo, and as the newest change would hide a concurrent one.
 		if ofKey = slices.DeleteFunc(ofKey, func(change valueChange) bool { return change.old.Ref == change.new.Ref }); len(ofKey) == 0 {
 			continue
@@ -156,6 +155,24 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[st
 		}
 		bases[key], targets[key] = storedValue{inverse.Old, ofKey[0].new.root}, storedValue{inverse.New, ofKey[len(ofKey)-1].old.root}
 	}
+	result, err := m.applyInverses(ctx, inverter, bases, targets)
+	check, isRetried := soleWriterCheck{m, head.Commit, commits, map[Hash]merge.ResolvedKeys{}}, false
+	for index := 0; index < len(result.Conflicts) && err == nil; index++ {
+		conflict, areSole := result.Conflicts[index], false
+		if ofKey := changes[conflict.Key]; len(ofKey) > 1 {
+			if areSole, err = check.areSoleWriters(ctx, conflict.Key, conflict.Ours, inverter.HasRule(conflict.Key), ofKey); areSole {
+				bases[conflict.Key], targets[conflict.Key], isRetried = storedValue{conflict.Ours, head.Tree}, ofKey[len(ofKey)-1].old, true
+				inverter.ForgetKey(conflict.Key)
+			}
+		}
+	}
+	if err != nil || !isRetried {
+		return result, err
+	}
+	return m.applyInverses(ctx, inverter, bases, targets)
+}
+
+func (m *Merger) applyInverses(ctx context.Context, inverter *merge.Inverter, bases, targets map[string]storedValue) (merge.Result, error) {
 	base, baseErr := m.writeScratchCommit(ctx, bases)
 	target, targetErr := m.writeScratchCommit(ctx, targets)
 	if err := cmp.Or(baseErr, targetErr); err != nil {
