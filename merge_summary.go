@@ -62,7 +62,7 @@ func (s *Snapshot) summarizeBranch(ctx context.Context, summary *BranchSummary, 
 	}
 	var objects object.Reader = r.objects
 	if len(bases) > 1 { // the difference from one base has the changes of the others
-		mergeOptions := merge.Options{Rules: options.Rules.getSet(), DryRun: true, IsLazy: r.objects.IsLazy()}
+		mergeOptions := merge.Options{Rules: options.Rules.getSet(), DryRun: true, IsLazy: r.objects.IsLazy(), Files: r.store}
 		base, err := merge.ComputeVirtualBase(ctx, r.objects, r.graph, s.core.Commit, summary.Commit, mergeOptions)
 		if err != nil {
 			return err

@@ -19,12 +19,13 @@ func replaceNumber(text, name string, number int) string {
 }
 
 // countReads returns the number of values that an analyst's merge reads on each day. Each day, every lab pulls one of three
-// analysts and sets its own field. Each analyst then merges most labs.
+// analysts and sets its own field. Each analyst then merges most labs. The measured analyst's clone has the cache of its own merges.
 func (d dailyEdits) countReads(t *testing.T, dayCount int) (blobCounts []int) {
 	const labCount, key = 6, "shared"
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	root := f.addCommit(contents{RulesKey: "rule = [{pattern = 'shared', merge = 'json'}]", key: `{"L0":0,"L1":0,"L2":0,"L3":0,"L4":0,"L5":0,"date":0}`})
 	labs, analysts := slices.Repeat([]object.Hash{root}, labCount), slices.Repeat([]object.Hash{root}, 3)
+	files := memoryFiles{}
 	for day := 1; day <= dayCount; day++ {
 		for lab := range labs {
 			head := labs[lab]
@@ -44,8 +45,10 @@ func (d dailyEdits) countReads(t *testing.T, dayCount int) (blobCounts []int) {
 				heads = append(heads, labs[lab])
 			}
 			if analyst == 0 {
-				_, store := f.runRecordedMerge(Options{DryRun: true}, analysts[analyst], heads)
-				blobCounts = append(blobCounts, store.blobCount)
+				result, store := f.runRecordedMerge(Options{DryRun: true, Files: files}, analysts[analyst], heads)
+				if blobCounts = append(blobCounts, store.blobCount); result.Commit != f.mustMerge(Options{}, analysts[analyst], heads...) {
+					t.Errorf("day %d: the cache changes the merge", day)
+				}
 			}
 			analysts[analyst] = f.mustMerge(Options{}, analysts[analyst], heads...)
 		}
@@ -62,15 +65,26 @@ func (d dailyEdits) checkReadGrowth(t *testing.T) error {
 	return nil
 }
 
-func TestKnownIssueEqualDailyWritesMakeAMergeReadTheWholeHistory(t *testing.T) {
+func TestEqualDailyWritesDoNotMakeAMergeReadTheWholeHistory(t *testing.T) {
 	t.Parallel()
 	if err := (dailyEdits{dateWriterCount: 1}).checkReadGrowth(t); err != nil {
 		t.Errorf("with one writer of the date, %v", err)
 	}
-	knownissue.ExpectFailure(t, "ME9", "grows with the history", dailyEdits{dateWriterCount: 6}.checkReadGrowth(t))
+	if err := (dailyEdits{dateWriterCount: 6}).checkReadGrowth(t); err != nil {
+		t.Errorf("with 6 writers of the date, %v", err)
+	}
 }
 
 func TestKnownIssueLabThatNeverPullsMakesAMergeReadTheWholeHistory(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "N39", "grows with the history", dailyEdits{isolatedCount: 2}.checkReadGrowth(t))
+}
+
+type memoryFiles map[string][]byte
+
+func (f memoryFiles) ReadFile(name string) ([]byte, error) { return f[name], nil }
+
+func (f memoryFiles) WriteFile(name string, data []byte, _ bool) error {
+	f[name] = data
+	return nil
 }

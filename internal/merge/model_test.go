@@ -34,13 +34,14 @@ type fixture struct {
 	heads []object.Hash
 	// resolvedKeys has an entry for each merge that has a record, as those of mustMerge do.
 	resolvedKeys map[object.Hash][]string
+	files        memoryFiles
 }
 
 func newFixture(t testing.TB) *fixture {
 	objects := &object.Memory{}
 	return &fixture{
 		TB: t, objects: objects, graph: graph.New(objects), contents: map[object.Hash]contents{},
-		ancestors: map[object.Hash]map[object.Hash]bool{}, resolvedKeys: map[object.Hash][]string{},
+		ancestors: map[object.Hash]map[object.Hash]bool{}, resolvedKeys: map[object.Hash][]string{}, files: memoryFiles{},
 	}
 }
 

@@ -187,7 +187,7 @@ func (c *contentMerger) mergeKey(ctx context.Context, d *divergence, values []va
 	}
 	merged, err := c.replayEdits(ctx, d, values)
 	if err == nil && isSentinel(merged) {
-		merged, err = c.foldKey(ctx, d, values)
+		merged, err = c.readOrFoldKey(ctx, d, values)
 	}
 	d.folded[c.foldedKey] = merged
 	return merged, err

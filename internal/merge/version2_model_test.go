@@ -518,9 +518,9 @@ func (f *fixture) checkVersion2(seed uint64, heads []object.Hash, options Option
 
 	f.checkOrderAndRulesDigest(seed, heads, options, result)
 
-	// Neither the direction, nor the index of the commit graph, nor the prefetches of a lazy clone may change the outcome.
+	// Neither the direction, nor the index of the commit graph, nor the prefetches of a lazy clone, nor the cache of earlier merges may change the outcome.
 	f.check(f.graph.Add(f.Context(), heads...))
-	options.IsLazy = true
+	options.IsLazy, options.Files = true, f.files
 	reversed, err := Merge(f.Context(), f.objects, graph.New(f.objects), heads[2], []Head{{Commit: heads[1]}, {Commit: heads[0]}}, options)
 	switch isReleasedConflict := slices.ContainsFunc(slices.Collect(maps.Values(released)), isConflict); {
 	case err != nil || reversed.Commit != result.Commit:

@@ -79,6 +79,7 @@ func (m *Merger) Compute(ctx context.Context, ours Hash, heads []repo.Ref, optio
 		}
 	}
 	others := sliceutil.Map(heads, func(head repo.Ref) merge.Head { return merge.Head(head) })
+	options.Files = m.Store
 	result, err := merge.Merge(ctx, m.Objects, m.Graph, ours, others, options.Options)
 	if err == nil && options.FastForwardOnly && (result.Status == merge.StatusMerged || result.Status == merge.StatusConflict) {
 		return merge.Result{}, failure.Errorf(failure.ErrInvalid, "cannot fast-forward, because the histories have diverged; merge without --ff-only")
