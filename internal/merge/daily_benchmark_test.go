@@ -146,6 +146,7 @@ func BenchmarkDailyMerge(b *testing.B) {
 				expected := h.readCommit(h.writeDays(topology == "mesh"))
 				options := Options{Rules: growthRules, DryRun: true}
 				for b.Loop() {
+					options.Files = memoryFiles{}
 					if result, err := h.runMerge(options, expected.Parents[0], expected.Parents[1:]...); err != nil || result.Tree != expected.Tree {
 						b.Fatalf("merge = %+v, %v; expected the tree %s", result, err, expected.Tree)
 					}

@@ -20,15 +20,20 @@ import (
 // divergence holds the commits that some, but not all, of members contain.
 type divergence struct {
 	members []object.Hash
-	// isLacking has, for each such commit, whether each member lacks it.
+	// commits memoizes findDivergentRange.
+	commits graph.Range
+	// isLacking has, for each such commit, whether each member lacks it. It is nil until loadDivergence.
 	isLacking map[object.Hash][]bool
 	// runEnds has, for each such commit, the last commit of its run. A merge is its own.
 	runEnds map[object.Hash]object.Hash
-	// unindexed lists those of the commits whose writes are not in nestedState.writes.
+	// unindexed lists those of the commits whose writes may not be in nestedState.writes.
 	unindexed []object.Hash
 	// rules memoizes readCurrentRules, and folded mergeKey.
 	rules  *rules.Set
 	folded map[foldedKey]value.Ref
+	// windows and hasAllWindows memoize findWindow.
+	windows       []*window
+	hasAllWindows bool
 }
 
 // nestedState holds the caches of a merge of version 2.
@@ -78,15 +83,24 @@ func (m *merger) getIndexedGraph() *graph.Graph {
 	return m.indexedGraph
 }
 
-// readDivergentCommits reads and returns the commits that some, but not all, of members contain, parents first.
-func (m *merger) readDivergentCommits(ctx context.Context, members []object.Hash) (commits []object.Hash, err error) {
-	common := members[:1]
-	for index := 1; index < len(members) && len(common) > 0 && err == nil; index++ {
-		common, err = m.graph.FindMergeBasesOfSets(ctx, common, members[index:index+1])
+// findDivergentRange returns the commits that some, but not all, of the members of d contain.
+func (m *merger) findDivergentRange(ctx context.Context, d *divergence) (_ graph.Range, err error) {
+	if d.commits.Heads != nil {
+		return d.commits, nil
+	}
+	common := d.members[:1]
+	for index := 1; index < len(d.members) && len(common) > 0 && err == nil; index++ {
+		common, err = m.graph.FindMergeBasesOfSets(ctx, common, d.members[index:index+1])
 	}
 	if err == nil {
-		commits, err = m.getIndexedGraph().ListCommits(ctx, graph.Range{Heads: members, Others: common})
+		d.commits = graph.Range{Heads: d.members, Others: common}
 	}
+	return d.commits, err
+}
+
+// readCommitsOfRange reads and returns the commits of r, parents first.
+func (m *merger) readCommitsOfRange(ctx context.Context, r graph.Range) ([]object.Hash, error) {
+	commits, err := m.getIndexedGraph().ListCommits(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +110,11 @@ func (m *merger) readDivergentCommits(ctx context.Context, members []object.Hash
 // mayBeResolved reports whether a merge that some head lacks may have resolved key.
 func (m *merger) mayBeResolved(ctx context.Context, key string) (bool, error) {
 	if m.nested.resolvedKeys == nil {
-		commits, err := m.readDivergentCommits(ctx, m.heads)
+		divergent, err := m.findDivergentRange(ctx, m.getDivergence(m.heads))
+		if err != nil {
+			return false, err
+		}
+		commits, err := m.readCommitsOfRange(ctx, divergent)
 		if err != nil {
 			return false, err
 		}
@@ -125,23 +143,40 @@ func joinHashes(hashes []object.Hash) string {
 	return string(joined)
 }
 
-// findDivergence requires that members were read, and are heads of the merge or their ancestors.
-func (m *merger) findDivergence(ctx context.Context, members []object.Hash) (*divergence, error) {
-	if found := m.nested.divergences[joinHashes(members)]; found != nil {
-		return found, nil
+// getDivergence requires that members were read, and are heads of the merge or their ancestors. The first listWrites loads its commits.
+func (m *merger) getDivergence(members []object.Hash) *divergence {
+	name := joinHashes(members)
+	if m.nested.divergences[name] == nil {
+		m.nested.divergences[name] = &divergence{members: members, folded: map[foldedKey]value.Ref{}}
 	}
-	d := &divergence{members: members, isLacking: map[object.Hash][]bool{}, folded: map[foldedKey]value.Ref{}}
-	commits, err := m.readDivergentCommits(ctx, members)
+	return m.nested.divergences[name]
+}
+
+func (m *merger) loadDivergence(ctx context.Context, d *divergence) error {
+	if d.isLacking != nil {
+		return nil
+	}
+	divergent, err := m.findDivergentRange(ctx, d)
+	if err != nil {
+		return err
+	}
+	return m.loadCommitsOfRange(ctx, d, divergent)
+}
+
+// loadCommitsOfRange gives d the commits of r, whose heads are the members of d.
+func (m *merger) loadCommitsOfRange(ctx context.Context, d *divergence, r graph.Range) error {
+	commits, err := m.readCommitsOfRange(ctx, r)
 	if err == nil {
 		err = m.readWriteSets(ctx, commits)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
+	d.isLacking = map[object.Hash][]bool{}
 	for _, commit := range commits {
-		d.isLacking[commit] = slices.Repeat([]bool{true}, len(members))
+		d.isLacking[commit] = slices.Repeat([]bool{true}, len(d.members))
 	}
-	for index, member := range members {
+	for index, member := range d.members {
 		if isLacking := d.isLacking[member]; isLacking != nil {
 			isLacking[index] = false
 		}
@@ -166,8 +201,7 @@ func (m *merger) findDivergence(ctx context.Context, members []object.Hash) (*di
 			}
 		}
 	}
-	m.nested.divergences[joinHashes(members)] = d
-	return d, nil
+	return nil
 }
 
 // findRunEnds returns divergence.runEnds for commits, which were read and are ordered parents first.
@@ -200,6 +234,9 @@ func (d *divergence) combineWritesOfRuns(writes []keyWrite) (combined []keyWrite
 
 // listWrites returns the writes of key in d, by generation and hash. A resolution that takes a parent's value is no write.
 func (m *merger) listWrites(ctx context.Context, d *divergence, key string) (writes []keyWrite, _ error) {
+	if err := m.loadDivergence(ctx, d); err != nil {
+		return nil, err
+	}
 	for _, write := range m.nested.writes[key] {
 		if d.isLacking[write.commit] != nil {
 			writes = append(writes, write)
@@ -214,7 +251,7 @@ func (m *merger) listWrites(ctx context.Context, d *divergence, key string) (wri
 	}
 	writes = slices.DeleteFunc(writes, keyWrite.keepsParentValue)
 	slices.SortFunc(writes, func(a, b keyWrite) int { return m.cache.compareCommits(a.commit, b.commit) })
-	return writes, nil
+	return slices.CompactFunc(writes, func(a, b keyWrite) bool { return a.commit == b.commit }), nil
 }
 
 // findCurrentValue returns the value of key on which the members of d agree, or else that of its current writes, or else

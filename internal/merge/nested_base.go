@@ -3,7 +3,6 @@ package merge
 import (
 	"context"
 	"errors"
-	"iter"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -37,13 +36,15 @@ func areAllEqual(values []value.Ref) bool {
 
 // mergeDifferentValues takes the value of key in each of bases.
 func (m *merger) mergeDifferentValues(ctx context.Context, bases []object.Hash, key string, values []value.Ref) (value.Ref, error) {
-	d, err := m.findDivergence(ctx, bases)
-	if err == nil && d.rules == nil {
-		d.rules, err = m.readCurrentRules(ctx, d)
+	d := m.getDivergence(bases)
+	if d.rules == nil {
+		set, err := m.readCurrentRules(ctx, d)
+		if err != nil {
+			return value.Ref{}, err
+		}
+		d.rules = set
 	}
-	if err != nil {
-		return value.Ref{}, err
-	} else if contents := m.newContentMerger(key, *d.rules); contents != nil {
+	if contents := m.newContentMerger(key, *d.rules); contents != nil {
 		return contents.mergeKey(ctx, d, values)
 	}
 	// A head may have resolved a merge of these bases otherwise, so its next write could equal their current value.
@@ -61,6 +62,9 @@ func (m *merger) readCurrentRules(ctx context.Context, d *divergence) (*rules.Se
 	}
 	var ref value.Ref
 	values, err := m.cache.readKeyOfMembers(ctx, d.members, RulesKey)
+	if err == nil && !areAllEqual(values) {
+		d, err = m.reduceToRulesWriters(ctx, d)
+	}
 	if err == nil {
 		ref, err = m.findCurrentValue(ctx, d, RulesKey, values)
 	}
@@ -73,11 +77,11 @@ func (m *merger) readCurrentRules(ctx context.Context, d *divergence) (*rules.Se
 	return &set, err
 }
 
-// findFullestMember returns the index of the first member that lacks the fewest of commits.
-func (d *divergence) findFullestMember(commits iter.Seq[object.Hash]) int {
+// findFullestMember returns the index of the first member that lacks the fewest of edits.
+func (d *divergence) findFullestMember(edits []keyWrite) int {
 	lackingCounts := make([]int, len(d.members))
-	for commit := range commits {
-		for member, isLacking := range d.isLacking[commit] {
+	for _, edit := range edits {
+		for member, isLacking := range d.isLacking[edit.commit] {
 			if isLacking {
 				lackingCounts[member]++
 			}
@@ -95,10 +99,7 @@ func (m *merger) settleBaseConflicts(ctx context.Context, folded *fold) error {
 	if len(open) == 0 {
 		return nil
 	}
-	d, err := m.findDivergence(ctx, listHeads(folded.steps))
-	if err != nil {
-		return err
-	}
+	d := m.getDivergence(listHeads(folded.steps))
 	if index := findKey(open, RulesKey); index >= 0 {
 		if err := m.settleBaseConflict(ctx, d, open[index], nil); err != nil {
 			return err

@@ -17,6 +17,8 @@ type contentMerger struct {
 	merger *merger
 	foldedKey
 	rule *rules.Rule
+	// shortcutDepth is the number of folds in progress that may replace a replay.
+	shortcutDepth int
 }
 
 // foldedKey identifies a key under the settings of a rule.
@@ -31,7 +33,7 @@ func (m *merger) newContentMerger(key string, set rules.Set) *contentMerger {
 	if rule == nil || key == RulesKey {
 		return nil
 	}
-	return &contentMerger{m, foldedKey{key, rules.Set{*rule}.ComputeDigest()}, rule}
+	return &contentMerger{m, foldedKey{key, rules.Set{*rule}.ComputeDigest()}, rule, 0}
 }
 
 // ruleInput identifies a call of a rule. A comparison has two values.
@@ -115,16 +117,31 @@ func (c *contentMerger) mergeValues(ctx context.Context, base, current, side val
 // replayEdits applies to one member's value the edits that the member lacks. An edit is a write by a commit with at most
 // one parent, so its base is that parent, and nothing recurses.
 func (c *contentMerger) replayEdits(ctx context.Context, d *divergence, values []value.Ref) (value.Ref, error) {
-	edits, err := c.merger.listWrites(ctx, d, c.key)
+	edits, err := c.listEdits(ctx, d)
 	if err != nil {
 		return value.Ref{}, err
 	}
-	edits = slices.DeleteFunc(edits, func(write keyWrite) bool { return len(write.replaced) > 1 })
 	merged, err := c.replayChains(ctx, d, values, edits, findWholeEdit)
 	if err != nil || !isSentinel(merged) {
 		return merged, err
 	}
 	return c.replayChains(ctx, d, values, edits, c.findEditedElements)
+}
+
+func (c *contentMerger) listEdits(ctx context.Context, d *divergence) ([]keyWrite, error) {
+	writes, err := c.merger.listWrites(ctx, d, c.key)
+	return slices.DeleteFunc(writes, func(write keyWrite) bool { return len(write.replaced) > 1 }), err
+}
+
+// applyEdits merges into the value of the member at index start those of edits that it lacks.
+func (c *contentMerger) applyEdits(ctx context.Context, d *divergence, values []value.Ref, edits []keyWrite, start int) (merged value.Ref, err error) {
+	merged = values[start]
+	for _, edit := range edits {
+		if d.isLacking[edit.commit][start] && err == nil && !isSentinel(merged) {
+			merged, err = c.mergeValues(ctx, edit.replaced[0], merged, edit.value)
+		}
+	}
+	return merged, err
 }
 
 // elementEdit is one commit's edit of an element.
@@ -136,7 +153,6 @@ type elementEdit struct {
 // replayChains has a result only if the edits of each element descend from one another, and each member is at some
 // point of that chain. Any other version of an element comes from a concurrent edit or from a resolution.
 func (c *contentMerger) replayChains(ctx context.Context, d *divergence, values []value.Ref, edits []keyWrite, findEdits editFinder) (value.Ref, error) {
-	var commits []object.Hash
 	chains := map[string][]elementEdit{}
 	for _, edit := range edits {
 		elements, err := findEdits(ctx, edit.replaced[0], edit.value)
@@ -153,17 +169,10 @@ func (c *contentMerger) replayChains(ctx context.Context, d *divergence, values 
 			}
 			chains[element] = append(chains[element], elementEdit{edit.commit, oldContent})
 		}
-		commits = append(commits, edit.commit)
 	}
-	start := d.findFullestMember(slices.Values(commits))
-	merged := values[start]
-	for _, edit := range edits {
-		if d.isLacking[edit.commit][start] {
-			var err error
-			if merged, err = c.mergeValues(ctx, edit.replaced[0], merged, edit.value); err != nil || isSentinel(merged) {
-				return merged, err
-			}
-		}
+	merged, err := c.applyEdits(ctx, d, values, edits, d.findFullestMember(edits))
+	if err != nil || isSentinel(merged) {
+		return merged, err
 	}
 	for member, ref := range values {
 		elements, err := findEdits(ctx, ref, merged)
@@ -185,12 +194,29 @@ func (c *contentMerger) mergeKey(ctx context.Context, d *divergence, values []va
 	if merged, found := d.folded[c.foldedKey]; found {
 		return merged, nil
 	}
-	merged, err := c.replayEdits(ctx, d, values)
-	if err == nil && isSentinel(merged) {
-		merged, err = c.readOrFoldKey(ctx, d, values)
-	}
+	merged, err := c.readOrComputeKey(ctx, d, values)
 	d.folded[c.foldedKey] = merged
 	return merged, err
+}
+
+// computeKey returns the result of the replay, or else of the fold. isCostly is set unless a short replay has given it.
+func (c *contentMerger) computeKey(ctx context.Context, d *divergence, values []value.Ref) (merged value.Ref, isCostly bool, _ error) {
+	predicted, isLong, err := c.predictReplay(ctx, d, values)
+	if err == nil && isLong && (c.shortcutDepth < maxShortcutDepth || isSentinel(predicted)) {
+		c.shortcutDepth++
+		merged, err = c.foldKey(ctx, d, values)
+		if c.shortcutDepth--; merged == predicted || isSentinel(predicted) {
+			return merged, true, err
+		}
+	}
+	if err == nil {
+		merged, err = c.replayEdits(ctx, d, values)
+	}
+	if err != nil || !isSentinel(merged) {
+		return merged, isLong, err
+	}
+	merged, err = c.foldKey(ctx, d, values)
+	return merged, true, err
 }
 
 // foldKey merges values in the steps of version 1. The recursion ends at the first level of bases that needs no fold.
@@ -227,9 +253,5 @@ func (c *contentMerger) mergeBaseValues(ctx context.Context, bases []object.Hash
 	} else if areAllEqual(values) {
 		return values[0], nil
 	}
-	d, err := c.merger.findDivergence(ctx, bases)
-	if err != nil {
-		return value.Ref{}, err
-	}
-	return c.mergeKey(ctx, d, values)
+	return c.mergeKey(ctx, c.merger.getDivergence(bases), values)
 }

@@ -38,11 +38,7 @@ func (m *merger) settleReorderedLogs(ctx context.Context, folded *fold, entries 
 // areMovesIncidental reports whether, among the commits that one of heads lacks, only merges under a rule have moved records of entry,
 // and each deletion of a record descends from all its additions.
 func (m *merger) areMovesIncidental(ctx context.Context, heads []object.Hash, entry *contendedKey) (bool, error) {
-	d, err := m.findDivergence(ctx, heads)
-	if err != nil {
-		return false, err
-	}
-	writes, err := m.listWrites(ctx, d, entry.key)
+	writes, err := m.listWrites(ctx, m.getDivergence(heads), entry.key)
 	if err != nil {
 		return false, err
 	}

@@ -628,8 +628,7 @@ func TestReplacedWriteIsNotCurrentAfterAResolutionRestoresItsValue(t *testing.T)
 	members, m := []object.Hash{restored, f.addCommit(nil, root)}, newMerger(f.objects, object.Hash{}, nil, Options{})
 	m.graph = f.graph
 	f.check(m.cache.readCommits(t.Context(), members))
-	d, err := m.findDivergence(t.Context(), members)
-	f.check(err)
+	d := m.getDivergence(members)
 	current, err := m.findCurrentValue(t.Context(), d, "k", []value.Ref{f.writeValue("1"), f.writeValue("0")})
 	if err != nil || current != m.nested.conflict || !isConflict(f.findCurrentText(members, "k")) {
 		t.Errorf("the current value is %v, %v; expected a conflict", current, err)

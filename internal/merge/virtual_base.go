@@ -21,8 +21,8 @@ type VirtualBase struct {
 func ComputeVirtualBase(ctx context.Context, objects object.ReadWriter, commitGraph *graph.Graph, ours, head object.Hash, options Options) (VirtualBase, error) {
 	m := newMerger(objects, ours, []Head{{Commit: head}}, options)
 	m.graph = commitGraph
-	m.folds = m.newFoldCache()
-	defer m.folds.saveEntries(ctx, m.cache.objects)
+	m.bases = m.newBaseCache()
+	defer m.bases.saveEntries(ctx, m.cache.objects)
 	steps, err := m.planMerge(ctx, []object.Hash{ours, head})
 	if err == nil {
 		err = m.readRunsOfSteps(ctx, steps)

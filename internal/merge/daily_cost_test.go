@@ -7,12 +7,17 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 )
 
 // dailyEdits has the numbers of labs that also set "date" each day, and that never pull.
-type dailyEdits struct{ dateWriterCount, isolatedCount int }
+type dailyEdits struct {
+	dateWriterCount, isolatedCount int
+	// changesRules gives the analysts newer rules than the labs, and makes the counts include tree nodes.
+	changesRules bool
+	// editCache, unless it is nil, precedes each measured merge.
+	editCache func(memoryFiles)
+}
 
 func replaceNumber(text, name string, number int) string {
 	return regexp.MustCompile(`(`+name+`\D+)\d+`).ReplaceAllString(text, fmt.Sprint("${1}", number))
@@ -25,7 +30,9 @@ func (d dailyEdits) countReads(t *testing.T, dayCount int) (blobCounts []int) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	root := f.addCommit(contents{RulesKey: "rule = [{pattern = 'shared', merge = 'json'}]", key: `{"L0":0,"L1":0,"L2":0,"L3":0,"L4":0,"L5":0,"date":0}`})
 	labs, analysts := slices.Repeat([]object.Hash{root}, labCount), slices.Repeat([]object.Hash{root}, 3)
-	files := memoryFiles{}
+	if d.changesRules {
+		analysts = slices.Repeat([]object.Hash{f.addCommit(contents{RulesKey: f.contents[root][RulesKey] + "\n"}, root)}, len(analysts))
+	}
 	for day := 1; day <= dayCount; day++ {
 		for lab := range labs {
 			head := labs[lab]
@@ -45,7 +52,13 @@ func (d dailyEdits) countReads(t *testing.T, dayCount int) (blobCounts []int) {
 				heads = append(heads, labs[lab])
 			}
 			if analyst == 0 {
-				result, store := f.runRecordedMerge(Options{DryRun: true, Files: files}, analysts[analyst], heads)
+				if d.editCache != nil {
+					d.editCache(f.files)
+				}
+				result, store := f.runRecordedMerge(Options{DryRun: true, Files: f.files}, analysts[analyst], heads)
+				if d.changesRules {
+					store.blobCount += store.nodeCount
+				}
 				if blobCounts = append(blobCounts, store.blobCount); result.Commit != f.mustMerge(Options{}, analysts[analyst], heads...) {
 					t.Errorf("day %d: the cache changes the merge", day)
 				}
@@ -75,16 +88,12 @@ func TestEqualDailyWritesDoNotMakeAMergeReadTheWholeHistory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLabThatNeverPullsMakesAMergeReadTheWholeHistory(t *testing.T) {
+// A merge replays the commits that such a lab lacks until a fold is cheaper, which takes up to about 20 days here.
+func TestLabThatNeverPullsDoesNotMakeAMergeReadTheWholeHistory(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "N39", "grows with the history", dailyEdits{isolatedCount: 2}.checkReadGrowth(t))
-}
-
-type memoryFiles map[string][]byte
-
-func (f memoryFiles) ReadFile(name string) ([]byte, error) { return f[name], nil }
-
-func (f memoryFiles) WriteFile(name string, data []byte, _ bool) error {
-	f[name] = data
-	return nil
+	for _, edits := range []dailyEdits{{isolatedCount: 2}, {isolatedCount: 6, changesRules: true}} {
+		if counts := edits.countReads(t, 32); slices.Max(counts[24:]) > 2*counts[3] {
+			t.Errorf("with %d isolated labs, the number of read objects grows with the history: %v", edits.isolatedCount, counts)
+		}
+	}
 }
