@@ -28,11 +28,33 @@ func (m *commitCache) settleSegments(ctx context.Context, folded *fold) error {
 			continue
 		}
 		folded.segmentedKeys[entry.key] = true
+		if !entry.isSettled && !entry.isResolved && !folded.isBase && entry.reason == "" {
+			entry.result, entry.isSettled = entry.mergeEquivalentValues()
+		}
 		if !entry.isSettled || !entry.isResolved && !slices.Contains(entry.listValues(), entry.result) {
 			entry.isSettled, entry.reason = false, cmp.Or(entry.reason, entry.findObstacle(nil)+"; no rule merges an append-only file")
 		}
 	}
 	return nil
+}
+
+// mergeEquivalentValues merges a key that is contended only because a manifest differs from the ordinary value with its content. A value
+// replaces another only in a merge of two heads with one base, which needs no check of equal changes or of provenance.
+func (k *contendedKey) mergeEquivalentValues() (_ value.Ref, isMerged bool) {
+	if k.hasBaseConflict() {
+		return value.Ref{}, false
+	} else if !slices.ContainsFunc(k.listValues(), func(ref value.Ref) bool { return !segment.AreEquivalent(ref, k.initial) }) {
+		return k.initial, true
+	} else if len(k.steps) > 2 || len(k.steps[1].bases) > 1 {
+		return value.Ref{}, false
+	}
+	switch only := k.changes[0]; {
+	case segment.AreEquivalent(only.base, only.value):
+		return k.initial, true
+	case segment.AreEquivalent(only.base, k.initial):
+		return only.value, true
+	}
+	return value.Ref{}, false
 }
 
 // addSegmentedKeysOfFold adds to folded.segmentedKeys those of m, and the keys whose segments the fold may have mixed although none is contended.
