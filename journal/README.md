@@ -117,6 +117,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [merge.md](merge.md): Merging many heads, deterministically
 - [ancestry-index.md](ancestry-index.md): Merges without the whole history
 - [nested-bases.md](nested-bases.md): Version 2 of the merge algorithm, for nested bases
+- [cached-merge-bases.md](cached-merge-bases.md): Daily merges that read the whole history: a cache of bases
 - [lazy-merge-reads.md](lazy-merge-reads.md): The round trips and bytes of a lazy merge
 - [analyst-day.md](analyst-day.md): Where an analyst's clone, merge and push spend their time, and git beside them
 - [merge-provenance.md](merge-provenance.md): A merge takes only values that someone has written

@@ -99,4 +99,4 @@ What is given up: a forged index on one server can change a lazy merge while the
 ## Open
 
 - **G2 is missed.** [lazy-merge-reads.md](lazy-merge-reads.md) continues with that.
-- A single server has no index, and a pair stops using it after the accepted loss of a commit.
+- A remote stops using the index after the accepted loss of a commit.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 )
 
@@ -15,6 +16,8 @@ type dailyEdits struct {
 	dateWriterCount, isolatedCount int
 	// changesRules gives the analysts newer rules than the labs, and makes the counts include tree nodes.
 	changesRules bool
+	// appendsRecords makes the key a log, to which each lab appends.
+	appendsRecords bool
 	// editCache, unless it is nil, precedes each measured merge.
 	editCache func(memoryFiles)
 }
@@ -29,6 +32,9 @@ func (d dailyEdits) countReads(t *testing.T, dayCount int) (blobCounts []int) {
 	const labCount, key = 6, "shared"
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	root := f.addCommit(contents{RulesKey: "rule = [{pattern = 'shared', merge = 'json'}]", key: `{"L0":0,"L1":0,"L2":0,"L3":0,"L4":0,"L5":0,"date":0}`})
+	if d.appendsRecords {
+		root = f.addCommit(contents{RulesKey: "rule = [{pattern = 'shared', merge = 'set'}]", key: "start\n"}, root)
+	}
 	labs, analysts := slices.Repeat([]object.Hash{root}, labCount), slices.Repeat([]object.Hash{root}, 3)
 	if d.changesRules {
 		analysts = slices.Repeat([]object.Hash{f.addCommit(contents{RulesKey: f.contents[root][RulesKey] + "\n"}, root)}, len(analysts))
@@ -42,6 +48,9 @@ func (d dailyEdits) countReads(t *testing.T, dayCount int) (blobCounts []int) {
 			text := replaceNumber(f.contents[head][key], fmt.Sprint("L", lab), day*labCount+lab)
 			if lab < d.dateWriterCount {
 				text = replaceNumber(text, "date", day)
+			}
+			if d.appendsRecords {
+				text += fmt.Sprintln("day", day, "lab", lab)
 			}
 			labs[lab] = f.addCommit(contents{key: text}, head)
 		}
@@ -96,4 +105,14 @@ func TestLabThatNeverPullsDoesNotMakeAMergeReadTheWholeHistory(t *testing.T) {
 			t.Errorf("with %d isolated labs, the number of read objects grows with the history: %v", edits.isolatedCount, counts)
 		}
 	}
+}
+
+// The replay and the fold of a log order its records differently, so only the whole replay decides between them.
+func TestKnownIssueLogOfLabsThatNeverPullMakesAMergeReadTheWholeHistory(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if counts := (dailyEdits{isolatedCount: 6, appendsRecords: true}).countReads(t, 24); slices.Max(counts[18:]) > 2*counts[3] {
+		failure = fmt.Errorf("the number of read values grows with the history: %v", counts)
+	}
+	knownissue.ExpectFailure(t, "N39", "grows with the history", failure)
 }

@@ -8,6 +8,8 @@
 - **Fix.** Each merge of bkv has a merge record. One without it also gets the term `u`, so that every query compares it, and it is an event of `blame` with or without an index. No format changes, and bkv's own histories cost no more.
   A lookup that misses the mark in a run of release 0.5 gives the earlier answer, and no worse one.
 - **What remains.** A merge that imitates the record. Only computing each merge again would expose it, and that needs the rules and resolutions of its author.
+- **An attempt at that.** Comparing every merge since the first writer ends it. For a prefix with one commit, a lazy log then took 507 requests and 0.8 MB after 200 random steps, and 1,911 and 3.8 MB after 800, against 56 and 21 KB.
+  Only the merges whose parents have different latest events need that, but if the labs pull daily those are all, and `-n` could stop at none of them. It was not kept: bkv makes no such merge, and whoever can push one can also forge the indexes (N16).
 - **Test.** `TestLazyLogHasAForeignMergeThatDropsAWrite`.
 
 ## N16: a wrong entry with a valid checksum
@@ -15,5 +17,7 @@
 - **Cause.** A query trusted one server's index.
 - **Fix.** It reads both concurrently, and walks the history if one lists a commit that the other excludes. Each is computed separately, so a memory fault changes only one. A lazy import, which asks the index whether a file is new, gets the same check.
 - **Cost.** For `log --key` with 99 results, 123 requests and 172 KB, against 83 and 146 KB. A query also contacts the second server, and waits once until a silent one is detected, which took 0.5 s in a test.
-- **What remains.** Two forged indexes, or a wrong one without a peer. No commit has a digest of the index, and adding one would change hashes, so only a walk could show an omission.
-- **Tests.** `TestWrongEntriesOfOneKeyIndexChangeNoAnswer`, `TestKeyIndexAnswersBesideASilentPeer`.
+- **Without a peer.** A step now compares each commit twice, the second time from objects that it hashes again, and builds each run twice. A memory fault fails the step, as it does for the ancestry index.
+  That doubles the comparisons, and the bytes that a merge of runs downloads; its time was not measured. Walking the history whenever one server is down was rejected, since every lazy import would load the remaining server with that.
+- **What remains.** Forged indexes, and a wrong run that release 0.5 has built. No commit has a digest of the index, and adding one would change hashes, so only a walk could show an omission.
+- **Tests.** `TestWrongEntriesOfOneKeyIndexChangeNoAnswer`, `TestKeyIndexAnswersBesideASilentPeer`, `TestMemoryFaultOfTheIndexingMachineStoresNoWrongEntry`, `TestRunWhoseBuildsDifferIsNotStored`.

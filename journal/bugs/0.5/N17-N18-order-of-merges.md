@@ -13,7 +13,23 @@ I built that for two heads with one base: a step conflicted if it replaced a val
 - 14 of the other 93 tests of package `merge` failed, among them the comparisons with the brute-force and version 2 models, so right merges became conflicts; and
 - each pull had to look up every key of the lab in both ends of every run of the fleet, where it now reads none.
 
-The change was not kept. `TestKnownIssueDeletionAfterEqualWritesDependsOnTheMergeOrder` shows the bug.
+That rule was too wide. If the third head writes a *new* value, the other order is a conflict, so no two clean results differ. They differ only if it restores the value that the equal write has replaced.
+
+A second attempt made just that a conflict: a step may not change a key from v to u if a run of the unchanged side's own commits has changed it from u to v. It also ended N17's case, and two labs that write one date no longer conflicted. But:
+
+| | before | with the check |
+|---|---|---|
+| tree nodes that a lazy merge of many heads reads on days 0, 1 and 2 (`TestLazyMergeOfManyHeadsDownloadsLittle`) | 387, 905, 916 | 6,571, 11,115, 15,720 |
+| conflicts in `TestLastWriteOfAChainOfRecurringValuesIsNeverLost` | 91 | 400 |
+| the brute-force and version 2 models, and the bound on conflicts of the oracle with two values | pass | fail |
+
+The prototype compared whole runs, and lookups of single keys would read fewer nodes. The growth is inherent, though. The equal write leaves no trace in the three trees, nor in the record of the merge that has joined it,
+whose hash must not change. It can be in any commit that the deleting side lacks. So a lab that never pulls, and deletes one file, would make the analyst read every run of the fleet's history.
+
+Two histories also have the same commits, and need different results. In the first, the second lab has produced the value itself, and the deletion should not remove it. In the second, that lab has imported a copy of the first lab's file,
+which the first lab then withdraws. A commit records no origin of a value. The deletion is then right, and a conflict would change a right merge.
+
+Neither change was kept. `TestKnownIssueDeletionAfterEqualWritesDependsOnTheMergeOrder` shows the bug.
 
 ## N18, fixed for merges
 

@@ -18,4 +18,6 @@
 
 - **Cost.** The last step turns 85 right results of the fourth row into conflicts. A key that other commits changed in between takes up to one ancestry query for each combined change, which a lazy clone may send to its remote.
   Each change stays in memory until all are read. Neither was timed.
-- **Not solved.** 70 of the 12,000 histories still conflict without a merge or another author. A restored value around other authors' changes is handled as before.
+- **The remaining conflicts.** 70 of the 12,000 histories still conflicted without a merge or another author. No rule on values alone separates them from another author's edit, so the history now decides a conflict:
+  if only selected commits have written the key since the parent of the oldest, and no merge has resolved it, it gets that parent's value. No clean revert changes. The model test now forbids every conflict in a history without the analyst's commits, also after merges between the labs.
+  That takes one `log --key` of the range for each such conflict. A key that another author has changed in between is handled as before.
