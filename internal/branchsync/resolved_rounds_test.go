@@ -68,7 +68,10 @@ func TestSyncWithResolutionsIsSavedBesideAFasterWriter(t *testing.T) {
 				if !IsEntryAppend(path, data) || len(idle) == 0 {
 					return nil
 				}
-				<-idle
+				if err := <-idle; err != nil {
+					idle <- err
+					return nil
+				}
 				overtakeCount++
 				CommitKey(t, fast, "status", fmt.Sprint(overtakeCount))
 				go func() { idle <- publish(fast) }()
