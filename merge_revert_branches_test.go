@@ -5,14 +5,17 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 // Labs and an analyst write three contents on three branches, to a key without a rule or to the elements of one with a rule. A clean
 // revert of the labs restores each element that only they have edited, and keeps each that they have not. It should conflict only if the
-// history has the analyst's commits.
+// analyst has edited one of the labs' elements.
 func TestRevertOfRepeatedValuesOnBranchesAgreesWithModel(t *testing.T) {
 	t.Parallel()
 	cleanCount := 0
+	var needlessConflict error
 	for seed := range uint64(1000) {
 		ctx, random := t.Context(), rand.New(rand.NewPCG(seed, 0))
 		format, hasRule, hasAnalyst, hasMerges := listElementFormats()[seed%3], seed/3%2 == 0, seed/6%2 == 0, seed/12%2 == 0
@@ -59,8 +62,14 @@ func TestRevertOfRepeatedValuesOnBranchesAgreesWithModel(t *testing.T) {
 		}
 		merged := readElements()
 		if _, err := repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{}); err != nil {
+			isShared := false
+			for index := range isEditedByLab {
+				isShared = isShared || isEditedByLab[index] && isEditedByAnalyst[index]
+			}
 			if !errors.Is(err, ErrConflict) || isEditedByAnalyst == [3]bool{} {
 				t.Errorf("seed %d: the revert of %q fails: %v", seed, trace, err)
+			} else if !isShared {
+				needlessConflict = fmt.Errorf("seed %d: the revert of %q fails: %w", seed, trace, err)
 			}
 			continue
 		}
@@ -74,4 +83,5 @@ func TestRevertOfRepeatedValuesOnBranchesAgreesWithModel(t *testing.T) {
 	if cleanCount < 400 {
 		t.Errorf("%d clean reverts, expected at least 400", cleanCount)
 	}
+	knownissue.ExpectFailure(t, "RA9", "a conflict in key", needlessConflict)
 }

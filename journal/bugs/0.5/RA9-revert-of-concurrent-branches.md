@@ -20,4 +20,6 @@
   Each change stays in memory until all are read. Neither was timed.
 - **The remaining conflicts.** 70 of the 12,000 histories still conflicted without a merge or another author. No rule on values alone separates them from another author's edit, so the history now decides a conflict:
   if only selected commits have written the key since the parent of the oldest, and no merge has resolved it, it gets that parent's value. No clean revert changes. The model test now forbids every conflict in a history without the analyst's commits, also after merges between the labs.
-  That takes one `log --key` of the range for each such conflict. A key that another author has changed in between is handled as before.
+  That takes one `log --key` of the range for each such conflict.
+- **Not solved.** Of 5,000 seeds, 2,871 reach the revert. Release 0.5 reverts 1,661 of those, and this release 2,450. 62 conflict only now, all with another author's edit of that key. In 59 of them that author has edited one of the labs' elements.
+  In the other 3, and in 3 that 0.5 refuses too, the elements are disjoint, so the conflict is needless. The model test expects that failure.
