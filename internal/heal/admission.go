@@ -2,14 +2,16 @@ package heal
 
 import "context"
 
-// admitServers runs the admission of t.request. An explicit one that finds nothing to do changes nothing, since it may be a repeat.
+// admitServers runs the admission of t.request. An explicit one that finds no new directory records no loss, since it may be a repeat.
 func (t *task) admitServers(ctx context.Context, isExplicit bool) error {
 	if isExplicit && t.request.IsSingleServer {
 		_, err := t.session.AdmitSingleServer(ctx)
 		return err
 	}
 	admitted, err := t.session.Admit(ctx, isExplicit)
-	if err == nil && isExplicit && len(admitted) == 0 && !t.request.IsRolledBack && t.session.IsEveryServerUsable() {
+	if err != nil || !isExplicit || len(admitted) > 0 || t.request.IsRolledBack {
+		return err
+	} else if err = t.session.ConfirmMembers(ctx); err == nil && t.session.IsEveryServerUsable() {
 		t.session.Config.Environment.OnWarning("every server is admitted already; only if the disks have been rolled back since, " +
 			"under the same directory names, run `bkv repair --rolled-back`")
 	}

@@ -1,14 +1,12 @@
 package heal_test
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -178,25 +176,5 @@ func TestReplacementOfTheOnlyIntactServerCanBeUndone(t *testing.T) {
 		f.admit(operator, nil)
 		main.save(1)
 		f.expectHealed()
-	})
-}
-
-// The copy has kept the name of its store directory, against the manual, and the admitting clone has never had the original's URL.
-func TestKnownIssueOriginalOfAnUnrenamedCopyStillSavesPushes(t *testing.T) {
-	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		spare := f.newDestination(1)
-		f.Options.Remote = getJointOptions(f.Remote, spare.Remote)
-		main := f.newLab("main")
-		main.save(1)
-		spare.ReplaceDisk(0, f.BackUp(1))
-		operator := newOperator(f.Remote)
-		MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs[0], spare.URLs[0]))
-		f.admit(operator, nil)
-		main.commit(1, 10)
-		var failure error
-		if _, err := main.Push(t.Context(), bkv.PushOptions{}); err == nil {
-			failure = errors.New("the push is saved without the admitted server")
-		}
-		knownissue.ExpectFailure(t, "N24", "without the admitted server", failure)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -17,7 +19,7 @@ import (
 // This file has what a copy requires of the snapshots of both remotes, and what it records in that of the destination.
 
 // checkDirection refuses a source and a destination that c.mode cannot be meant for.
-func (c *remoteCopy) checkDirection() error {
+func (c *remoteCopy) checkDirection(ctx context.Context) error {
 	source, destination := c.source.GetSnapshot(), c.session.GetSnapshot()
 	_, isSourceCopy := source.GetCopyTime()
 	_, isDestinationCopy := destination.GetCopyTime()
@@ -29,10 +31,60 @@ func (c *remoteCopy) checkDirection() error {
 	case c.mode == modeBeforeMove && source.Replaces(destination.Repository):
 		return failure.Errorf(failure.ErrInvalid, "the source has replaced the destination; check both arguments, or create the destination with `bkv remote init`")
 	case c.mode == modeCopy && !isDestinationCopy && (source.IsCopyOf(destination.Repository) || destination.Replaces(source.Repository)):
-		return failure.Errorf(failure.ErrInvalid, "the destination is in use, and the source is its copy or its predecessor; check both arguments, "+
-			"and add --replace to return what the destination has lost, or create another destination with `bkv remote init`")
+		if isSourceCopy {
+			return errDestinationInUse
+		}
+		return c.checkUnusedSuccessor(ctx)
 	}
 	return nil
+}
+
+var errDestinationInUse = failure.Errorf(failure.ErrInvalid, "the destination is in use, and the source is its copy or its predecessor; "+
+	"check both arguments, and add --replace to return what the destination has lost, or create another destination with `bkv remote init`")
+
+// checkUnusedSuccessor returns errDestinationInUse if any server of the destination has a head that the source lacks, or cannot show
+// that. The recovered/ branches of an earlier copy do not count.
+func (c *remoteCopy) checkUnusedSuccessor(ctx context.Context) error {
+	var heads [2][]backend.Head
+	if err := c.runOn(ctx, c.session.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		records, err := listRecords(ctx, m)
+		heads[m.GetIndex()] = slices.DeleteFunc(listRecordHeads(records), func(head backend.Head) bool {
+			_, isRecovered := backend.GetOriginalBranch(strings.TrimPrefix(head.Name, backend.BranchPrefix), head.Commit)
+			return isRecovered
+		})
+		return err
+	}); err != nil {
+		return err
+	} else if !c.session.IsEveryServerUsable() {
+		return errDestinationInUse
+	}
+	var isFound sync.Map
+	distinct := sliceutil.RemoveDuplicates(slices.Concat(heads[0], heads[1]))
+	err := c.runOnSource(ctx, c.source.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		return replica.RunParallel(ctx, distinct, func(ctx context.Context, head backend.Head) error {
+			found, err := containsCommit(ctx, c.source, m, commitlog.GetRefID(head.Name), head, 0)
+			if found {
+				isFound.Store(head, true)
+			}
+			return err
+		})
+	})
+	for _, head := range distinct {
+		if _, found := isFound.Load(head); !found {
+			return cmp.Or(err, errDestinationInUse)
+		}
+	}
+	return err
+}
+
+// listRecordHeads returns the heads of those records whose ref exists.
+func listRecordHeads(records []replica.Record) (heads []backend.Head) {
+	for _, record := range records {
+		if move := record.GetMove(); move.Kind != commitlog.MoveRemoval {
+			heads = append(heads, backend.Head{Name: record.Name, Commit: move.Head})
+		}
+	}
+	return heads
 }
 
 // checkLineage refuses a destination that is neither new nor related to the source. The mark of a copy is permanent, and a
@@ -63,11 +115,7 @@ func (c *remoteCopy) isRepeatedReplacement(ctx context.Context) (bool, error) {
 	var heads [2][]backend.Head
 	if err := c.runOnSource(ctx, c.source.ListUsable(), func(ctx context.Context, m *replica.Member) error {
 		records, err := readRecords(ctx, m, c.refs)
-		for _, record := range records {
-			if move := record.GetMove(); move.Kind != commitlog.MoveRemoval {
-				heads[m.GetIndex()] = append(heads[m.GetIndex()], backend.Head{Name: record.Name, Commit: move.Head})
-			}
-		}
+		heads[m.GetIndex()] = listRecordHeads(records)
 		return err
 	}); err != nil {
 		return false, err

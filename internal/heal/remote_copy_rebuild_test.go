@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
@@ -81,14 +82,38 @@ func TestCopyFromAnUnfinishedRebuildKeepsTheDatesOfTheOffsiteCopy(t *testing.T) 
 	})
 }
 
-func TestKnownIssueUnusedSuccessorTakesNoCopy(t *testing.T) {
+func TestUnusedSuccessorTakesACopy(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		f.newLab("main").save(1)
-		offsite := f.newDestination(1)
+		main, offsite := f.newLab("main"), f.newDestination(1)
+		main.save(1)
 		f.copyTo(offsite, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
-		_, err := bkv.CopyRemote(t.Context(), f.URLs, offsite.URLs, bkv.CopyOptions{}, getJointOptions(f.Remote, offsite.Remote))
-		knownissue.ExpectFailure(t, "RO3", "create another destination", err)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushUpToDate, nil)
+		MustReturn(offsite.collectGarbage(offsite.Remote, backend.CollectRequest{}))
+		time.Sleep(time.Hour)
+		heads := main.saveHourly(2)
+		f.sendHeartbeat()
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		offsite.expectHealed()
+		offsite.expectDates(heads, false)
+		_, err := offsite.collectGarbage(offsite.Remote, backend.CollectRequest{})
+		expectError(t, "CollectRemoteGarbage of the copy", err, bkv.ErrInvalid)
 	})
+}
+
+func TestSuccessorWithAPushOfItsOwnTakesNoCopy(t *testing.T) {
+	for _, branch := range []string{"main", "other"} {
+		t.Run(branch, func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				main, successor := f.newLab("main"), f.newDestination(2)
+				main.save(1)
+				f.copyTo(successor, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+				f.newLab("late").save(1)
+				(&lab{successor.OpenClone(true, branch), successor, branch}).save(1)
+				f.copyTo(successor, bkv.CopyOptions{}, bkv.PushUnknown, bkv.ErrInvalid)
+				MustReturn(successor.collectGarbage(successor.Remote, backend.CollectRequest{}))
+			})
+		})
+	}
 }
 
 func TestKnownIssueUnrenamedCopyPassesItsPushesToARealServer(t *testing.T) {

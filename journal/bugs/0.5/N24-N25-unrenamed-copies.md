@@ -1,15 +1,29 @@
-# N24, N25: an unrenamed copy of a server counts as that server (open)
+# N24, N25: an unrenamed copy of a server counted as that server (fixed once it is admitted)
 
 - **Found** before release 0.5, and listed again by the independent check of 9dcd9345.
-- **Cause.** The name of the store directory is a server's identity, and a server offers no rename.
-- **Tests.** `TestKnownIssueOriginalOfAnUnrenamedCopyStillSavesPushes`, `TestKnownIssueUnrenamedCopyPassesItsPushesToARealServer`.
+- **How it showed.** After a copy was admitted in a new repository, the original still saved pushes (N24). A real server beside a used spare got that spare's pushes (N25).
+- **Cause.** The name of the store directory is a server's identity, and a server offers no rename. An admission that found no new name wrote nothing, since it may be a repeat.
+- **Fix.** Such an admission now raises the generation, and stores it as the minimum in `last-admission`. A second URL of one directory shows that write, and an original does not. A directory below the minimum is no member: it gets no
+  push, no snapshot and no healing. The setting also has a digest of the URLs of the last admission, so a repeat still writes nothing.
+- **Cost.** No request in any other command. After such an admission, a rollback of one disk to before it needs another admission, where it healed by itself. So does a kill between its two entries. Release 0.5 ignores the setting, and heals the original as before.
+- **Tests.** `TestAdmissionOfAnUnrenamedCopyTakesItsOriginalOutOfService`, `TestAdmittedUnrenamedCopiesPassNoPushToARealServer`, and the others in their file. The simulation admits with `--rolled-back`, which confirms nothing.
 
-No client can fix either, since each has a twin with the same files and the opposite right result.
+An earlier note called this impossible, because the original then equals a rollback of the copy. That is true, but only a rollback across an admission has to be refused, and one across a rename already is.
+
+| option | why not |
+|---|---|
+| a minimum in every admission | each rollback of a survivor across a replacement would need an operator |
+| a position in each `state` instead of the generation | it survives a kill between the two entries, but needs a read before each decision on a lagging member |
+| a host key, or the ID of the file system | HTTP has neither, a cloned disk has both, and a reinstalled server changes them |
+
+## Without an admission
+
+No client can fix the rest. Each case has a twin with the same files, URLs and replies, and the opposite right result.
 
 | bug | its history | the twin | what the twin needs |
 |---|---|---|---|
-| N24 | The second server is copied to a new URL, and a new repository admits it. | The second server has a second URL, and the operator repeats an admission there. | A repeated admission changes nothing, and the labs with the first URL keep saving. |
-| N25 | Both servers are copied, the copies take a push, and a clone combines the first original with the second copy. | Both servers move to new URLs and take a push. The first one's disk is then rolled back. | Healing gives the first server that saved push. |
+| N24 | The second server is copied to a new URL, which one clone reads. A lab pushes with the old URLs. | The second server gets a second URL, as by the manual's second sshd, which one clone reads. | That lab's push exits 0. Nothing that it can read differs. |
+| N25 | Both servers are copied to new URLs, and the copies take a push. A clone combines the first original with the second copy. | Both servers get second URLs, and take a push through them. The first one's disk is then rolled back. A clone has one URL of each kind. | Healing gives the first server that saved push. |
 
-A token that the admission writes into the copy does not help: the original then equals a rollback of the copy, which a pair heals by itself. URLs in the snapshot differ between machines, and change in the twins too.
-A host key or the ID of the file system would tell some copies apart, but not over HTTP, and not a cloned disk. Both also change when a real server is reinstalled or moved. None of these was built.
+Refusing both would need an admission for each spelling of a URL, and so for each name, port, proxy and `~/.ssh/config` of a lab. An entry cannot store its author's URLs to any effect, since they are equal in each pair of histories.
+The tests are `TestKnownIssueOriginalOfAnUnrenamedCopyStillSavesPushes` and `TestKnownIssueUnrenamedCopyPassesItsPushesToARealServer`.
