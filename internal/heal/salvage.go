@@ -17,6 +17,7 @@ import (
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
@@ -206,10 +207,15 @@ func (t *task) runSalvage(ctx context.Context, m *replica.Member, broken []broke
 	s.downloader = download.NewDownloader(t.session, s.cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
 	if s.copier, err = t.getCopier(ctx, m); err != nil {
 		return nil, err
-	} else if s.check, err = t.checkServer(ctx, m, t.request.TemporaryDirectory, s); err != nil {
+	}
+	objects, err := store.OpenTemporary(t.request.TemporaryDirectory)
+	if err != nil {
 		return nil, err
 	}
-	defer s.check.objects.Remove()
+	defer objects.Remove()
+	if s.check, err = t.checkServer(ctx, m, objects, s); err != nil {
+		return nil, err
+	}
 
 	// 1. Restore what the heads need, and every other intact object of a damaged slice.
 	if err := s.restoreObjects(ctx, records, heads); err != nil {

@@ -59,9 +59,9 @@ type gap struct {
 	commit, hash object.Hash
 }
 
-// checkServer returns the check of m, whose objects the caller removes. s may be nil.
-func (t *task) checkServer(ctx context.Context, m *replica.Member, temporaryDirectory string, s *salvage) (_ *serverCheck, err error) {
-	check := &serverCheck{task: t, member: m, salvage: s, isVisited: map[codec.ID]bool{}}
+// checkServer returns the check of m, which fills the empty store objects. s may be nil.
+func (t *task) checkServer(ctx context.Context, m *replica.Member, objects *store.Temporary, s *salvage) (_ *serverCheck, err error) {
+	check := &serverCheck{task: t, member: m, salvage: s, objects: objects, isVisited: map[codec.ID]bool{}}
 	if check.absent, err = catchup.ReadAbsent(ctx, m); err != nil {
 		return nil, err
 	} else if s != nil { // The check skips a slice that another healer has listed meanwhile, so no new move may link to that.
@@ -69,9 +69,6 @@ func (t *task) checkServer(ctx context.Context, m *replica.Member, temporaryDire
 	}
 	records, err := listRecords(ctx, m)
 	if err != nil {
-		return nil, err
-	}
-	if check.objects, err = store.OpenTemporary(temporaryDirectory); err != nil {
 		return nil, err
 	}
 	check.records, check.walk = records, storeWalk{member: m, absent: check.absent, visit: check.addSlices}
@@ -82,7 +79,6 @@ func (t *task) checkServer(ctx context.Context, m *replica.Member, temporaryDire
 		err = check.findGaps(ctx, listHeads(records))
 	}
 	if err != nil {
-		check.objects.Remove()
 		return nil, err
 	}
 	return check, nil
@@ -128,8 +124,6 @@ func (c *serverCheck) addDamaged(ctx context.Context, address slice.Address) (he
 	return header, err
 }
 
-var blobPlaceholder = pack.AppendPlainRecord(nil, object.KindBlob, nil)
-
 // addRecords stores the objects of the verified slice data, except for lost.
 func (c *serverCheck) addRecords(address slice.Address, data []byte, lost []pack.Entry) error {
 	header, entries, records, err := slice.Decode(address, data)
@@ -149,8 +143,6 @@ func (c *serverCheck) addRecords(address slice.Address, data []byte, lost []pack
 			c.deltas = append(c.deltas, entry)
 			c.mutex.Unlock()
 			continue
-		} else if pack.GetRecordKind(record) == object.KindBlob {
-			record = blobPlaceholder
 		}
 		err = c.objects.AddRecord(entry.Hash, record)
 	}
@@ -180,7 +172,7 @@ func (c *serverCheck) resolveDeltas(ctx context.Context, records []replica.Recor
 	}
 	for _, hash := range targets {
 		if err == nil && isResolved[hash] {
-			err = c.objects.AddRecord(hash, blobPlaceholder)
+			err = c.objects.AddPlaceholder(hash)
 		}
 	}
 	return cmp.Or(err, c.objects.Flush())
@@ -262,8 +254,6 @@ func (c *serverCheck) hasObject(ctx context.Context, hash object.Hash) (bool, er
 	record, err := c.salvage.restoreObject(ctx, hash)
 	if err != nil || record == nil {
 		return false, err
-	} else if pack.GetRecordKind(record) == object.KindBlob {
-		record = blobPlaceholder
 	}
 	return true, c.objects.AddRecord(hash, record)
 }
