@@ -47,6 +47,26 @@ func (s Snapshot) Replaces(repository codec.ID) bool {
 	return s.Settings[replacementPrefix+repository.String()] != ""
 }
 
+// Succeeds reports whether a clone that knows the snapshot known of another repository accepts s in its place. That is a successor's, or
+// a predecessor's whose members have all been restored since its replacement, as from backups that precede a move.
+func (s Snapshot) Succeeds(known Snapshot) bool {
+	if s.Replaces(known.Repository) {
+		return true
+	} else if !known.Replaces(s.Repository) {
+		return false
+	}
+	replacementTime := parseTime(known.Settings[replacementPrefix+s.Repository.String()])
+	return !slices.ContainsFunc(s.Members, func(m Membership) bool { return m.StaleReasons&StaleAdmission == 0 }) ||
+		slices.ContainsFunc(s.Losses, func(loss Loss) bool { return !loss.HadIntactPeer && loss.UnixTime >= replacementTime })
+}
+
+// SelectReplacementSettings returns the settings of s that name its predecessors.
+func (s Snapshot) SelectReplacementSettings() map[string]string {
+	settings := maps.Clone(s.Settings)
+	maps.DeleteFunc(settings, func(name, _ string) bool { return !strings.HasPrefix(name, replacementPrefix) })
+	return settings
+}
+
 // IsCopyOf reports whether s is that of a copy of repository.
 func (s Snapshot) IsCopyOf(repository codec.ID) bool {
 	return s.Settings[copyPrefix+repository.String()] != ""

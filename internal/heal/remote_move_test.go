@@ -251,3 +251,61 @@ func TestSuccessorReportsAWatcherThatHasNotReachedIt(t *testing.T) {
 		}
 	})
 }
+
+func TestLabsContinueAfterARestoreOfBackupsFromBeforeAMove(t *testing.T) {
+	for _, changesURLs := range []bool{false, true} {
+		t.Run(fmt.Sprint("changes URLs: ", changesURLs), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				successor := f.newDestination(2)
+				f.Options.Remote = getJointOptions(f.Remote, successor.Remote)
+				main := f.newLab("main")
+				main.save(1)
+				f.restoreBackups(f.BackUp(0), f.BackUp(1)) // A restore from before the move makes no predecessor acceptable.
+				f.admit(newOperator(f.Remote), nil)
+				backups := []string{f.BackUp(0), f.BackUp(1)}
+				time.Sleep(time.Hour)
+				f.copyTo(successor, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+				for _, restored := range []*fixture{successor, f, successor} {
+					MustSucceed(main.SetRemoteURLs(t.Context(), bkv.DefaultRemote, restored.URLs...))
+					if restored == successor {
+						main.save(1)
+					} else if _, err := main.Fetch(t.Context(), bkv.FetchOptions{}); err == nil || !strings.Contains(err.Error(), "before a move") {
+						t.Fatalf("a fetch from the predecessor returned %v, expected a refusal", err)
+					}
+				}
+				restored := successor
+				if changesURLs {
+					restored = f
+					MustSucceed(main.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs...))
+				}
+				restored.restoreBackups(backups...)
+				if _, err := main.Repair(t.Context(), bkv.RepairOptions{Admit: true}); err == nil || !strings.Contains(err.Error(), "in a new repository") {
+					t.Fatalf("the admission in the lab returned %v, expected the advice of a new repository", err)
+				}
+				restored.admit(newOperator(restored.Remote), nil)
+				main.save(1)
+				restored.expectHealed()
+			})
+		})
+	}
+}
+
+func TestLabSavesPartiallyWhileOneServerHasABackupFromBeforeAMove(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		successor := f.newDestination(2)
+		f.Options.Remote = getJointOptions(f.Remote, successor.Remote)
+		main := f.newLab("main")
+		main.save(1)
+		backup := f.BackUp(1)
+		f.copyTo(successor, moveOptions, bkv.PushSaved, nil)
+		MustSucceed(main.SetRemoteURLs(t.Context(), bkv.DefaultRemote, successor.URLs...))
+		main.save(1)
+		successor.restore(1, backup)
+		main.commit(1, 10)
+		ExpectPush(t, main.Repository, bkv.PushPartial, bkv.ErrPartial)
+		successor.ReplaceDisk(1, "")
+		successor.admit(main.Repository, nil)
+		main.save(1)
+		successor.expectHealed()
+	})
+}

@@ -1,0 +1,10 @@
+# TO1: a restore of backups from before a move stopped every lab for good
+
+- **Found by** an independent tester of the manual's procedures, on 8ab3b144.
+- **How it showed.** After a move or a rebuild, both servers were restored from backups that preceded it. The admission and `verify` exited 0. Each lab then exited 8 with "another remote", and pushed nothing back.
+- **Cause.** Such a backup has the predecessor's repository ID, which the admission continues. A clone accepted only its own ID and a successor's, since a predecessor that still runs must stay refused.
+- **Fix.** A clone also accepts a predecessor whose members have all been restored since its replacement: each is stale for an admission, or a loss without an intact peer follows the time in `replaces-ID`.
+  `set-url` keeps those settings. Any other predecessor stays refused, with a message that names the steps. A wrong server clock can at worst keep that refusal, or admit a predecessor that was restored shortly before the move.
+- **Not built.** An admission that gives the restored directories the successor's ID. A kill between its two entries would leave two repositories at the URLs of one pair, which every command refuses.
+  For the same reason a clone ignores a restored predecessor until its admission, so that the labs keep using the other server if only one was restored.
+- **Test.** `TestLabsContinueAfterARestoreOfBackupsFromBeforeAMove`, `TestLabSavesPartiallyWhileOneServerHasABackupFromBeforeAMove`.
