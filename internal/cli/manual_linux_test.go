@@ -95,7 +95,7 @@ bkv remote status --json > status; jq '.servers[].epoch' status`, s.environment.
 
 func TestManualHasNoUntestedProcedure(t *testing.T) {
 	shell := newTestShell(t)
-	source := shell.readPage("internal/cli/manual_linux_test.go")
+	source := shell.readPage("internal/cli/manual_linux_test.go") + shell.readPage("internal/cli/manual_keys_linux_test.go")
 	for _, page := range []string{"backups.md", "setup.md", "upgrading.md"} {
 		for _, section := range regexp.MustCompile(`\n##+ `).Split(shell.readPage("docs/"+page), -1) {
 			if heading, _, _ := strings.Cut(section, "\n"); len(listManualBlocks(section)) > 0 && !strings.Contains(source, `"`+heading+`"`) {

@@ -56,9 +56,9 @@ func (h guideHost) runGuideBlock(text string) {
 }
 
 // relocateScript returns script for h's directory and guideAccount, without the lines that affect the machine's
-// accounts, services, processes and ports.
+// accounts, services, processes, file attributes and ports.
 func (h guideHost) relocateScript(script string) string {
-	script = regexp.MustCompile(`(?m)^(useradd|sshd|systemctl|pkill|Port) .*$`).ReplaceAllString(script, "")
+	script = regexp.MustCompile(`(?m)^(useradd|chattr|sshd|systemctl|pkill|Port) .*$`).ReplaceAllString(script, "")
 	script = regexp.MustCompile(`(-o|-R|Users?) bkv\b`).ReplaceAllString(script, "$1 "+guideAccount)
 	return strings.NewReplacer(" /srv/", " "+h.directory+"/srv/", " /etc/", " "+h.directory+"/etc/").Replace(script)
 }
