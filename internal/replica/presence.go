@@ -114,11 +114,15 @@ func (s *Session) CheckHeads(ctx context.Context, refs Refs, exemptHeads ...obje
 				return refs[other][name].GetMove().Slice == move.Slice && other.isChecked(refs[other][name])
 			})
 		})
+		// Every entry of refs precedes these checks, so one serves all refs that name its slice.
+		var isClaimed sync.Map
 		return RunParallel(ctx, unchecked, func(ctx context.Context, name string) error {
 			// A running push has usually ended by now, and a merge of offers can have hundreds of links.
 			record := refs[m][name]
 			if current, err := m.ReadRecord(ctx, record.Ref); err != nil || current.Start >= record.Start && m.isChecked(current) {
 				return err
+			} else if _, isRepeat := isClaimed.LoadOrStore(record.GetMove().Slice, true); isRepeat {
+				return nil
 			}
 			return m.checkUpload(ctx, record.GetMove().Slice)
 		})

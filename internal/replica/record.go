@@ -117,7 +117,7 @@ func (m *Member) finishRecordRead(ctx context.Context, ref commitlog.RefID, read
 	if err == nil && isLatest && (isCached || !view.isAbsent) && !view.mayHideEntry() {
 		cached.isOutdated = cached.isOutdated || cached.entry.Nonce != view.entry.Nonce
 		cached.name, cached.tail = cmp.Or(record.Name, cached.name), view.tail
-		m.records[ref] = cached
+		m.cacheRecord(ref, cached)
 	}
 	return record, err
 }

@@ -52,6 +52,8 @@ type Session struct {
 	*Random
 	// MergedOfferCount counts the offers that the session has merged as a leader, until maintenance has considered them.
 	MergedOfferCount atomic.Int64
+	// SeenChangeCount is raised after each change of a member's seen moves.
+	SeenChangeCount atomic.Int64
 	// ListKnownRefs, if not nil, returns the refs that a member names outside the directories of its records.
 	ListKnownRefs func(context.Context, *Member) ([]commitlog.RefID, error)
 

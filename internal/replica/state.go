@@ -81,7 +81,9 @@ type serverState struct {
 	// latest is this clone's last entry.
 	latest  knownPosition
 	records map[commitlog.RefID]cachedRecord
-	cursors Cursors
+	// hasBranchEntry is set once records has had an entry of a branch.
+	hasBranchEntry bool
+	cursors        Cursors
 	// listedKinds are the values of RefID.IsTag of which records has every ref that was noted before cursors.
 	listedKinds []bool
 	// witnessSize is that of the witness file when the clone last read it, plus the clone's witnesses since.
@@ -111,8 +113,13 @@ func (s *serverState) setEpoch(epoch codec.ID) {
 	}
 }
 
+// cacheRecord stores what has been read of the record of ref.
+func (s *serverState) cacheRecord(ref commitlog.RefID, cached cachedRecord) {
+	s.records[ref], s.hasBranchEntry = cached, s.hasBranchEntry || !ref.IsTag && cached.entry.Start > 0
+}
+
 func (s *serverState) forgetPositions() {
-	s.latest, s.cursors, s.listedKinds = knownPosition{}, Cursors{}, nil
+	s.latest, s.cursors, s.listedKinds, s.hasBranchEntry = knownPosition{}, Cursors{}, nil, false
 	for ref, cached := range s.records {
 		s.records[ref] = cachedRecord{name: cached.name, isOutdated: true}
 	}
@@ -124,6 +131,7 @@ func (m *Member) SetSeenMove(name string, move commitlog.Move) {
 	if m.seen[name] = (SeenMove{move, m.getMembership().Epoch, m.session.snapshot.CollectionCount}); move.Head.IsZero() {
 		delete(m.seen, name)
 	}
+	m.session.SeenChangeCount.Add(1)
 }
 
 // GetSeenMove returns the seen move of the ref name, or zero. It stays when the server is restored or replaced.

@@ -146,7 +146,7 @@ func readServer(decoder *codec.Decoder) serverState {
 	s.latest = knownPosition{ref: readRef(decoder), Position: commitlog.ReadPosition(decoder)}
 	for range decoder.ReadCount(codec.IDSize) {
 		ref := readRef(decoder)
-		s.records[ref] = cachedRecord{string(decoder.ReadBytes()), readTail(decoder), decoder.ReadBool(), decoder.ReadBool(), false, 0, decoder.ReadID()}
+		s.cacheRecord(ref, cachedRecord{string(decoder.ReadBytes()), readTail(decoder), decoder.ReadBool(), decoder.ReadBool(), false, 0, decoder.ReadID()})
 	}
 	s.cursors.Epoch, s.cursors.Generation = decoder.ReadID(), decoder.ReadInt()
 	for index := range s.cursors.Feeds {

@@ -94,11 +94,12 @@ func NewDownloader(session *replica.Session, cache backend.Cache, options Option
 }
 
 func (d *Downloader) newFinder() *finder {
+	listSeenHeads := newSeenHeadCache(d.session)
 	listHeads := func() []Target {
 		if d.options.IsStrict {
 			return d.options.Heads
 		}
-		return append(slices.Clone(d.options.Heads), ListSeenHeads(d.session.Members...)...)
+		return slices.Concat(d.options.Heads, listSeenHeads())
 	}
 	f := newFinder(listHeads, d.session.Config.Local.Store, d.options.IsStrict)
 	if f.skipsOtherRefs = d.options.SkipsOtherRefs; d.options.FindsOnlyCommits {

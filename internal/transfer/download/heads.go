@@ -30,6 +30,21 @@ func ListSeenHeads(members ...*replica.Member) []Target {
 	return slices.CompactFunc(heads, func(a, b Target) bool { return a.Address == b.Address && a.Head == b.Head })
 }
 
+// newSeenHeadCache returns ListSeenHeads for the members of session, which sorts them again only after a change. Its results are read-only.
+func newSeenHeadCache(session *replica.Session) func() []Target {
+	var mutex sync.Mutex
+	var heads []Target
+	listedCount := int64(-1)
+	return func() []Target {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if changeCount := session.SeenChangeCount.Load(); changeCount != listedCount {
+			heads, listedCount = ListSeenHeads(session.Members...), changeCount
+		}
+		return heads
+	}
+}
+
 // newSequenceFinder returns a function that gives the sequence of the seen move of a ref. For any other ref, of which the clone may have
 // any part through merges, the result exceeds every sequence.
 func newSequenceFinder(session *replica.Session) func(commitlog.RefID) int64 {

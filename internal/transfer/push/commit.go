@@ -8,6 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/upload"
 )
 
@@ -16,12 +17,11 @@ func (a *attempt) storeSentCommits(servers []*server) {
 	sent, heads := &a.session.State.SentCommits, []backend.Head{}
 	for _, r := range a.refs {
 		if slices.ContainsFunc(servers, func(s *server) bool { return s.refs[r.index].relation == isBehind }) {
-			if heads = append(heads, r.Head); !slices.Contains(*sent, r.Commit) {
-				*sent = append(*sent, r.Commit)
-			}
+			heads, *sent = append(heads, r.Head), append(*sent, r.Commit)
 		}
 	}
 	if len(heads) > 0 {
+		*sent = sliceutil.RemoveDuplicates(*sent)
 		a.storeDurably(heads)
 		_ = a.session.SaveState(false) // the end of the operation warns of a failure
 	}

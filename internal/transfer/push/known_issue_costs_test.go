@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -44,32 +43,4 @@ func TestKnownIssueInterruptedPushSendsTheFragmentsOfASliceAgain(t *testing.T) {
 		}
 		knownissue.ExpectFailure(t, "N38", "expected the last quarter", failure)
 	})
-}
-
-func TestKnownIssueListingChecksAnUploadOnceForEachUnconfirmedTag(t *testing.T) {
-	const tagCount = 20
-	ctx, servers := t.Context(), StartLocal(t, 1)
-	AdjustEnvironment(&servers.Options.Remote, func(environment *backend.Environment) { environment.Sizes.Part = 10_000 })
-	lab := servers.CloneFrom()
-	CommitRandomValues(t, lab, "run", 40, 10_000)
-	ExpectPush(t, lab, bkv.PushSaved, nil)
-	for index := range tagCount {
-		MustReturn(lab.CreateTag(ctx, fmt.Sprint("run-", index), "HEAD"))
-	}
-	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
-	countReads := func() int64 {
-		readCount, _ := servers.CountReads(func() {
-			expectEqual(t, "the number of tags", len(MustReturn(bkv.ListRemote(ctx, servers.URLs, servers.Options.Remote)).Tags), tagCount)
-		})
-		return readCount
-	}
-	confirmedReadCount := countReads()
-	for index := range tagCount {
-		servers.HideAcknowledgement(fmt.Sprint(backend.TagPrefix, "run-", index))
-	}
-	var failure error
-	if readCount := countReads(); readCount > 3*confirmedReadCount {
-		failure = fmt.Errorf("the listing has taken %d reads, against %d for confirmed tags", readCount, confirmedReadCount)
-	}
-	knownissue.ExpectFailure(t, "SL6", "for confirmed tags", failure)
 }
