@@ -24,6 +24,8 @@ type ConvertOptions struct {
 	Remote string
 	// SurvivorURL is empty, or the URL of the only server of a pair that is left. The other one must never be started again.
 	SurvivorURL string
+	// RolledBack states that every server was restored from a backup of the old format. The dates at which pushes may be lost are then refused.
+	RolledBack bool
 	// Prepare only copies the data, so that earlier releases keep working and a later call takes little time.
 	Prepare bool
 	// DeleteOldFiles converts nothing. It verifies every server of a converted remote, and then frees the space of the old format.
@@ -46,7 +48,7 @@ func (r *Repository) ConvertRemote(ctx context.Context, request ConvertOptions) 
 	// The agent's connections cannot report free space.
 	options := upgrade.Options{
 		URLs: target.URLs, Environment: r.options.Remote.getEnvironment(r.local.getAuthor(), dial.Open), IsSurvivor: request.SurvivorURL != "", StopsBeforeFence: request.Prepare,
-		OnPhase: request.OnPhase, TemporaryDirectory: r.local.getTemporaryDirectory(),
+		IsRolledBack: request.RolledBack, OnPhase: request.OnPhase, TemporaryDirectory: r.local.getTemporaryDirectory(),
 	}
 	if request.DeleteOldFiles {
 		return upgrade.DeleteOldFiles(ctx, options)

@@ -74,7 +74,7 @@ func (e *FormatError) Unwrap() error { return transport.ErrRejected }
 func NewOldFormatError(version int, isRestored bool) error {
 	advice := "this program needs version 3; run `bkv remote upgrade` once, on any machine (commits stay in their clones until then)"
 	if isRestored {
-		advice = "had version 3; if every server was restored, run `bkv remote upgrade`, and otherwise empty its directory and run `bkv repair --admit`"
+		advice = "had version 3; if every server was restored, run `bkv remote upgrade --rolled-back`, and otherwise empty its directory and run `bkv repair --admit`"
 	}
 	return &FormatError{Version: version, Advice: advice}
 }

@@ -406,6 +406,21 @@ func TestManualUpgradesAPair(t *testing.T) {
 	})
 }
 
+func TestManualUpgradesARestoredBackupAndRefusesTheLostDates(t *testing.T) {
+	runInEachMode(t, func(s *manualScenario) {
+		s.startOldPair("format-2.zip")
+		s.runOn("workstation", `bkv remote upgrade; bkv clone "$STORE1" /tmp/lab --mirror "$STORE2"; cd /tmp/lab; bkv put new 1; bkv commit -m new; bkv push
+date -u +%FT%TZ > /tmp/date; sleep 1
+bkv remote upgrade --rolled-back 2>&1 | grep -F 'bkv repair --rolled-back'`)
+		for index, host := range []string{"store1", "store2"} {
+			s.runOn(host, fmt.Sprintf(`rm -r "${DIRECTORY:?}"/*; cp -a /mnt/fixture/server-%d/. "$DIRECTORY"; chown -R bkv "$DIRECTORY"`, index))
+		}
+		s.runProcedure(s.readProcedure("upgrading.md", "Restoring a backup of an earlier format", "workstation"), s.describeRemote(`"$STORE1" "$STORE2"`), nil)
+		s.runOn("workstation", `bkv clone "$STORE1" /tmp/check --mirror "$STORE2"; bkv -C /tmp/check ls --at "origin/main@{$(cat /tmp/date)}" 2>&1 | grep -F 'have lost'
+bkv -C /tmp/lab sync; bkv -C /tmp/check pull; bkv -C /tmp/check get new; bkv verify origin`)
+	})
+}
+
 func TestManualUpgradesAPairOfRelease05(t *testing.T) {
 	runInEachMode(t, func(s *manualScenario) {
 		s.startOldPair("format-3.zip")

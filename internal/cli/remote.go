@@ -194,7 +194,7 @@ func newRemoteUpgradeCommand(a *app) *cobra.Command {
 		})
 	}
 	command := &cobra.Command{
-		Use:   "upgrade [REMOTE] [--prepare] [--survivor URL] [--delete-old-files]",
+		Use:   "upgrade [REMOTE] [--prepare] [--survivor URL] [--rolled-back] [--delete-old-files]",
 		Short: "Convert a remote to the newest format",
 		Long: `Convert a remote of releases 0.1 to 0.4 to the format of this release. The command copies all data on each
 server, so each needs as much free space as the remote takes. Earlier releases cannot use the remote
@@ -212,6 +212,7 @@ On a remote of release 0.5, it copies nothing, and only makes that release refus
 	}
 	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = true }
 	command.Flags().StringVar(&options.SurvivorURL, "survivor", "", "convert only the server at `URL`, since the other one is gone for good")
+	command.Flags().BoolVar(&options.RolledBack, "rolled-back", false, "every server was restored from a backup, so record that later pushes may be lost")
 	command.Flags().BoolVar(&options.Prepare, "prepare", false, "only copy the data; earlier releases keep working")
 	command.Flags().BoolVar(&options.DeleteOldFiles, "delete-old-files", false, "verify a converted remote, and free the space of the old format")
 	return command

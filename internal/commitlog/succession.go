@@ -27,6 +27,11 @@ func (s *Snapshot) AddUnhealedLosses(other Snapshot) {
 	}
 }
 
+// HasUnhealedLoss reports whether every member may have lost a saved push.
+func (s Snapshot) HasUnhealedLoss() bool {
+	return slices.ContainsFunc(s.Losses, func(loss Loss) bool { return !loss.HadIntactPeer })
+}
+
 func (s Snapshot) listLossesMissingFrom(other Snapshot) []Loss {
 	return slices.DeleteFunc(slices.Clone(s.Losses), func(loss Loss) bool { return slices.Contains(other.Losses, loss) })
 }

@@ -135,3 +135,65 @@ func TestKnownIssueUnrenamedCopyPassesItsPushesToARealServer(t *testing.T) {
 		knownissue.ExpectFailure(t, "N25", "the branch of the spare", failure)
 	})
 }
+
+func TestTagThatIsCreatedAgainAfterARestoreBlocksNoCopy(t *testing.T) {
+	for caseIndex := range 4 {
+		serverCount, returnsFirst := 1+caseIndex%2, caseIndex >= 2
+		t.Run(fmt.Sprint(serverCount, " servers, return first ", returnsFirst), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				main, offsite := f.newLab("main"), f.newDestination(serverCount)
+				main.save(1)
+				analyst, backups := f.newLab("analysis"), []string{f.BackUp(0), f.BackUp(1)}
+				pushTag := func(l *lab) bkv.Hash {
+					l.save(1)
+					MustReturn(l.CreateTag(t.Context(), "v1", "HEAD"))
+					MustReturn(l.Push(t.Context(), bkv.PushOptions{Tags: true}))
+					return MustReturn(l.Resolve(t.Context(), "v1"))
+				}
+				lost := backend.Head{Name: "tags/v1", Commit: pushTag(main)}
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				f.restoreBackups(backups...)
+				f.admit(newOperator(f.Remote), nil)
+				current := pushTag(analyst) // The author of the first tag never returns.
+				expectTag := func(remote *fixture) {
+					t.Helper()
+					for index := range remote.Servers {
+						if heads := remote.ReadHeads(index); heads[lost.Name] != current || heads[backend.GetRecoveredName(lost)] != lost.Commit {
+							t.Errorf("server %d has %v, expected the tag at %.12s, and a branch for %.12s", index, heads, current, lost.Commit)
+						}
+					}
+					remote.verify(false, nil)
+				}
+				if returnsFirst {
+					offsite.copyTo(f, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+					offsite.copyTo(f, bkv.CopyOptions{Replace: true}, bkv.PushUpToDate, nil)
+					expectTag(f)
+					MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{}))
+				}
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushUpToDate, nil)
+				expectTag(offsite)
+				MustReturn(bkv.CopyRemote(t.Context(), offsite.URLs, f.URLs, bkv.CopyOptions{Replace: true}, getJointOptions(f.Remote, offsite.Remote)))
+				expectTag(f)
+				f.copyTo(f.newDestination(2), moveOptions, bkv.PushSaved, nil)
+			})
+		})
+	}
+}
+
+func TestCopyMovesNoTagUnlessItsSourceHasLostData(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main, offsite := f.newLab("main"), f.newDestination(1)
+		main.save(2)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		for revision, repository := range map[string]*bkv.Repository{"HEAD": main.Repository, "HEAD~1": offsite.OpenClone(false)} {
+			MustReturn(repository.CreateTag(t.Context(), "v1", revision))
+			MustReturn(repository.Push(t.Context(), bkv.PushOptions{Tags: true}))
+		}
+		expected := offsite.ReadHeads(0)["tags/v1"]
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushRefused, bkv.ErrRefused)
+		if actual := offsite.ReadHeads(0)["tags/v1"]; actual != expected {
+			t.Errorf("the tag of the copy is at %.12s, expected %.12s", actual, expected)
+		}
+	})
+}

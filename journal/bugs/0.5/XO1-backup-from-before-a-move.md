@@ -1,4 +1,4 @@
-# TO1: a restore of backups from before a move stopped every lab for good
+# XO1: a restore of backups from before a move stopped every lab for good
 
 - **Found by** an independent tester of the manual's procedures, on 8ab3b144.
 - **How it showed.** After a move or a rebuild, both servers were restored from backups that preceded it. The admission and `verify` exited 0. Each lab then exited 8 with "another remote", and pushed nothing back.
