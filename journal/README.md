@@ -157,6 +157,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [simulation.md](simulation.md): Simulation
 - [history-checker.md](history-checker.md): Checking recorded histories
 - [promises-format-3.md](promises-format-3.md): The promises of format 3, what has changed since 0.4, and their checks
+- [promise-contradictions.md](promise-contradictions.md): The contradictions among the promises of release 0.5, and how each ended
 - [allowances.md](allowances.md): The allowances of the checkers, reviewed for 0.4
 - [test-sharding.md](test-sharding.md): Sharding the tests
 

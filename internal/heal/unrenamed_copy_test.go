@@ -11,10 +11,12 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // copyServer copies the server at index to a new URL, under the same name of its store directory, and returns the pair with that copy.
@@ -153,4 +155,26 @@ func TestKnownIssueOriginalOfAnUnrenamedCopyStillSavesPushes(t *testing.T) {
 		}
 		knownissue.ExpectFailure(t, "N24", "without the copy", failure)
 	})
+}
+
+func TestAdmissionProbesAMemberThatHasKeptItsName(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
+			runOnRemote(t, serverCount, func(t *testing.T, f *fixture) {
+				var probeErr error
+				AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) {
+					environment.GetProbe = func(string) backend.Probe {
+						return func(context.Context, *reliable.Client, string) error { return probeErr }
+					}
+				})
+				main := f.newLab("main")
+				main.save(1)
+				f.admit(main.Repository, nil)
+				probeErr = transport.NewUnsafeStorageError("an append has overwritten the file")
+				if _, err := main.Repair(t.Context(), bkv.RepairOptions{Admit: true}); err == nil || !strings.Contains(err.Error(), "would lose data") {
+					t.Errorf("the admission returned %v, expected the failure of the probe", err)
+				}
+			})
+		})
+	}
 }

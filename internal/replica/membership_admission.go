@@ -21,7 +21,11 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 
 // ConfirmMembers follows an explicit Admit that has found no new directory. A URL of the pair may lead to a copy that has kept the name
 // of its original. So unless the last admission had these URLs, a directory that lacks the new snapshot is no member any more.
+// It first probes each member, whose directory may have moved to another file system.
 func (s *Session) ConfirmMembers(ctx context.Context) error {
+	if err := prepareStorage(ctx, s.Members); err != nil {
+		return err
+	}
 	next, urlDigest := s.GetSnapshot().NewVersion(s.GenerateID()), commitlog.ComputeURLDigest(s.Config.URLs)
 	if _, lastDigest := next.GetAdmission(); len(s.Members) == 1 || lastDigest == urlDigest {
 		return nil
@@ -33,6 +37,22 @@ func (s *Session) ConfirmMembers(ctx context.Context) error {
 		return err
 	}
 	return s.requireAllWritten(ctx)
+}
+
+// prepareStorage probes each of members, whatever has passed at its URL before, and gives an empty one a store directory.
+func prepareStorage(ctx context.Context, members []*Member) error {
+	for _, m := range members {
+		if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error {
+			if m.Files.GetDirectory() == "" {
+				return m.createDirectory(ctx, true)
+			}
+			return m.Files.UseReserve(ctx, func() error { return m.Files.runProbe(ctx, true) })
+		}); err != nil {
+			m.SetError(err)
+			return m.GetError()
+		}
+	}
+	return nil
 }
 
 // markStaleSurvivors gives a stale reason in next to each member that is out of service, except for admitted. An older snapshot is the
@@ -173,16 +193,8 @@ func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (a
 		unlock()
 	}
 	next.Generation = generation + 1
-	for _, m := range admitted {
-		if err := m.RunMonitored(ctx, func(ctx context.Context, m *Member) error {
-			if m.Files.GetDirectory() == "" {
-				return m.createDirectory(ctx, true)
-			}
-			return m.Files.UseReserve(ctx, func() error { return m.Files.runProbe(ctx, true) })
-		}); err != nil {
-			m.SetError(err)
-			return nil, m.GetError()
-		}
+	if err := prepareStorage(ctx, admitted); err != nil {
+		return nil, err
 	}
 	if len(s.Members) == 2 && s.Members[0].Files.GetDirectory() == s.Members[1].Files.GetDirectory() {
 		return nil, failure.Errorf(failure.ErrInvalid, "both servers have the store directory %q; rename one", s.Members[0].Files.GetDirectory())

@@ -68,3 +68,18 @@ With a reader holding a file on another file system, `.bkv-export-retained` appe
 | Keeping a referenced file for more exports, or for a fixed time | It moves the bound, and no bound covers every suspension. |
 
 So (b) on a file system without an exchange or transactions, and both cases of (a), are limits.
+
+## A rename aside, measured
+
+`replaceLinkedFile` was changed to rename the old file away, and then to create the new one without replacing. `TestNoWriteIsLostAtAnyStepOfExport` ran without its exemption, on 129 schedules without an exchange.
+
+| replacement | the write is lost | the path has no file |
+|---|---|---|
+| link, and rename over it (today) | 5 | 0 |
+| rename aside, and link | 0 | 14 |
+
+So it closes the race, and breaks the atomic replacement. The loss needs another program to save at that instant. The absence needs only a kill or a reader, in any replacement, and a calibration that an instrument cannot open is no rare case.
+The next export could rename the file back, but a reader or an `import --delete` may come first. It was not kept.
+
+Microsoft's pages on `ReplaceFileW` and `FILE_RENAME_INFORMATION` offer nothing else. A backup name keeps the displaced file, but error 1177 is a state without a file at the path. The flags of a rename are replace, POSIX semantics and
+attributes, and none exchanges or has a condition. Reports (microsoft/STL issue 5501) say that a reader on Windows can miss the file during a plain replacement too. If so, `ReplaceFileW` would add only the absence after a kill there. It could not be tested.

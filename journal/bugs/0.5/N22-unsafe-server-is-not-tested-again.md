@@ -9,3 +9,23 @@
   A `statvfs` would show the move, but protects only if the first write waits for it: one more round trip and about 8% of the server's time in every push.
   Beside the first write it costs one request, but the pack's own check of its marker then notices as much. A test on each connection would bring back the directory lock of [the probe](../../sftp-requests.md#first-pushes).
 - **Test.** `TestAppendRefusesServerThatOverwritesWithoutAProbe`; `TestKnownIssueAppendOverwritesBehindOpenSSH` for the rest.
+
+## An admission tested only a new directory
+
+The manual said that `repair --admit` probes the storage, but a directory that had moved and kept its name got no probe. Now it does (`TestAdmissionProbesAMemberThatHasKeptItsName`).
+
+## No test ends the rest
+
+The guess above was tried on a FUSE file system that drops `O_APPEND`, and writes at the offset that the kernel gives it. Two mounts of one directory stood for two hosts.
+
+| case | result |
+|---|---|
+| the probe of `remote init`, through one mount | passes |
+| two writers append 2,000 lines each through one mount | 4,000 lines |
+| the same through two mounts | 2,000 lines |
+
+So a probe before every write would accept this storage, which is unsafe only beside a second host. The filter of the expected failure is one that a probe detects, but no Linux file system behaves like it.
+Refusing each file system without an ID would also refuse the safe case of one mount.
+
+Nor does any check cover the filter. In one history the directory stays. In the other it moves after the last reply before an append, which may land minutes later. The client has the same replies in both, and the first needs that append.
+That an append never overwrites is therefore a [requirement](../../../docs/guarantees.md#what-a-server-must-provide), which a probe can refute and cannot establish.

@@ -14,3 +14,14 @@ Two attempts to close that minute (N43) have failed:
 | `sftp-server -P remove,setstat,fsetstat,rename,posix-rename` | The delete is refused, but `put` of an empty file leaves 0 bytes: the truncation is a flag of `open`, which every push needs. |
 
 An AppArmor profile with only the append permission might close it. That is untested, since the tests have no security module.
+
+**A faster job would not end it.** The attribute is checked when a file is opened. On tmpfs, a descriptor that was opened for writing before `chattr +a` still overwrote the file afterwards.
+So a key that opens a pack before any job has seen it keeps that access until its session ends, which the withdrawal of the key brings about.
+
+| attempt | why it fails |
+|---|---|
+| inotify instead of cron | the file exists before its event, so a descriptor can precede the attribute |
+| a push waits until its pack is protected | it takes 30 s on average instead of 1, the seven operations show the attribute only by a refused delete, truncate or replace, and the earlier descriptor remains |
+| packs that root creates in advance | the server would have to know the format, and side files and new records have names that no one can predict |
+
+No client can end it either. A server has no condition on a delete or a truncate, and a stolen key sends the same bytes as the lab's own rollback or `remote gc`, which need them.
