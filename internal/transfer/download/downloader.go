@@ -94,12 +94,9 @@ func NewDownloader(session *replica.Session, cache backend.Cache, options Option
 }
 
 func (d *Downloader) newFinder() *finder {
-	listSeenHeads := newSeenHeadCache(d.session)
-	listHeads := func() []Target {
-		if d.options.IsStrict {
-			return d.options.Heads
-		}
-		return slices.Concat(d.options.Heads, listSeenHeads())
+	listHeads := newHeadCache(d.session, d.options.Heads)
+	if d.options.IsStrict {
+		listHeads = func() []Target { return d.options.Heads }
 	}
 	f := newFinder(listHeads, d.session.Config.Local.Store, d.options.IsStrict)
 	if f.skipsOtherRefs = d.options.SkipsOtherRefs; d.options.FindsOnlyCommits {

@@ -30,8 +30,8 @@ func ListSeenHeads(members ...*replica.Member) []Target {
 	return slices.CompactFunc(heads, func(a, b Target) bool { return a.Address == b.Address && a.Head == b.Head })
 }
 
-// newSeenHeadCache returns ListSeenHeads for the members of session, which sorts them again only after a change. Its results are read-only.
-func newSeenHeadCache(session *replica.Session) func() []Target {
+// newHeadCache returns a function that lists first, and then the seen heads of session. Until those change, it returns one read-only slice.
+func newHeadCache(session *replica.Session, first []Target) func() []Target {
 	var mutex sync.Mutex
 	var heads []Target
 	listedCount := int64(-1)
@@ -39,7 +39,7 @@ func newSeenHeadCache(session *replica.Session) func() []Target {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if changeCount := session.SeenChangeCount.Load(); changeCount != listedCount {
-			heads, listedCount = ListSeenHeads(session.Members...), changeCount
+			heads, listedCount = slices.Concat(first, ListSeenHeads(session.Members...)), changeCount
 		}
 		return heads
 	}

@@ -41,6 +41,8 @@ type search struct {
 	// headsByReference has the seen heads by the trees and the parents of their commits.
 	headsByReference map[object.Hash]Target
 	isReferenced     map[object.Hash]bool
+	// referencedHeads is the last argument of addReferences. fewBranches are its branches, unless they exceed fewHeadCount.
+	referencedHeads, fewBranches []Target
 }
 
 type largeTable struct {
@@ -57,12 +59,8 @@ func (l *lookup) searchSuggestedHeads(ctx context.Context) error {
 		return nil // The index answers sooner than a long search ends.
 	}
 	defer l.searchSlot.Release(1)
-	heads := l.listHeads()
-	suggested := slices.DeleteFunc(slices.Clone(heads), func(t Target) bool { return t.IsTag })
-	if len(suggested) > fewHeadCount {
-		suggested = nil
-	}
-	l.addReferences(ctx, heads)
+	l.addReferences(ctx, l.listHeads())
+	suggested := slices.Clone(l.fewBranches)
 	for _, hash := range l.missing {
 		if head, found := l.headsByReference[hash]; found {
 			suggested = append(suggested, head)
@@ -72,6 +70,13 @@ func (l *lookup) searchSuggestedHeads(ctx context.Context) error {
 }
 
 func (f *finder) addReferences(ctx context.Context, heads []Target) {
+	if len(heads) > 0 && len(heads) == len(f.referencedHeads) && &heads[0] == &f.referencedHeads[0] {
+		return
+	}
+	f.referencedHeads, f.fewBranches = heads, slices.DeleteFunc(slices.Clone(heads), func(t Target) bool { return t.IsTag })
+	if len(f.fewBranches) > fewHeadCount {
+		f.fewBranches = nil
+	}
 	if f.headsByReference == nil {
 		f.headsByReference, f.isReferenced = map[object.Hash]Target{}, map[object.Hash]bool{}
 	}
