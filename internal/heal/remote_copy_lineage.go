@@ -87,6 +87,19 @@ func listRecordHeads(records []replica.Record) (heads []backend.Head) {
 	return heads
 }
 
+// isDestinationInUse reports whether a replacement goes to a remote that labs may be using. Its own mark of a copy does not show that,
+// since each attempt sets one.
+func (c *remoteCopy) isDestinationInUse() bool {
+	destination := c.session.GetSnapshot()
+	return c.mode != modeCopy && (c.source.GetSnapshot().IsCopyOf(destination.Repository) || len(destination.SelectReplacementSettings()) > 0)
+}
+
+// isReturnOfLostData reports whether the source is a copy, and the destination a remote in use whose servers have all lost data.
+func (c *remoteCopy) isReturnOfLostData() bool {
+	_, isSourceCopy := c.source.GetSnapshot().GetCopyTime()
+	return isSourceCopy && c.isDestinationInUse() && c.session.GetSnapshot().HasUnhealedLoss()
+}
+
 // checkLineage refuses a destination that is neither new nor related to the source. The mark of a copy is permanent, and a
 // replacement would make the clones of each marked repository accept the destination.
 func (c *remoteCopy) checkLineage(ctx context.Context) error {

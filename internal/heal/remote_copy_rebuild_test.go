@@ -197,3 +197,37 @@ func TestCopyMovesNoTagUnlessItsSourceHasLostData(t *testing.T) {
 		}
 	})
 }
+
+func TestReturnKeepsTheLostHeadOfABranchThatHasMovedOn(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				main, offsite := f.newLab("main"), f.newDestination(serverCount)
+				main.save(1)
+				retired, backups := f.OpenClone(false), []string{f.BackUp(0), f.BackUp(1)}
+				lost := backend.Head{Name: "heads/main", Commit: SaveNewCommit(t, retired, "lost")}
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				f.restoreBackups(backups...)
+				f.admit(newOperator(f.Remote), nil)
+				for _, status := range []bkv.PushStatus{bkv.PushSaved, bkv.PushUpToDate} {
+					main.save(1)
+					offsite.copyTo(f, bkv.CopyOptions{Replace: true}, status, nil)
+					for index := range f.Servers {
+						f.ExpectHeads(index, map[string]bkv.Hash{"main": MustReturn(main.Resolve(t.Context(), "HEAD")), getShortRecoveredName(lost): lost.Commit})
+					}
+					f.verify(false, nil)
+					MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{}))
+				}
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushRefused, bkv.ErrRefused)
+				MustReturn(main.Pull(t.Context(), bkv.PullOptions{Branch: getShortRecoveredName(lost)}))
+				main.save(1)
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				offsite.expectHealed()
+			})
+		})
+	}
+}
+
+func getShortRecoveredName(head backend.Head) string {
+	return strings.TrimPrefix(backend.GetRecoveredName(head), backend.BranchPrefix)
+}

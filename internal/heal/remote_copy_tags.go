@@ -10,29 +10,21 @@ import (
 )
 
 // A remote that has lost a tag on every server can save that name again at another commit, while its copy has the first one. No merge
-// ends that. So the value of the remote that the labs use wins, and the destination keeps the other under recovered/.
+// ends that. So the copy takes the new value, and keeps its own under recovered/.
 
 // settleDivergedTag handles a tag that has another value on m than in record, which is that of the source of copier.
 func (c *remoteCopy) settleDivergedTag(ctx context.Context, m *replica.Member, record replica.Record, copier *catchup.Copier) error {
-	source, destination := c.source.GetSnapshot(), c.session.GetSnapshot()
-	_, isSourceCopy := source.GetCopyTime()
-	isDestinationInUse := c.mode != modeCopy && (source.IsCopyOf(destination.Repository) || len(destination.SelectReplacementSettings()) > 0)
-	move, ownMove := record.GetMove(), m.GetCachedRecord(record.Ref).GetMove()
-	switch move.IsMirrored = false; {
-	case !c.source.IsEveryServerUsable() || !c.session.IsEveryServerUsable():
-	case isDestinationInUse && isSourceCopy && destination.HasUnhealedLoss():
-		m.Files.Warnf("%s stays at %.12s, and a recovered/ branch keeps the source's %.12s", record.Name, ownMove.Head, move.Head)
-		return c.keepRecovered(ctx, copier, record.Name, move)
-	case !isDestinationInUse && source.HasUnhealedLoss():
-		if err := c.keepRecovered(ctx, copier, record.Name, ownMove); err != nil {
-			return err
-		}
-		m.Files.Warnf("%s moves to the source's %.12s, and a recovered/ branch keeps %.12s", record.Name, move.Head, ownMove.Head)
-		c.movedTags = append(c.movedTags, backend.Head{Name: record.Name, Commit: ownMove.Head})
-		return copier.SetHead(ctx, record.Name, ownMove.Head, record.Ref, move)
+	if c.isDestinationInUse() || !c.source.GetSnapshot().HasUnhealedLoss() || !c.source.IsEveryServerUsable() || !c.session.IsEveryServerUsable() {
+		c.refuse(record.Ref)
+		return nil
 	}
-	c.refuse(record.Ref)
-	return nil
+	move, ownMove := record.GetMove(), m.GetCachedRecord(record.Ref).GetMove()
+	if err := c.keepRecovered(ctx, copier, record.Name, ownMove); err != nil {
+		return err
+	}
+	m.Files.Warnf("%s moves to the source's %.12s, and a recovered/ branch keeps %.12s", record.Name, move.Head, ownMove.Head)
+	c.movedTags, move.IsMirrored = append(c.movedTags, backend.Head{Name: record.Name, Commit: ownMove.Head}), false
+	return copier.SetHead(ctx, record.Name, ownMove.Head, record.Ref, move)
 }
 
 // copyMovedTags repeats the moves of c.movedTags on the second server, to which copier copies from first. A catch-up would let the
