@@ -254,7 +254,7 @@ func (s *syncRun) pushBacklog(ctx context.Context, commit object.Hash, mayOffer 
 		pushed, err := s.tracker.PushThrough(ctx, s.remote, request)
 		backlog, isBacklog := errors.AsType[*backend.BacklogError](err)
 		if !isBacklog {
-			return pushed, err
+			return pushed, s.tracker.PushCompleteAncestors(ctx, request.Heads[0], err)
 		}
 		pushed, err = s.tracker.Push(ctx, backend.PushRequest{Heads: []backend.Head{{Name: s.Name, Commit: backlog.Ancestor}}, LimitsEachCommit: true})
 		if pushed.Status.IsAccepted() {

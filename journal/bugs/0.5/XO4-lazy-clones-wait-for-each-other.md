@@ -1,0 +1,16 @@
+# XO4: lazy clones that have pulled each other's pushes never push them back
+
+**Found by** an independent tester, with two lazy labs on one branch and nothing evicted.
+
+**How it showed.** After a restore of both servers, every sync exited 8 until a person ran a full `repair` in each lab. After a rebuild at other URLs even that saved nothing, since a head from an earlier URL does not count as lost.
+
+**Cause.** A push sends its head or nothing. Each lab's head needed a value that only the other had.
+
+**Fix.** A lazy clone's sync that fails on a lost object pushes the newest commits whose objects, and whose ancestors' objects, it has (`tracking.PushCompleteAncestors`). Only a first-parent ancestor moves the branch itself:
+a merged lab's commit was never the state of a branch such as `approved`. The others get `recovered/` branches, which listings omit once the branch contains them.
+
+**Not built.** A search by trial pushes needs no check of objects, but abandons an upload at each failure, and finds no second parent.
+
+**Cost.** Each failing sync reads the unsent commits, and looks up one object for each commit at the boundary. A history takes one round of syncs for each change of author, so a busy shared branch is restored sooner by `repair` in each clone.
+
+**Test.** `TestSyncsOfLazyClonesRestoreTheirInterleavedCommits`. The tester's script passes in both modes.
