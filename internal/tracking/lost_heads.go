@@ -11,7 +11,7 @@ import (
 // RestoreLostHeads follows an operation that has loaded the servers, and has used only some refs. If the servers may have
 // lost another head that this clone has seen, it compares them all, and fetches the lost ones, which pushes them back.
 func (s *Session) RestoreLostHeads(ctx context.Context) error {
-	if err := s.queueIncompleteTags(); err != nil {
+	if err := s.queueIncompleteHeads(); err != nil {
 		return err
 	}
 	state, err := s.Store.Local.GetState()
@@ -35,17 +35,17 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	})
 }
 
-// queueIncompleteTags moves each tag of incompleteHeads from keptHeads to pendingHeads, as the remote may have its commit again.
-func (s *Session) queueIncompleteTags() error {
+// queueIncompleteHeads moves each of incompleteHeads from keptHeads to pendingHeads, as the remote may have its objects again.
+func (s *Session) queueIncompleteHeads() error {
 	state, err := s.Store.Local.GetState()
 	if err != nil {
 		return err
 	}
 	var updates []store.RefUpdate
-	for _, tag := range incompleteHeads.listHeads(state, s.RemoteName) {
-		if backend.IsTag(tag.Name) && s.Remote.IsEveryServerUsable() && keptHeads.containsHead(state, s.RemoteName, tag) &&
-			!s.Store.Graph.GetLosses().IsDiscarded(tag.Name, tag.Commit) {
-			updates = append(updates, keptHeads.deleteHead(s.RemoteName, tag), pendingHeads.addHead(s.RemoteName, tag))
+	for _, head := range incompleteHeads.listHeads(state, s.RemoteName) {
+		if s.Remote.IsEveryServerUsable() && keptHeads.containsHead(state, s.RemoteName, head) &&
+			!s.Store.Graph.GetLosses().IsDiscarded(head.Name, head.Commit) {
+			updates = append(updates, keptHeads.deleteHead(s.RemoteName, head), pendingHeads.addHead(s.RemoteName, head))
 		}
 	}
 	if len(updates) == 0 {

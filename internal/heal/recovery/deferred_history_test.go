@@ -1,11 +1,13 @@
 package recovery_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 func TestStepOfALazyLabRestoresItsHeadAboveDeferredHistory(t *testing.T) {
@@ -40,4 +42,31 @@ func TestStepOfALazyLabRestoresItsHeadAboveDeferredHistory(t *testing.T) {
 			servers.ExpectOnEachServer(lab, "lab/1")
 		})
 	}
+}
+
+func TestLazyCloneSyncsALostBranchOnceItsValuesAreBack(t *testing.T) {
+	t.Parallel()
+	forEachServerCount(t, func(t *testing.T, servers *Remote) {
+		ctx, writer := t.Context(), servers.CloneFrom()
+		first := SaveNewCommit(t, writer, "first")
+		restoreBackups := servers.TakeBackups()
+		commit := pushVersions(t, writer, "result")["result"]
+		analyst := servers.CloneLazily()
+		MustReturn(analyst.Push(ctx, bkv.PushOptions{Branches: []string{"main:approved"}}))
+		MustSucceed(SwitchTo(ctx, analyst, "other", first.String()))
+		restoreBackups()
+		expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
+		analyst, writer = reopenClone(servers, analyst), reopenClone(servers, writer)
+		if _, err := analyst.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+			t.Fatalf("the first sync returned %v, expected it to report the lost commit", err)
+		}
+		MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
+		SaveNewCommit(t, writer, "later")
+
+		MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
+		ExpectRevision(t, servers.CloneLazily(), "origin/approved", commit)
+		if heads := MustReturn(tracking.ListIncompleteHeads(GetStore(analyst).Local, bkv.DefaultRemote)); len(heads) > 0 {
+			t.Errorf("the clone still has the incomplete heads %v", heads)
+		}
+	})
 }
