@@ -3,6 +3,7 @@
 import errno
 import functools
 import io
+import itertools
 import os
 import re
 import threading
@@ -23,7 +24,8 @@ from fsspec.utils import glob_translate, isfilelike, tokenize
 from . import copies
 from .errors import DiscardedWriteError, Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
-from .writer import ValueWriter, WriterTransaction
+from .transactions import PendingChange, StagingTransaction, find_transaction
+from .writer import ValueWriter
 
 Info = dict[str, Any]
 
@@ -221,12 +223,34 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     root_marker = ""
     # A cached instance would keep the working directory of its first use.
     cachable = False
-    transaction_type = WriterTransaction
+    transaction_type = StagingTransaction
 
     def __init__(self, repository: FilePath = ".", **options: Any) -> None:
         super().__init__(**options)
         self.repository = _open_shared_repository(os.path.abspath(repository))
         self._writers: weakref.WeakValueDictionary[tuple[str, str], ValueWriter] = weakref.WeakValueDictionary()
+
+    @property
+    def _intrans(self) -> bool:
+        return find_transaction(self) is not None
+
+    @_intrans.setter
+    def _intrans(self, value: bool) -> None:
+        """Only StagingTransaction starts and ends one."""
+
+    @property
+    def transaction(self) -> StagingTransaction:
+        if (active := find_transaction(self)) is not None:
+            return active
+        transaction: StagingTransaction = super().transaction
+        return transaction
+
+    def start_transaction(self) -> StagingTransaction:
+        self.transaction.start()
+        return self.transaction
+
+    def end_transaction(self) -> None:
+        self.transaction.complete()
 
     @classmethod
     def _parent(cls, path: str) -> str:
@@ -267,20 +291,28 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             raise _create_absence_error(path)
         return _describe_entry(path, Entry(key, 0, ""))
 
+    def _resolve_joined_path(self, path: str) -> str:
+        """Return NAME for an absent DIRECTORY/NAME, if `ls` of DIRECTORY returns NAME. DuckDB's OVERWRITE joins the two."""
+        directory, separator, key = str(self._strip_protocol(path)).rpartition("/:")
+        if not separator or not directory.startswith(":"):
+            return path
+        is_child = self._parse_path(self._resolve_joined_path(directory)) == self._parse_path(self._parent(":" + key))
+        return ":" + key if is_child and not self.exists(path) else path
+
     def exists(self, path: str, **options: Any) -> bool:
         # The inherited method would also take an unreachable server for an absent key.
         return self._get_type(path) is not None
 
     def isfile(self, path: str) -> bool:
         # After a failed COPY, DuckDB removes its open file if this is true.
-        return self._find_open_writer(path) is not None or self._get_type(path) == "file"
+        return self._find_open_writer(path) is not None or self._get_type(self._resolve_joined_path(path)) == "file"
 
     def _find_open_writer(self, path: str) -> ValueWriter | None:
         writer = self._writers.get(self._parse_path(path))
         return None if writer is None or writer.closed else writer
 
     def isdir(self, path: str) -> bool:
-        return self._get_type(path) == "directory"
+        return self._get_type(self._resolve_joined_path(path)) == "directory"
 
     def _get_type(self, path: str) -> str | None:
         try:
@@ -289,7 +321,7 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             return None
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Info] | list[str]:
-        revision, key = self._parse_path(path)
+        revision, key = self._parse_path(path := self._resolve_joined_path(path))
         entries = self.repository.list_level(key + "/" if key else "", at=revision)
         self._announce_entries(entries)
         infos = [_describe_entry(path, entry) for entry in entries] if entries or not key else [self.info(path)]
@@ -445,8 +477,10 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self._get_staged_key(path)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"mode {mode!r} is not supported")
-        if mode == "xb" and self.exists(path):
-            raise FileExistsError(errno.EEXIST, "Key exists", path)
+        if mode == "xb":
+            pending = self._find_pending_change(path)
+            if self.exists(path) if pending is None else pending.content is not None:
+                raise FileExistsError(errno.EEXIST, "Key exists", path)
         writer = self._writers[self._parse_path(path)] = ValueWriter(self, path, autocommit, options.get("compressor"))
         return writer
 
@@ -456,18 +490,28 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             raise PermissionError(errno.EROFS, f"a revision cannot be changed; write bkv://:{key}, and commit", path)
         return key
 
-    def stage_changes(self, values_by_path: dict[str, bytes | IO[bytes] | None]) -> None:
-        """Stage all of the values together. None stages a deletion."""
+    def stage_changes(self, changes: Iterable[tuple[str, bytes | IO[bytes] | None]]) -> None:
+        """Stage the value of each path, all together. None stages a deletion."""
         with self.repository.transaction(None) as transaction:
-            for path, value in values_by_path.items():
+            for path, value in changes:
                 if value is None:
                     transaction.delete(self._get_staged_key(path))
                 else:
                     transaction.put(self._get_staged_key(path), value)
 
+    def _apply_changes(self, changes: Iterable[tuple[str, IO[bytes] | None]]) -> None:
+        """Call `stage_changes`, or add `changes` to the current transaction."""
+        if self._intrans:
+            self.transaction.files.extend([PendingChange(_join_path(STAGED, self._get_staged_key(path)), value) for path, value in changes])
+        else:
+            self.stage_changes(changes)
+
+    def _find_pending_change(self, path: str) -> Any:
+        return self.transaction.find_change(path) if self._intrans else None
+
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
         if isinstance(path, dict) and not options and not self._intrans:
-            self.stage_changes({name: memoryview(content).tobytes() for name, content in path.items()})
+            self.stage_changes((name, memoryview(content).tobytes()) for name, content in path.items())
         else:
             super().pipe(path, value, **options)
 
@@ -547,23 +591,24 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         """Stage all of the copies or none, and return their number."""
         entries = self._find_entries(source for source, _ in plan)
         for source, _ in plan:
+            if self._find_pending_change(source) is not None:
+                raise InvalidError(f"{source} cannot be copied or moved in the transaction that has changed it")
             if source not in entries and not ignores_missing and not self.isdir(source):
                 raise _create_absence_error(source)
         sources_by_key: dict[str, str] = {}
-        with self.repository.transaction(None) as transaction:
-            for source, destination in plan:
-                if source not in entries:
-                    continue
+        for source, destination in plan:
+            if source in entries:
                 key = self._get_staged_key(destination)
-                if deletes_sources:
-                    if sources_by_key.get(key, source) != source:
-                        raise FileExistsError(errno.EEXIST, "Two keys have the same destination", destination)
-                    transaction.delete(self._get_staged_key(source))
+                if deletes_sources and sources_by_key.get(key, source) != source:
+                    raise FileExistsError(errno.EEXIST, "Two keys have the same destination", destination)
                 sources_by_key[key] = source
-            prefetcher = _Prefetcher(self.repository, (entries[source] for source in sources_by_key.values()))
-            for key, source in sources_by_key.items():
-                with _ValueFile(self.repository, entries[source], prefetcher.prefetch_from(entries[source])) as content:
-                    transaction.put(key, content)
+        prefetcher = _Prefetcher(self.repository, (entries[source] for source in sources_by_key.values()))
+        deletions = [(source, None) for source in sources_by_key.values() if deletes_sources]
+        values = (
+            (_join_path(STAGED, key), _ValueFile(self.repository, entries[source], prefetcher.prefetch_from(entries[source])))
+            for key, source in sources_by_key.items()
+        )
+        self._apply_changes(itertools.chain(deletions, values))
         return len(sources_by_key)
 
     def cp_file(self, source: str, destination: str, **options: Any) -> None:
@@ -582,21 +627,21 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             raise IsADirectoryError(errno.EISDIR, "Only directories are selected; pass recursive=True", path1)
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
-        if isinstance(path, str) and self._find_open_writer(path) is not None:
+        if isinstance(path, str) and self._find_open_writer(path := self._resolve_joined_path(path)) is not None:
             self.rm_file(path)
             return
         paths = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
         entries = self._find_entries(paths)
         if not recursive and (other_paths := [name for name in paths if name not in entries]):
             raise IsADirectoryError(other_paths[0]) if self.isdir(other_paths[0]) else _create_absence_error(other_paths[0])
-        self.stage_changes(dict.fromkeys(entries))
+        self._apply_changes((name, None) for name in entries)
 
     def rm_file(self, path: str) -> None:
-        if not self.isfile(path):
+        if not self.isfile(path := self._resolve_joined_path(path)):
             raise _create_absence_error(path)
         if (writer := self._find_open_writer(path)) is not None and not writer.is_discarded:
             writer.is_discarded = True  # As on a disk, it still accepts writes.
             if self._get_type(path) == "file":
                 # A failed COPY of DuckDB makes this call to remove its output, which has not replaced the value. It ignores the error.
                 raise OSError(errno.EBUSY, "The open file is discarded, but the key keeps its earlier value; call rm again", path)
-        self.stage_changes({path: None})
+        self._apply_changes([(path, None)])

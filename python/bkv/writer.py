@@ -12,11 +12,11 @@ from typing import IO, Any
 
 from fsspec.core import OpenFiles
 from fsspec.spec import AbstractBufferedFile
-from fsspec.transaction import Transaction
 
 from .archives import find_completeness_check
 from .discards import count_finalizers, record_discard, register_writer
-from .errors import DiscardedWriteError, InvalidError
+from .errors import DiscardedWriteError
+from .transactions import stage_pending
 
 Compressor = Callable[..., IO[bytes]]
 
@@ -154,7 +154,7 @@ class ValueWriter(AbstractBufferedFile):
 
     def commit(self) -> None:
         if not self.is_discarded:
-            _stage_writers(self.fs, [self])
+            stage_pending(self.fs, [self])
 
     def discard(self) -> None:
         self.closed = self.is_discarded = True
@@ -197,28 +197,3 @@ class ValueWriter(AbstractBufferedFile):
         elif exception_type:
             self.discard()
         self.close()
-
-
-def _stage_writers(filesystem: Any, writers: list[ValueWriter]) -> None:
-    try:
-        for writer in writers:
-            if not writer.closed:
-                raise InvalidError(f"nothing is staged, because the file {writer.path} is still open")
-            writer.content.seek(0)
-        filesystem.stage_changes({writer.path: writer.content for writer in writers})
-    finally:
-        for writer in writers:
-            writer.discard()
-
-
-class WriterTransaction(Transaction):
-    """Stages the files of an fsspec transaction together. The inherited class can fail between two of them."""
-
-    def complete(self, commit: bool = True) -> None:
-        writers = [writer for writer in self.files if not writer.is_discarded]
-        self.files.clear()
-        self.fs._intrans = False
-        if commit and writers:
-            _stage_writers(self.fs, writers)
-        for writer in writers:
-            writer.discard()

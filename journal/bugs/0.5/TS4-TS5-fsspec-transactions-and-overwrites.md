@@ -1,0 +1,18 @@
+# TS4, TS5: a failed fsspec transaction stages changes, and DuckDB's OVERWRITE keeps old files
+
+**Found by** an independent tester.
+
+**How it showed.** Inside a failed `with files.transaction`, `to_csv("bkv://:KEY")` was staged, and so was an `rm`. In a successful one, a write overrode a later `copy` (TS4).
+After `COPY ... (OVERWRITE)` of one row into a directory, its glob returned 377,121 rows (TS5).
+
+**Cause.** fsspec's other file systems are cached for each thread, so pandas gets the object that has the transaction. This one is not cached, as it depends on the working directory. `rm`, `copy` and `mv` staged at once.
+DuckDB joins a directory with the full names that `ls` returns, finds no such file, and deletes nothing. fsspec's memory file system has that fault too.
+
+**Fix.** A transaction is an ordered list of all changes, and belongs to its object and to its thread or task (python/bkv/transactions.py). The inherited class also forgot the earlier files at a nested block, and a forked process's writes joined a transaction that it never completes. Both are fixed.
+The calls that DuckDB makes resolve an absent path of that doubled form.
+
+**Not changed.** Another thread's write through the same object joins the transaction, as in fsspec, since pyarrow and thread pools write that way. The manual now says so.
+
+**Not built.** Applying each change at once, with an undo, would let reads see it. A kill or a watcher's commit would then keep half of the transaction.
+
+**Tests.** python/tests/test_transactions.py, with a seeded model.
