@@ -214,11 +214,17 @@ func TestRepairDoesNotReturnAServerThatAnotherHasFoundShort(t *testing.T) {
 
 // killAfterCopy returns the remote whose next clones are killed once they have written a copy to the second server.
 func killAfterCopy(servers *Remote) *Remote {
-	return withWriteHook(servers, 1, func(operation, path string, write func() error) error {
-		if err := write(); err != nil || !isCopy(operation, path) {
-			return err
-		}
-		return errKilled
+	return servers.WithTransport(1, func(server transport.Transport) transport.Transport {
+		var isKilled atomic.Bool
+		return writeHook{server, func(operation, path string, write func() error) error {
+			if isKilled.Load() && operation == "replace" && strings.Contains(path, "/packs/") {
+				return errKilled // A killed client cannot confirm its copy.
+			} else if err := write(); err != nil || !isCopy(operation, path) {
+				return err
+			}
+			isKilled.Store(true)
+			return errKilled
+		}}
 	})
 }
 
