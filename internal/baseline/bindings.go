@@ -92,8 +92,8 @@ type directoryStatus struct {
 
 // getSubstitute returns the token that identifies a directory whose marker cannot be replaced. marker may be zero. The token changes
 // if the directory or the store is replaced, but not if another clone imports the directory.
-func (x *Index) getSubstitute(path string, marker filetree.Marker) filetree.Marker {
-	hash := sha256.Sum256(fmt.Append(nil, marker, filetree.GetDirectoryID(path), x.StoreID))
+func (x *Index) getSubstitute(id filetree.DirectoryID, marker filetree.Marker) filetree.Marker {
+	hash := sha256.Sum256(fmt.Append(nil, marker, id, x.StoreID))
 	return filetree.Marker(hash[:])
 }
 
@@ -152,7 +152,7 @@ func (x *Index) compareBinding(status *directoryStatus, expected binding) {
 	if status.binding = expected; expected.isExpected(status.Marker) {
 		status.token = status.Marker
 	} else if expected != (binding{}) {
-		if substitute := x.getSubstitute(status.path, status.Marker); expected.isExpected(substitute) {
+		if substitute := x.getSubstitute(filetree.GetDirectoryID(status.path), status.Marker); expected.isExpected(substitute) {
 			status.token, status.isMarkableAgain = substitute, status.Marker != filetree.Marker{} && filetree.CanWriteMarker(status.path)
 		}
 	}
@@ -176,7 +176,10 @@ func (x *Index) replaceMarkers(ctx context.Context, mapping Mapping, statuses []
 	statuses = slices.DeleteFunc(slices.Clone(statuses), func(status *directoryStatus) bool { return x.markedPaths[status.path] })
 	markers := map[string]filetree.Marker{}
 	pendingEdits, edits := map[string]value.Ref{}, map[string]value.Ref{}
+	// A later ID could be that of a new directory, which would then pass for the marked one without its marker.
+	ids := map[string]filetree.DirectoryID{}
 	for _, status := range statuses {
+		ids[status.path] = filetree.GetDirectoryID(status.path)
 		isFirstBinding := status.binding == binding{}
 		if status.isRecreated {
 			edits[status.bindingKey+formerBindingSuffix] = encodeAsRef(status.binding)
@@ -208,11 +211,11 @@ func (x *Index) replaceMarkers(ctx context.Context, mapping Mapping, statuses []
 		x.markedPaths = map[string]bool{}
 	}
 	for _, status := range statuses {
-		if status.binding.Current, status.binding.Pending = status.binding.Pending, (filetree.Marker{}); filetree.GetDirectoryID(status.path) != (filetree.DirectoryID{}) {
-			status.binding.Pending = x.getSubstitute(status.path, filetree.Marker{})
+		if status.binding.Current, status.binding.Pending = status.binding.Pending, (filetree.Marker{}); ids[status.path] != (filetree.DirectoryID{}) {
+			status.binding.Pending = x.getSubstitute(ids[status.path], filetree.Marker{})
 		}
 		if err := errorsByPath[status.path]; err != nil {
-			status.binding.Current = x.getSubstitute(status.path, status.Marker)
+			status.binding.Current = x.getSubstitute(ids[status.path], status.Marker)
 			if mapping.ReportUnmarked != nil {
 				mapping.ReportUnmarked(status.path, err)
 			}

@@ -30,7 +30,8 @@ const (
 // findRecreated sets isRecreated in each of statuses.
 func (x *Index) findRecreated(ctx context.Context, statuses []directoryStatus, isExclusive bool) error {
 	isReplaced := func(status directoryStatus) bool {
-		return status.exists && status.token == filetree.Marker{} && status.binding != binding{} && !isLegacyEntry(status.entry)
+		return status.exists && status.token == filetree.Marker{} && !isLegacyEntry(status.entry) &&
+			(status.binding != binding{} || status.entry == unboundEntry) // that was replaced during its first import
 	}
 	isForeign, err := x.selectForeignMarkers(ctx, statuses, isReplaced)
 	for index, status := range statuses {

@@ -2,6 +2,7 @@ package filetree
 
 import (
 	"io/fs"
+	"os"
 	"syscall"
 	"time"
 
@@ -18,3 +19,5 @@ const exchangeFlag, noReplaceFlag = unix.RENAME_SWAP, unix.RENAME_EXCL
 func renameAt(oldDirectory int, oldName string, newDirectory int, newName string, flags uint) error {
 	return unix.RenameatxNp(oldDirectory, oldName, newDirectory, newName, uint32(flags))
 }
+
+func waitForWrites(*os.File) {}

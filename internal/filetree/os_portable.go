@@ -14,3 +14,5 @@ func getChangeTime(info fs.FileInfo) time.Time { return info.ModTime() }
 
 func renameExchange(*os.Root, string, string) error  { return errors.ErrUnsupported }
 func renameNoReplace(*os.Root, string, string) error { return errors.ErrUnsupported }
+
+func waitForWrites(*os.File) {}

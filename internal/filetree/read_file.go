@@ -123,7 +123,7 @@ func (r *fileReader) newTooRecentError() *skipError {
 
 // readVersion stores the version of the file that info describes, or returns errChanging.
 func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, error) {
-	if r.isAppendOnly() {
+	if waitForWrites(r.file); r.isAppendOnly() {
 		return r.readSegments(ctx, info)
 	}
 	if r.isTooRecent(info) {

@@ -14,6 +14,9 @@ import (
 // written again without a change of its times.
 const maxTimestampResolution = 3 * time.Second
 
+// maxWriteDuration is how long one system call may write to a file. An older file that is still open is not read in each scan.
+const maxWriteDuration = time.Hour
+
 // StatDigest holds the metadata of a file that changes with its content. The zero value matches no file.
 type StatDigest [32]byte
 
@@ -36,7 +39,8 @@ func (r *fileReader) getReliableStatDigest(info fs.FileInfo) StatDigest {
 			age = time.Since(previous.digestSince)
 		}
 	}
-	if age < maxTimestampResolution {
+	// A write sets the times as it starts. waitForWrites does not wait for direct I/O, or on every file system.
+	if age < maxTimestampResolution || (age < maxWriteDuration && !r.isAppendOnly() && r.source.writers.hasWriter(r.file, "")) {
 		return StatDigest{}
 	}
 	return digest

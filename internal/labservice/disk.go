@@ -39,11 +39,15 @@ type diskUsage struct {
 	sizeLimit int64
 }
 
-func (d *diskBudget) measureUsage() diskUsage {
-	usage := diskUsage{cloneSize: d.Repository.MeasureSize(), freeBytes: math.MaxInt64 / 4}
+func (d *diskBudget) readFreeBytes() int64 {
 	if freeBytes, totalBytes := readSpace(getStorePath(d.Repository.Directory(), "")); totalBytes > 0 {
-		usage.freeBytes = freeBytes
+		return freeBytes
 	}
+	return math.MaxInt64 / 4
+}
+
+func (d *diskBudget) measureUsage() diskUsage {
+	usage := diskUsage{cloneSize: d.Repository.MeasureSize(), freeBytes: d.readFreeBytes()}
 	usage.sizeLimit = min(d.config.maxSize, (usage.cloneSize+usage.freeBytes)/2)
 	return usage
 }
@@ -51,6 +55,15 @@ func (d *diskBudget) measureUsage() diskUsage {
 // getImportRoom returns what imports may add. The rest lets a collection copy what it keeps, without which it frees nothing.
 func (u diskUsage) getImportRoom() int64 {
 	return u.freeBytes - minDiskReserve - min(u.cloneSize/16, maxIndexReserve) - u.sizeLimit/2
+}
+
+// newDownloadLimit returns a bkv.ExportOptions.GetFreeSpace. An export may take half of what the imports leave, so they never block a small one.
+func (d *diskBudget) newDownloadLimit() func() int64 {
+	getReserve := sync.OnceValue(func() int64 {
+		usage := d.measureUsage()
+		return (usage.freeBytes-usage.getImportRoom())/2 + minDiskReserve/2
+	})
+	return func() int64 { return d.readFreeBytes() - getReserve() }
 }
 
 // needsCollection leaves an eighth of sizeLimit for the imports during the collection.

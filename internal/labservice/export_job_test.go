@@ -15,7 +15,7 @@ import (
 // runExport runs a new job once, and expects an error that contains expectedError, or none if that is empty.
 func (l *testLab) runExport(config ExportConfig, expectedError string) {
 	l.t.Helper()
-	job := &exportJob{Service: l.job.Service, config: config, poller: Poller{Repository: l.repository}}
+	job := &exportJob{generation: l.job.generation, config: config, poller: Poller{Repository: l.repository}}
 	if err := job.exportFiles(l.t.Context()).err; (err == nil) != (expectedError == "") || !strings.Contains(fmt.Sprint(err), expectedError) {
 		l.t.Fatalf("the export returned %v, expected %q", err, expectedError)
 	}

@@ -3,11 +3,13 @@ package labservice
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
 )
 
@@ -21,13 +23,16 @@ const (
 )
 
 type exportJob struct {
-	*Service
+	*generation
 	config   ExportConfig
 	poller   Poller
 	fetchErr error
 	// exported is the commit of the last complete export, which is repeated from recheckTime on.
 	exported    bkv.Hash
 	recheckTime time.Time
+	// The clone's disk has no room for any further file of oversized. Its export is repeated from recheckTime on, and returns spaceErr until then.
+	oversized bkv.Hash
+	spaceErr  error
 }
 
 // exportFiles exports the last fetched head even if the fetch fails, so that an outage does not prevent the return of a deleted file.
@@ -42,28 +47,43 @@ func (j *exportJob) exportFiles(ctx context.Context) runResult {
 	commit, err := j.Repository.Resolve(ctx, "refs/remotes/"+j.Remote.Name+"/"+j.config.Branch)
 	if err != nil {
 		err = cmp.Or(j.fetchErr, err)
+	} else if commit == j.oversized && time.Now().Before(j.recheckTime) {
+		err = j.spaceErr
 	} else if commit != j.exported || time.Now().After(j.recheckTime) {
-		err = j.exportCommit(ctx, commit)
+		if err = j.exportCommit(ctx, commit); errors.Is(err, errExportContinues) {
+			return runResult{commit: j.exported, err: err, delay: minBatchDelay}
+		}
 	}
 	return runResult{commit: j.exported, err: cmp.Or(err, j.fetchErr), delay: AddJitter(j.Interval)}
 }
 
+var errExportContinues = failure.Errorf(errTemporary, "its values exceed the free space of the clone's disk, so it continues after a collection")
+
 func (j *exportJob) exportCommit(ctx context.Context, commit bkv.Hash) error {
 	startTime := time.Now()
-	j.recheckTime = time.Time{}
+	j.recheckTime, j.oversized = time.Time{}, bkv.Hash{}
 	snapshot, err := j.Repository.OpenSnapshot(ctx, commit.String())
 	if err != nil {
 		return err
 	}
 	result, err := snapshot.ExportDirectory(ctx, j.config.Directory, bkv.ExportOptions{
 		Prefix: j.config.Prefix, StripPrefix: j.config.Prefix != "", DeleteMissing: true, KeepUnrecorded: true,
-		Shared: j.config.IsShared, Force: j.config.IsForced,
+		Shared: j.config.IsShared, Force: j.config.IsForced, GetFreeSpace: j.disk.newDownloadLimit(),
 	})
 	if writtenCount := result.KeyCount - result.UnchangedCount; writtenCount+result.DeletedCount > 0 {
 		j.Logger.Info("exported", "directory", j.config.Directory, "branch", j.config.Branch, "commit", commit,
 			"written_count", writtenCount, "deleted_count", result.DeletedCount)
 	}
 	switch {
+	case errors.Is(err, bkv.ErrBatchFull):
+		sizeBefore := j.Repository.MeasureSize()
+		_ = j.disk.collectIfNeeded(ctx, true) // its own job reports a failure
+		if result.KeyCount > result.UnchangedCount && j.Repository.MeasureSize() < sizeBefore {
+			return errExportContinues
+		}
+		j.oversized, j.recheckTime = commit, time.Now().Add(pauseFactor*time.Since(startTime))
+		j.spaceErr = fmt.Errorf("%w; free space there, or set max-size", err)
+		return j.spaceErr
 	case len(result.Skipped) > 0:
 		return fmt.Errorf("skipped key %q: %s", result.Skipped[0].Key, result.Skipped[0].Reason)
 	case err != nil:

@@ -22,7 +22,7 @@ func TestFollowerReadsLittleMoreThanTheApprovedCalibration(t *testing.T) {
 	var readBytes, readCount atomic.Int64
 	follower := remote.WithTransport(0, countReads(&readBytes, &readCount)).WithTransport(1, countReads(&readBytes, &readCount)).OpenClone(true, "lab/follower")
 	service := &Service{Repository: follower, Remote: MustReturn(follower.GetRemote("")), Interval: time.Second, Logger: slog.New(slog.DiscardHandler)}
-	job := &exportJob{Service: service, config: ExportConfig{Directory: directory, Branch: "approved", Prefix: "calibration/"}, poller: Poller{Repository: follower}}
+	job := &exportJob{generation: service.newGeneration(), config: ExportConfig{Directory: directory, Branch: "approved", Prefix: "calibration/"}, poller: Poller{Repository: follower}}
 	CommitKey(t, analyst, "calibration/offset", "0")
 	for day := range 3 {
 		for lab := 0; day > 0 && lab < labCount; lab++ {

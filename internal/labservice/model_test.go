@@ -76,7 +76,7 @@ func runLabModel(t *testing.T, seed uint64) {
 	// The export shares the directory and the prefix of the import.
 	export := func() {
 		config := ExportConfig{Directory: m.directory, Branch: "approved", Prefix: testPrefix}
-		(&exportJob{Service: m.job.Service, config: config, poller: Poller{Repository: m.repository}}).exportFiles(t.Context())
+		(&exportJob{generation: m.job.generation, config: config, poller: Poller{Repository: m.repository}}).exportFiles(t.Context())
 	}
 	steps := []func(){
 		m.addResults, m.addResults, m.appendToLog, m.appendToLog, m.rewriteSummary, m.rotateLog, m.renameRun, m.recreateDirectory, m.toggleLink, m.deleteSavedFile,

@@ -132,7 +132,7 @@ func (g *generation) runJobs(ctx context.Context) {
 		runs = append(runs, (&importJob{generation: g, config: config}).importFiles)
 	}
 	for _, config := range g.config.Exports {
-		runs = append(runs, (&exportJob{Service: g.Service, config: config, poller: Poller{Repository: g.Repository, RemoteName: g.Remote.Name}}).exportFiles)
+		runs = append(runs, (&exportJob{generation: g, config: config, poller: Poller{Repository: g.Repository, RemoteName: g.Remote.Name}}).exportFiles)
 	}
 	if g.config.maxSize > 0 {
 		runs = append(runs, g.disk.limitSize)

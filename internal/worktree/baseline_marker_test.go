@@ -2,6 +2,7 @@ package worktree_test
 
 import (
 	"errors"
+	"iter"
 	"os"
 	"path/filepath"
 	"testing"
@@ -292,4 +293,50 @@ func TestCrashAfterTheMarkerOfARecreatedDirectoryLeavesItRecreated(t *testing.T)
 	}
 	w.importFiles(options)
 	w.expectValue("notes", "second run")
+}
+
+func TestDirectoryThatIsRecreatedWhileItIsMarkedCountsAsRecreated(t *testing.T) {
+	t.Parallel()
+	w, ctx := &workingDirectory{t, mustInit(t), t.TempDir()}, t.Context()
+	options, names := ImportOptions{AcceptRecreated: true, CommitMessage: "scan"}, []string{"a", "b"}
+	writeFiles := func(content string) {
+		for _, name := range names {
+			mustSucceed(os.MkdirAll(filepath.Join(w.path, name), 0o777))
+			w.writeFile(name+"/result", content)
+		}
+	}
+	writeFiles("first run")
+	w.importFiles(options)
+	// Both directories disappear before their new markers, and return as the first failure is reported.
+	mapping, earlierDirectory := mustReturn(baseline.NewMapping(w.repository.Directory(), w.path, "")), t.TempDir()
+	mapping.ReportUnmarked = func(string, error) { writeFiles("second run") }
+	mustSucceed(getWorktree(w.repository).WriteBaseline(ctx, func(index *baseline.Index) error {
+		writeAhead := index.WriteAhead
+		index.WriteAhead = func(edits iter.Seq2[tree.Entry, error]) error {
+			for _, name := range names {
+				mustSucceed(os.Rename(filepath.Join(w.path, name), filepath.Join(earlierDirectory, name)))
+			}
+			return writeAhead(edits)
+		}
+		files := mustReturn(index.ReadRecord(ctx, mapping, tree.EmptyRoot)).Files
+		return index.StageImport(ctx, mapping, baseline.Import{
+			Versions: files, Committed: files, Commit: mustReturn(w.repository.Resolve(ctx, "HEAD")), Merged: tree.EmptyRoot, MergeInputs: tree.EmptyRoot,
+		})
+	}))
+	w.importFiles(options)
+	w.expectValue("a/result", "second run")
+	w.expectValue("b/result", "second run")
+}
+
+func TestDirectoryThatIsRecreatedDuringItsFirstImportCountsAsRecreated(t *testing.T) {
+	t.Parallel()
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	w.writeFile("result", "first run")
+	w.importFiles(ImportOptions{AcceptRecreated: true, CommitMessage: "scan", PrepareCommit: func(_, message string) (string, error) {
+		mustSucceed(errors.Join(os.Rename(w.path, filepath.Join(t.TempDir(), "earlier")), os.Mkdir(w.path, 0o777)))
+		w.writeFile("result", "second run")
+		return message, nil
+	}})
+	w.importFiles(ImportOptions{AcceptRecreated: true, CommitMessage: "scan"})
+	w.expectValue("result", "second run")
 }

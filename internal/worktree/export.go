@@ -35,6 +35,7 @@ type ExportOptions struct {
 	KeepUnrecorded bool
 	Force          bool
 	Shared         bool
+	GetFreeSpace   func() int64
 	AddProgress    func(byteCount int64)
 }
 
@@ -223,7 +224,7 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 		}
 	}
 	entries := e.snapshot.ScanSelection(ctx, e.selection)
-	counts, err := destination.Write(ctx, e.snapshot.NewValueReader(), entries, filetree.WriteOptions{
+	counts, err := destination.Write(ctx, e.newValueReader(), entries, filetree.WriteOptions{
 		StrippedPrefix: e.strippedPrefix,
 		GetReplaceable: e.getReplaceable,
 		IsForced:       e.options.Force,

@@ -1,0 +1,55 @@
+package labservice
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+func TestExportThatExceedsTheDiskOfTheCloneProceedsInParts(t *testing.T) {
+	const fileCount, fileSize = 40, 500_000
+	runWithOldFiles(t, func(t *testing.T) {
+		ctx, l, capacity := t.Context(), newTestLab(t, newTestRemote(t, 2), "max-size = '4M'"), int64(10_000_000)
+		analyst, directory := l.remote.OpenClone(false), t.TempDir()
+		for index := range fileCount {
+			MustSucceed(analyst.PutBytes(ctx, fmt.Sprint("calibration/", index), []byte(generateBytes(index, fileSize))))
+		}
+		approveValue(t, analyst, "approved", "calibration/gain", "1")
+		l.limitDisk(&capacity)
+		measureSpace := readSpace
+		readSpace = func(path string) (freeBytes, totalBytes int64) {
+			if freeBytes, totalBytes = measureSpace(path); freeBytes < 0 {
+				t.Errorf("the clone exceeds its disk by %d bytes", -freeBytes)
+			}
+			return freeBytes, totalBytes
+		}
+		job := &exportJob{generation: l.job.generation, config: ExportConfig{Directory: directory, Branch: "approved", Prefix: "calibration/"}, poller: Poller{Repository: l.repository}}
+		runCount := 1
+		for ; job.exportFiles(ctx).err != nil && runCount < 20; runCount++ {
+			time.Sleep(time.Second)
+		}
+		for index := range fileCount {
+			if content, err := os.ReadFile(filepath.Join(directory, fmt.Sprint(index))); string(content) != generateBytes(index, fileSize) || runCount < 2 {
+				t.Fatalf("after %d runs, file %d has %d bytes: %v", runCount, index, len(content), err)
+			}
+		}
+
+		MustSucceed(analyst.PutBytes(ctx, "calibration/oversized", []byte(generateBytes(fileCount, 12_000_000))))
+		approveValue(t, analyst, "approved", "calibration/gain", "2")
+		var err error
+		for range 3 {
+			time.Sleep(time.Minute)
+			err = job.exportFiles(ctx).err
+		}
+		if gain, _ := os.ReadFile(filepath.Join(directory, "gain")); string(gain) != "2" || !strings.Contains(fmt.Sprint(err), "free space there") {
+			t.Errorf("beside an oversized value, the gain is %q and the export returned %v", gain, err)
+		}
+		l.writeFile("result", "1")
+		l.saveFiles()
+	})
+}

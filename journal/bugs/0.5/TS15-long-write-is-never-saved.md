@@ -1,0 +1,10 @@
+# TS15: a file was called saved, although its last write had outlasted the import
+
+- **Found by** a test of 8ab3b144: one write of 96 MiB into a preallocated file took 7.6 s. 54 MB of the saved value were zeros, and `status` permitted the deletion of the file.
+- **Cause.** Linux sets a file's times as a write starts. The scan read the file during that write, and the stat cache then matched for good.
+- **Fix.** On Linux, a read first waits for the running write, by a seek that takes the inode's lock. That needs no access to the writer's process, which usually belongs to another user.
+  Direct I/O does not exclude that seek, so the stat cache also omits a file with a known writer, for an hour after its last change.
+- **Rejected.** No limit for open files, or the same rule for `append-only` ones: each scan would hash every open log.
+- **Cost.** A scan waits for such a write. An open file is hashed by each scan during that hour, and `status` compares only 64 MiB of such files, and lists the others.
+- **What remains.** One direct write that outlasts `min-age`, by a process that the watcher cannot see.
+- **Tests.** `TestWaitForWritesOutlastsAWriteThatHasChangedTheTimes`, `TestFileThatItsWriterChangesWithoutItsTimesIsImportedAgain`.
