@@ -249,6 +249,7 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 			}
 			return e.checkRecordIsWritable(ctx, destination)
 		},
+		GetFreeSpace:    e.options.GetFreeSpace,
 		ReportUnchanged: e.recorder.addUnchangedFile,
 		AddProgress:     ensureCallback(e.options.AddProgress),
 	})
