@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -121,8 +120,8 @@ func TestWaitingSyncsDoNotTakeOverOnALinkThatTheyShareWithTheHolder(t *testing.T
 	}
 }
 
-// The link needs 350 s for the backlog, so a sync that ends as a push does, after 75 s, sends less than half of it.
-func TestKnownIssueSyncCopiesTheWholeBacklogOfItsBranch(t *testing.T) {
+// The link needs 350 s for the backlog, so a sync that ends its copy after 150 s sends less than half of it.
+func TestSyncLeavesTheRestOfALongBacklogToLaterOnes(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		const backlogSize = 21_000_000
 		writer, isDown := saveBaseCommit(t, r)
@@ -133,13 +132,18 @@ func TestKnownIssueSyncCopiesTheWholeBacklogOfItsBranch(t *testing.T) {
 		CommitBytes(t, writer, backlogSize)
 		ExpectPush(t, writer, bkv.PushPartial, bkv.ErrPartial)
 		link.BytesPerSecond = 60_000
+		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); !errors.Is(err, bkv.ErrPartial) {
+			t.Fatalf("Sync = %v, expected ErrPartial", err)
+		}
+		if sentBytes := link.ByteCount.Load() - link.ReadByteCount.Load(); sentBytes > backlogSize/2 {
+			t.Errorf("the sync has waited for %d bytes of a backlog of %d", sentBytes, backlogSize)
+		}
 		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil && !errors.Is(err, bkv.ErrPartial) {
 			t.Fatal(err)
 		}
-		var err error
-		if sentBytes := link.ByteCount.Load() - link.ReadByteCount.Load(); sentBytes > backlogSize/2 {
-			err = fmt.Errorf("the sync has waited for %d bytes of a backlog of %d", sentBytes, backlogSize)
+		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil {
+			t.Errorf("the third sync = %v, after %d bytes", err, link.ByteCount.Load()-link.ReadByteCount.Load())
 		}
-		knownissue.ExpectFailure(t, "N33", "the sync has waited for", err)
+		t.Logf("the link has uploaded %d bytes", link.ByteCount.Load()-link.ReadByteCount.Load())
 	})
 }

@@ -301,7 +301,7 @@ func (l *leader) pushMerge(ctx context.Context, merged object.Hash) (push.Result
 	ids := getIDs(l.batch)
 	return l.pusher.Run(ctx, push.Request{
 		PushRequest: backend.PushRequest{Heads: []backend.Head{{Name: l.name, Commit: merged}}}, Known: l.heads,
-		SkipsFailed: true, CopiesWholeBacklog: true,
+		SkipsFailed: true, SyncCopyDurations: &l.copyDurations,
 		Offers: sliceutil.Map(l.batch, func(o *offer) push.Uploaded {
 			return push.Uploaded{Head: o.Head, Address: o.Address, Servers: o.Servers}
 		}),

@@ -78,6 +78,9 @@ type Sync struct {
 	// hasMissedCrowd is set if a push before the first fetch has found crowdedGrowth. The winner of a burst has met no offer.
 	hasMissedCrowd atomic.Bool
 
+	// copyDurations is push.Request.SyncCopyDurations.
+	copyDurations [2]time.Duration
+
 	// upload is that of the offered commit, under scope. sent are all offers of this sync, of which the last is current.
 	upload push.Uploaded
 	scope  codec.ID
@@ -244,7 +247,7 @@ func (s *Sync) Push(ctx context.Context, request backend.PushRequest) (pushed ba
 			m.ClearError()
 		}
 	}
-	plain := push.Request{PushRequest: request, SkipsFailed: s.isShared, CopiesWholeBacklog: true}
+	plain := push.Request{PushRequest: request, SkipsFailed: s.isShared, SyncCopyDurations: &s.copyDurations}
 	if s.isShared {
 		s.startProbe(ctx)
 	}

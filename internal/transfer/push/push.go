@@ -67,8 +67,8 @@ type Request struct {
 	PrecedesPull bool
 	// SkipsFailed omits a server that has failed in the session's previous operation.
 	SkipsFailed bool
-	// CopiesWholeBacklog lifts maxCopyDuration. The other syncs of a branch leave that copy to the one that has the lease.
-	CopiesWholeBacklog bool
+	// SyncCopyDurations, if not nil, are the copyDurations of all pushes of one sync, to which maxSyncCopyDuration applies.
+	SyncCopyDurations *[2]time.Duration
 }
 
 // Result is the result of Pusher.Run.

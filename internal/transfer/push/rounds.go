@@ -31,6 +31,8 @@ const (
 	// maxCopyDuration bounds a push's copies to a lagging server, so that a script does not wait for a backlog. It exceeds
 	// the wait for another client's copy, and a longer retry timeout replaces it.
 	maxCopyDuration = 75 * time.Second
+	// maxSyncCopyDuration is longer, since the other syncs of a branch leave the copy to the one that has the lease.
+	maxSyncCopyDuration = 2 * maxCopyDuration
 )
 
 var errLagging = failure.Errorf(failure.ErrUnreachable, "the server is behind, and maintenance will copy the rest of what it lacks")
@@ -40,9 +42,13 @@ var errLagging = failure.Errorf(failure.ErrUnreachable, "the server is behind, a
 func (a *attempt) runCopy(ctx context.Context, s *server, copyMissing func(context.Context) error) error {
 	copyContext, cancel := context.WithCancelCause(ctx)
 	var counter sync.WaitGroup
+	durations, maxDuration := &a.copyDurations, maxCopyDuration
+	if a.SyncCopyDurations != nil {
+		durations, maxDuration = a.SyncCopyDurations, maxSyncCopyDuration
+	}
 	counter.Go(func() {
-		for !a.CopiesWholeBacklog && reliable.Sleep(copyContext, time.Second) == nil {
-			if a.copyDurations[s.index] += time.Second; a.copyDurations[s.index] >= max(maxCopyDuration, a.session.Config.Environment.RetryTimeout) {
+		for reliable.Sleep(copyContext, time.Second) == nil {
+			if durations[s.index] += time.Second; durations[s.index] >= max(maxDuration, a.session.Config.Environment.RetryTimeout) {
 				cancel(errLagging)
 			}
 		}
