@@ -120,7 +120,7 @@ func TestWaitingSyncsDoNotTakeOverOnALinkThatTheyShareWithTheHolder(t *testing.T
 	}
 }
 
-// The link needs 350 s for the backlog, so a sync that ends its copy after 150 s sends less than half of it.
+// The link needs 350 s for the backlog, so a sync that ends its copy after 2 minutes sends less than half of it.
 func TestSyncLeavesTheRestOfALongBacklogToLaterOnes(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		const backlogSize = 21_000_000

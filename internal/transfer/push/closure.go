@@ -150,7 +150,7 @@ func (a *attempt) copyClosures(ctx context.Context, s *server, links []slice.Lin
 	if err == nil && len(vanished) > 0 {
 		return a.excludeLinks(ctx, s, vanished, nil)
 	} else if err == nil {
-		err = a.runCopy(ctx, s, func(ctx context.Context) error { return copier.CopyClosure(ctx, slices.Clone(links)) })
+		err = a.runCopy(ctx, s, copier, func(ctx context.Context) error { return copier.CopyClosure(ctx, slices.Clone(links)) })
 	}
 	// A walk ignores a replaced slice, so that gives the upload none of its commits.
 	if err == nil && slices.ContainsFunc(links, copier.Absent.IsReplaced) {

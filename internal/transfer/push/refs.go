@@ -243,7 +243,7 @@ func (a *attempt) catchUp(ctx context.Context, s *server, refs []*ref) error {
 	copier := catchup.New(a.session, s.GetPeer(), s.Member)
 	copier.HasReadRecords = true
 	copier.MaxBytesWithoutLease = 256 << 10 // The three round trips of a lease take longer.
-	if err := a.runCopy(ctx, s, func(ctx context.Context) error { return copier.CatchUp(ctx, ids) }); errors.Is(err, catchup.ErrSourceFailed) {
+	if err := a.runCopy(ctx, s, copier, func(ctx context.Context) error { return copier.CatchUp(ctx, ids) }); errors.Is(err, catchup.ErrSourceFailed) {
 		s.GetPeer().SetError(err)
 	} else if err != nil && !errors.Is(err, catchup.ErrNoCopy) {
 		return err

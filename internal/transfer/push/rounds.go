@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -31,31 +33,38 @@ const (
 	// maxCopyDuration bounds a push's copies to a lagging server, so that a script does not wait for a backlog. It exceeds
 	// the wait for another client's copy, and a longer retry timeout replaces it.
 	maxCopyDuration = 75 * time.Second
-	// maxSyncCopyDuration is longer, since the other syncs of a branch leave the copy to the one that has the lease.
-	maxSyncCopyDuration = 2 * maxCopyDuration
+	// maxSyncCopyDuration is longer, since the other syncs of a branch leave the copy to the one that has the lease. A sync then
+	// completes the slices in transit, so that a series of syncs ends the backlog on any link.
+	maxSyncCopyDuration = 2 * time.Minute
 )
 
 var errLagging = failure.Errorf(failure.ErrUnreachable, "the server is behind, and maintenance will copy the rest of what it lacks")
 
-// runCopy runs copyMissing, which copies from the other server to s, within the push's time limit for s. It counts the seconds in
+// runCopy runs copyMissing, in which copier copies from the other server to s, within the push's time limit for s. It counts the seconds in
 // which the process runs, so a pause ends no copy.
-func (a *attempt) runCopy(ctx context.Context, s *server, copyMissing func(context.Context) error) error {
+func (a *attempt) runCopy(ctx context.Context, s *server, copier *catchup.Copier, copyMissing func(context.Context) error) error {
 	copyContext, cancel := context.WithCancelCause(ctx)
 	var counter sync.WaitGroup
-	durations, maxDuration := &a.copyDurations, maxCopyDuration
+	retryTimeout := a.session.Config.Environment.RetryTimeout
+	duration, maxDuration, stop := &a.copyDurations[s.index], max(maxCopyDuration, retryTimeout), func() { cancel(errLagging) }
 	if a.SyncCopyDurations != nil {
-		durations, maxDuration = a.SyncCopyDurations, maxSyncCopyDuration
+		if duration, maxDuration = &a.SyncCopyDurations[s.index], max(maxSyncCopyDuration, retryTimeout); *duration < maxDuration {
+			var isOver atomic.Bool
+			copier.ShouldStop, stop = isOver.Load, func() { isOver.Store(true) }
+		}
 	}
 	counter.Go(func() {
 		for reliable.Sleep(copyContext, time.Second) == nil {
-			if durations[s.index] += time.Second; durations[s.index] >= max(maxDuration, a.session.Config.Environment.RetryTimeout) {
-				cancel(errLagging)
+			if *duration += time.Second; *duration >= maxDuration {
+				stop()
 			}
 		}
 	})
 	err := copyMissing(copyContext)
 	if err != nil && copyContext.Err() != nil {
 		err = context.Cause(copyContext)
+	} else if errors.Is(err, catchup.ErrStopped) {
+		err = errLagging
 	}
 	cancel(nil)
 	counter.Wait()
