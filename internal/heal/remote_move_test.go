@@ -309,3 +309,27 @@ func TestLabSavesPartiallyWhileOneServerHasABackupFromBeforeAMove(t *testing.T) 
 		successor.expectHealed()
 	})
 }
+
+func TestOffsiteCopyContinuesAfterARestoreOfBackupsFromBeforeAMove(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		successor, offsite := f.newDestination(2), f.newDestination(1)
+		f.Options.Remote = getJointOptions(f.Remote, successor.Remote)
+		main := f.newLab("main")
+		main.save(1)
+		backups := []string{f.BackUp(0), f.BackUp(1)}
+		f.copyTo(successor, moveOptions, bkv.PushSaved, nil)
+		MustSucceed(main.SetRemoteURLs(t.Context(), bkv.DefaultRemote, successor.URLs...))
+		main.save(1)
+		successor.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		time.Sleep(time.Hour)
+		successor.restoreBackups(backups...)
+		successor.admit(newOperator(successor.Remote), nil)
+		offsite.copyTo(successor, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		successor.expectHealed()
+		time.Sleep(time.Hour)
+		heads := main.saveHourly(2)
+		successor.sendHeartbeat()
+		successor.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		offsite.expectDates(heads, false)
+	})
+}
