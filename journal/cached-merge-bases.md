@@ -33,6 +33,13 @@ Values that one analyst's merge reads, with 6 labs and 3 analysts that merge eac
 | no lab pulls | windows | 26 | 65 | 21 to 33 from day 14 to day 36 |
 | no lab pulls, and all append to a log | windows | 26 | 65 | **148 on day 24** |
 
+Seconds for one merge with 40 labs on day 100, in three runs on a busy machine (`go test ./internal/merge -run '^$' -bench NeverPull -benchtime 1x -daily-days 100`):
+
+| labs that never pull | no cache | an empty cache | the cache of three earlier days |
+|---|---|---|---|
+| all | 2.1 to 2.4 | 1.5 to 2.5 | 0.23 to 0.24 |
+| 10 | 1.6 to 2.5 | **2.8 to 3.1** | 0.76 to 1.14 |
+
 **Cost.** The search for a window slows a merge that needs none. `BenchmarkDailyMerge` with one table, 40 labs and 20 days took 0.32 and 0.33 s against 0.28 s twice, and between labs 0.28 and 0.42 s against 0.24 s twice, on a machine with a load of 65.
 A dry run also writes the cache. A new clone, and the leader of a sync, which has no cache, pay as before.
 

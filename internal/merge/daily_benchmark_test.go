@@ -3,6 +3,7 @@ package merge
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -150,6 +151,47 @@ func BenchmarkDailyMerge(b *testing.B) {
 					if result, err := h.runMerge(options, expected.Parents[0], expected.Parents[1:]...); err != nil || result.Tree != expected.Tree {
 						b.Fatalf("merge = %+v, %v; expected the tree %s", result, err, expected.Tree)
 					}
+				}
+			})
+		}
+	}
+}
+
+// Three analysts each merge the others and 60% of the labs daily. "warm" is the last day's merge with the cache of the three days before.
+func BenchmarkMergeBesideLabsThatNeverPull(b *testing.B) {
+	for _, isolatedCount := range []int{*growthLabCount, *growthLabCount / 4} {
+		h := &growthHistory{newFixture(b), *growthLabCount, *growthDayCount, 5, true, map[object.Hash][]int{}}
+		random, root := rand.New(rand.NewPCG(1, 2)), h.writeCommit(make([]int, h.labCount))
+		labs, analysts, warm := slices.Repeat([]object.Hash{root}, h.labCount), []object.Hash{root, root, root}, memoryFiles{}
+		repeatMerge := func(files SideFiles) {
+			expected := h.readCommit(analysts[0])
+			if result, err := h.runMerge(Options{Rules: growthRules, DryRun: true, Files: files}, expected.Parents[0], expected.Parents[1:]...); err != nil || result.Tree != expected.Tree {
+				b.Fatalf("merge = %+v, %v; expected the tree %s", result, err, expected.Tree)
+			}
+		}
+		for day := 1; day <= h.dayCount; day++ {
+			if day > max(h.dayCount-3, 1) {
+				repeatMerge(warm)
+			}
+			for lab := range labs {
+				if lab >= isolatedCount {
+					labs[lab] = h.writeMerge(labs[lab], analysts[lab%3])
+				}
+				labs[lab] = h.commitLab(labs[lab], lab)
+			}
+			previous := slices.Clone(analysts)
+			for analyst := range analysts {
+				heads := slices.Clone(previous)
+				for _, lab := range random.Perm(h.labCount)[:h.labCount*3/5] {
+					heads = append(heads, labs[lab])
+				}
+				analysts[analyst] = h.writeMerge(heads...)
+			}
+		}
+		for _, cache := range []string{"none", "empty", "warm"} {
+			b.Run(fmt.Sprint(isolatedCount, "/", cache), func(b *testing.B) {
+				for b.Loop() {
+					repeatMerge(map[string]SideFiles{"empty": memoryFiles{}, "warm": maps.Clone(warm)}[cache])
 				}
 			})
 		}

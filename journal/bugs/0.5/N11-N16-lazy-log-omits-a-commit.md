@@ -18,6 +18,6 @@
 - **Fix.** It reads both concurrently, and walks the history if one lists a commit that the other excludes. Each is computed separately, so a memory fault changes only one. A lazy import, which asks the index whether a file is new, gets the same check.
 - **Cost.** For `log --key` with 99 results, 123 requests and 172 KB, against 83 and 146 KB. A query also contacts the second server, and waits once until a silent one is detected, which took 0.5 s in a test.
 - **Without a peer.** A step now compares each commit twice, the second time from objects that it hashes again, and builds each run twice. A memory fault fails the step, as it does for the ancestry index.
-  That doubles the comparisons, and the bytes that a merge of runs downloads; its time was not measured. Walking the history whenever one server is down was rejected, since every lazy import would load the remaining server with that.
+  That doubles the comparisons, and the bytes that a merge of runs downloads. Rebuilding both key indexes of 180,000 keys took 0.93 to 1.01 s of CPU, against 0.50 to 0.51 s, in three alternating runs. Walking the history whenever one server is down was rejected, since every lazy import would load the remaining server with that.
 - **What remains.** Forged indexes, and a wrong run that release 0.5 has built. No commit has a digest of the index, and adding one would change hashes, so only a walk could show an omission.
 - **Tests.** `TestWrongEntriesOfOneKeyIndexChangeNoAnswer`, `TestKeyIndexAnswersBesideASilentPeer`, `TestMemoryFaultOfTheIndexingMachineStoresNoWrongEntry`, `TestRunWhoseBuildsDifferIsNotStored`.
