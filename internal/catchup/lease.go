@@ -54,6 +54,8 @@ type lease struct {
 	member  *replica.Member
 	path    string
 	own     claim
+	// lastClaim is the last one that readHolder has read, whether it counts or not.
+	lastClaim claim
 	// timeout is the age at which a claim expires, and renewalDuration lets the claim of a slow holder expire.
 	timeout, renewalDuration time.Duration
 	// releaseTimeout bounds the deletion. It is at most the constant of that name once the holder's context has ended.
@@ -79,10 +81,11 @@ func AcquireLease(ctx context.Context, session *replica.Session, m *replica.Memb
 	return l.acquire(ctx, codec.ID{})
 }
 
-// IsLeaseFree reports whether AcquireLease could succeed. It takes one read.
+// IsLeaseFree reports whether AcquireLease could succeed. It takes one read, unless a claim seems to have expired.
 func IsLeaseFree(ctx context.Context, session *replica.Session, m *replica.Member, name string) bool {
 	l := newLease(session, m, name)
-	return !l.isBlockedBy(l.readHolder(ctx))
+	holder := l.readHolder(ctx)
+	return !l.isBlockedBy(holder) && !l.isRecentOnServer(ctx, holder)
 }
 
 // ReserveLease reports whether the lease name on m is free, and this client is the only one that prepares to acquire it.
@@ -101,12 +104,22 @@ func (l *lease) isBlockedBy(holder claim) bool {
 	return !holder.ID.IsZero() && holder.ID != l.own.ID && age < l.timeout
 }
 
+// isRecentOnServer reports whether the server has dated the claim of holder, another client, within the timeout. That decides if the
+// clients' clocks disagree. The file's time is that of the last append, so it must not renew an earlier claim.
+func (l *lease) isRecentOnServer(ctx context.Context, holder claim) bool {
+	if holder.ID.IsZero() || holder.ID == l.own.ID || holder.BytesPerSecond == reservedRate || holder != l.lastClaim {
+		return false
+	}
+	info, err := l.member.Client.Stat(ctx, l.path)
+	return err == nil && info.Size <= maxLeaseSize && l.member.ReadSharedTime(ctx).Sub(info.ModTime).Abs() < l.timeout
+}
+
 // appendClaim reports whether the lease has no holder other than l or ousted.
 func (l *lease) appendClaim(ctx context.Context, ousted codec.ID) bool {
 	holder := l.readHolder(ctx)
 	// A claim that a reservation has overtaken does not count, so it is repeated.
 	for range 2 {
-		if l.own.Predecessor = holder.ID; holder.ID != ousted && l.isBlockedBy(holder) {
+		if l.own.Predecessor = holder.ID; holder.ID != ousted && (l.isBlockedBy(holder) || l.isRecentOnServer(ctx, holder)) {
 			return false
 		} else if holder = l.readHolder(ctx, l.newAppend()); holder.ID == l.own.ID || holder.BytesPerSecond != reservedRate {
 			break
@@ -133,6 +146,7 @@ func (l *lease) readHolder(ctx context.Context, writes ...transport.Request) (ho
 		if _, err := binary.Decode(data, binary.BigEndian, &next); err == nil && (holder.ID.IsZero() || next.ID == holder.ID || next.Predecessor == holder.ID) {
 			holder = next
 		}
+		l.lastClaim = next
 	}
 	return holder
 }
