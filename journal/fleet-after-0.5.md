@@ -165,5 +165,5 @@ My own mistake cost that run 4 minutes: the benchmark's barrier file stayed in t
 | 10,000 new simulated schedules of all kinds, from offset 120000000 | 2b4cd3e2 | none failed |
 | `bkv-bench history --sftp --agents` on sensor data, with disk loss, bit rot, `gc`, copies and dates; two runs | 4bbd9185 | 15,171 operations, no violation |
 | the same with self-healing, partitions and watchers | 2b4cd3e2 | 8,282 operations, no violation |
-| a first run with disk loss and bit rot, beside 24 simulations | 2b4cd3e2 | **incomplete:** a `repair` of 31 MiB made under 120 KiB/s under the injected faults, and exited 5 after the workload's limit. Its 5,932 operations broke no other promise. I did not diagnose it; 5d267e08 passed two such runs |
+| a first run with disk loss and bit rot, beside 24 simulations | 2b4cd3e2 | **incomplete:** a `repair` of 31 MiB made under 120 KiB/s under the injected faults, and exited 5 after the workload's limit. Its 5,932 operations broke no other promise. 5d267e08 passed two such runs. [A later reproduction](bugs/0.5/long-wait-outlasts-a-quick-race.md) found a cause |
 | an independent recorder, with power losses, disk faults, restores and watchers | 4bbd9185 | 11,721 commands. It flagged one `gc` that exited 8 for a server whose repair had indeed not finished, and nothing else |

@@ -27,7 +27,7 @@ const (
 	// lostWaitFactor times the wait of a lost connection is the least wait of the next one.
 	lostWaitFactor = 4
 	// A candidate that wins within maxQuickRaceTime shows that the link is not slow, so the silent connection was dead, and the wait
-	// stays. A slow server that answers no keepalives looks the same, so that holds for only maxQuickRaceCount races in quickRacePeriod.
+	// is reset. A slow server that answers no keepalives looks the same, so that holds for only maxQuickRaceCount races in quickRacePeriod.
 	maxQuickRaceTime  = time.Second
 	maxQuickRaceCount = 6
 	quickRacePeriod   = time.Minute
@@ -344,7 +344,9 @@ func (c *Client) finishRace(candidate *connection, isLastPing bool) bool {
 	defer c.mutex.Unlock()
 	if suspect := c.current; c.candidate == candidate && (isLastPing || suspect.lastSignal == transport.SignalUnacknowledged) {
 		// The acknowledgements of a connection that is only slow would have preceded the candidate's reply.
-		if suspect.lastSignal != transport.SignalUnacknowledged && !c.countQuickRace(suspect) {
+		if isSilent := suspect.lastSignal != transport.SignalUnacknowledged; isSilent && c.countQuickRace(suspect) {
+			c.health.lostWait = decayingPeak{}
+		} else if isSilent {
 			c.recordLoss(suspect)
 		}
 		slog.Debug("connection replaced")

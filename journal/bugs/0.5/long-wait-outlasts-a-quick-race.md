@@ -1,0 +1,13 @@
+# A repair crawls under connection faults, and exits 5
+
+**Found by** `bkv-bench history --sftp --agents --disk-loss --bit-rot` on a loaded machine. I reproduced it with 6 clients and `--seed 2`, and with `BKV_TRACE=1` for the repairs.
+
+**How it showed.** Repairs made about 100 KiB/s. One had copied everything, and then exited 5 with "no progress for 30s: no reply for 15.29s".
+
+**Cause.** A proxy hides TCP's evidence, so a dead connection is only silent. Each race that takes over 1 s gives the next connection four times the wait, and on a loaded machine, or with a fault in the candidate, many do.
+After three the wait is at its limit of 15 s, and it halves in about a minute. A later race of 0.3 s proved the link fast, but only kept the wait from growing. So every black hole cost 15 s, and two in a row were a retry timeout.
+The proxy's record has those two, at 0.2 s after the last reply and at 20 ms after the replacement. Only a long command meets so many faults.
+
+**Fix.** A quick race resets the wait. The limit of six quick races a minute stays. A server that is slow for the old connection alone loses nothing by it: those six races now follow short waits, instead of long ones that were too short.
+
+**Test.** `TestQuickRaceEndsTheLongWaitOfEarlierRaces` gets the same error without the fix.
