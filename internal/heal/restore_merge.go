@@ -24,16 +24,17 @@ import (
 // member in service. That is their merge under the stored rules, as a sync makes it, or else the move of other.
 func (t *task) mergeDiverged(ctx context.Context, m *replica.Member, c *catchup.Copier, own, other replica.Record) (commitlog.Move, error) {
 	ownMove, otherMove := own.GetMove(), other.GetMove()
-	// A lost commit may hide the merge base.
-	losses := c.Absent.ListEntries()
-	if own.Ref.IsTag || c.Absent.HasSlice(ownMove.Slice) || slices.ContainsFunc(losses, loss.Entry.IsGap) || otherMove.Kind == commitlog.MoveRemoval {
+	if own.Ref.IsTag || c.Absent.HasSlice(ownMove.Slice) || otherMove.Kind == commitlog.MoveRemoval {
 		return otherMove, nil
 	}
 	cache := objectcache.NewOverlay(t.session.Config.Local.Store)
 	defer cache.Close()
 	d := download.NewDownloader(t.session, cache, download.Options{Members: t.listMembers(), Heads: listTargets([]replica.Record{own, other}), IsQuiet: true})
 	history, result := d.NewGraph(), merge.Result{}
-	isDiscarded, err := addsDiscardedCommit(ctx, history, losses, ownMove.Head, otherMove.Head)
+	isDiscarded, err := addsDiscardedCommit(ctx, history, c.Absent.ListEntries(), ownMove.Head, otherMove.Head)
+	if errors.Is(err, failure.ErrCorrupt) { // The history of a discarded head is lost, so the slices decide.
+		isDiscarded, err = t.reachesListedSlice(ctx, m, c, catchup.NewLink(own.Ref, ownMove))
+	}
 	if err == nil && !isDiscarded {
 		result, err = merge.Merge(ctx, treeEditor{d, cache}, history, otherMove.Head, []merge.Head{{Commit: ownMove.Head}}, merge.Options{IsLazy: true})
 	}
@@ -59,7 +60,7 @@ func (t *task) mergeDiverged(ctx context.Context, m *replica.Member, c *catchup.
 	if err == nil {
 		address, err = t.writeSlice(ctx, m, []slice.Link{catchup.NewLink(own.Ref, ownMove), catchup.NewLink(own.Ref, otherMove)}, records)
 	}
-	// After a lost object, unrelated histories, invalid rules or a merge above slice.MaxLength, the member must still return.
+	// After a lost object, a gap that may hide the merge base, unrelated histories, invalid rules or a merge above slice.MaxLength, the member must still return.
 	if failure.IsUnavailable(err) || errors.Is(err, failure.ErrInvalid) {
 		return otherMove, nil
 	} else if err != nil {
@@ -84,4 +85,23 @@ func addsDiscardedCommit(ctx context.Context, history *graph.Graph, losses []los
 		}
 	}
 	return false, nil
+}
+
+// reachesListedSlice reports whether root, which is on m, reaches a slice that is lost, or that either member lists as absent. It
+// follows no link that a move on the other member proves.
+func (t *task) reachesListedSlice(ctx context.Context, m *replica.Member, c *catchup.Copier, root slice.Link) (isListed bool, _ error) {
+	absent, err := catchup.ReadAbsent(ctx, m.GetPeer())
+	if err != nil {
+		return true, catchup.WrapSourceError(err)
+	}
+	closure, err := catchup.Walk{Visit: newHeaderVisitor(t.session, m), SelectLinks: func(ctx context.Context, links []slice.Link) ([]slice.Link, error) {
+		if isListed = slices.ContainsFunc(links, func(link slice.Link) bool {
+			return absent.HasSlice(link.Address) || c.Absent.HasSlice(link.Address)
+		}); isListed {
+			return nil, nil
+		}
+		links, err := catchup.SelectUnproven(ctx, m.GetPeer(), absent, links)
+		return links, catchup.WrapSourceError(err)
+	}}.Run(ctx, []slice.Link{root})
+	return isListed || len(closure.ListLost()) > 0, err
 }

@@ -23,7 +23,7 @@ var allPasses = []pass{
 		isRace:           true,
 		environment:      []string{"GORACE=atexit_sleep_ms=0"}, // the default delays the exit of every shard by 1 s
 		excludedPackages: matchTrees("bkv-bench merge model rules sim"),
-		excludedTests:    regexp.MustCompile(`TestFileCountStaysSmall|TestPowerLossAtEveryOperation|TestCorruptionOfAnyLocalFile|Match(es)?Model`),
+		excludedTests:    regexp.MustCompile(`TestFileCountStaysSmall|TestPowerLossAtEveryOperation|TestCorruptionOfAnyLocalFile|UnsavedHeadAboveOneSlice|Match(es)?Model`),
 	},
 }
 

@@ -34,3 +34,9 @@ In my first version a second healer replaced the first one's merge by the saved 
 
 **After an accepted loss.** Any line of `absent` prevented the merge for good, on every branch. Now only a lost commit does, which can hide the merge base, and an unsaved head that shares a commit with a discarded head which the
 saved one lacks. Without that check, the merge publishes a commit whose lost objects no line excuses (`TestHealingMergesNoUnsavedHeadThatHasADiscardedCommit`). A merge above 64 MiB still needs a `sync`.
+
+**After the loss of a commit.** The graph itself refuses a merge whose base a gap may hide, so healing needs no rule of its own for that. If the history of a discarded head is unreadable, the slices decide:
+the unsaved head is merged unless it reaches one that either member lists as absent, short of the moves that the other member proves. That costs a header for each unsaved push.
+`TestHealingMergesAnUnsavedHeadAfterTheLossOfACommit` shows the merge, and `TestHealingMergesNoUnsavedHeadThatHasTheParentOfALostCommit` fails without the check.
+
+**Still open** is a merge above 64 MiB (`TestKnownIssueHealingMergesNoUnsavedHeadAboveOneSlice`). I did not build an upload in parts for it: a return would then wait for a merge of any size, within one step of a watcher, and could not resume it.

@@ -1,7 +1,9 @@
 package recovery_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -110,27 +112,90 @@ func TestHealingMergesAnUnsavedHeadAfterAnAcceptedLoss(t *testing.T) {
 	ExpectValue(t, servers.CloneFrom(), "main", "gain", "saved")
 }
 
-// Whether the unsaved head includes a discarded commit is unknown once that is unreadable, which must not keep the server out of service.
-func TestKnownIssueHealingMergesNoUnsavedHeadAfterTheLossOfACommit(t *testing.T) {
-	servers := startRemote(t, 2)
-	SaveNewCommit(t, servers.CloneFrom(), "first")
-	author, operator := servers.CloneFrom(), servers.CloneFrom()
+// saveAndLoseCommit saves a commit of a new clone on branch, and deletes its pack on both servers.
+func saveAndLoseCommit(t *testing.T, servers *Remote, branch string) {
+	author := servers.CloneFrom()
 	oldPaths := slices.Concat(servers.GlobFiles(0, "packs/*"), servers.GlobFiles(1, "packs/*"))
-	MustSucceed(SwitchTo(t.Context(), author, "other"))
-	SaveNewCommit(t, author, "result")
+	MustSucceed(SwitchTo(t.Context(), author, branch))
+	SaveNewCommit(t, author, "lost")
 	for _, path := range slices.Concat(servers.GlobFiles(0, "packs/*"), servers.GlobFiles(1, "packs/*")) {
 		if !slices.Contains(oldPaths, path) {
 			MustSucceed(os.Remove(path))
 		}
 	}
+}
+
+// Whether the unsaved head includes a discarded commit is unknown once that is unreadable, so its slices decide.
+func TestHealingMergesAnUnsavedHeadAfterTheLossOfACommit(t *testing.T) {
+	servers := startRemote(t, 2)
+	SaveNewCommit(t, servers.CloneFrom(), "first")
+	operator := servers.CloneFrom()
+	saveAndLoseCommit(t, servers, "other")
 	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
-	unaware, saved := healDivergedHeads(t, servers, "offset")
-	_, err := MustReturn(servers.CloneFrom().OpenSnapshot(t.Context(), "main")).Stat(t.Context(), "offset")
-	knownissue.ExpectFailure(t, "LIM12", "not found", err)
-	ExpectRevision(t, servers.CloneFrom(), "origin/main", saved)
-	MustReturn(unaware.Sync(t.Context(), bkv.SyncOptions{}))
+	healDivergedHeads(t, servers, "offset")
 	ExpectValue(t, servers.CloneFrom(), "main", "offset", "unsaved")
 	ExpectValue(t, servers.CloneFrom(), "main", "gain", "saved")
+	MustReturn(servers.CloneFrom().VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}))
+}
+
+func TestHealingMergesNoUnsavedHeadThatHasTheParentOfALostCommit(t *testing.T) {
+	servers := startRemote(t, 2)
+	SaveNewCommit(t, servers.CloneFrom(), "first")
+	author, operator := servers.CloneFrom(), servers.CloneFrom()
+	MustSucceed(SwitchTo(t.Context(), author, "other"))
+	CommitKey(t, author, "result", "a value without a copy")
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	before := servers.BackUp(0)
+	servers.Servers[1].IsDown.Store(true)
+	CommitKey(t, author, "offset", "unsaved")
+	_, _ = author.Push(t.Context(), bkv.PushOptions{Branches: []string{"other:main"}})
+	servers.Servers[1].IsDown.Store(false)
+	withUnsavedHead := servers.BackUp(0)
+	servers.ReplaceDisk(0, before)
+	saveAndLoseCommit(t, servers, "other")
+	for index := range 2 {
+		CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), "a value without a copy")
+	}
+	expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	saved := CommitKey(t, operator, "gain", "saved")
+	ExpectPush(t, operator, bkv.PushSaved, nil)
+	servers.ReplaceDisk(0, withUnsavedHead)
+	expectRepair(t, operator, bkv.RepairOptions{}, nil)
+	for index := range 2 {
+		if head := servers.ReadHeads(index)["heads/main"]; head != saved {
+			t.Errorf("main is %.8s on server %d, expected %.8s", head, index, saved)
+		}
+	}
+}
+
+func TestKnownIssueHealingMergesNoUnsavedHeadAboveOneSlice(t *testing.T) {
+	const keyCount, fieldSize = 2200, 32 << 10 // A larger value would share its chunks with the merged one.
+	servers, random := startRemote(t, 2), rand.NewChaCha8([32]byte{})
+	commitField := func(lab *bkv.Repository, name string, size int) {
+		for index := range keyCount {
+			field := make([]byte, size)
+			MustReturn(random.Read(field))
+			MustSucceed(lab.PutBytes(t.Context(), fmt.Sprint(index, ".json"), MustReturn(json.Marshal(map[string][]byte{name: field}))))
+		}
+		CommitKey(t, lab, name, name)
+	}
+	first := servers.CloneFrom()
+	CommitKey(t, first, ".bkv-merge.toml", `rule = [{pattern = "*.json", merge = "json"}]`)
+	commitField(first, "first", 1)
+	ExpectPush(t, first, bkv.PushSaved, nil)
+	unaware := restoreFirstServerDuringOutage(t, servers, func(lab *bkv.Repository) {
+		commitField(lab, "saved", fieldSize)
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+	})
+	commitField(unaware, "unsaved", 1)
+	ExpectPush(t, unaware, bkv.PushPartial, bkv.ErrPartial)
+	servers.Servers[1].IsDown.Store(false)
+	servers.RunMaintenanceStep()
+	_, err := MustReturn(servers.CloneLazily().OpenSnapshot(t.Context(), "main")).Stat(t.Context(), "unsaved")
+	knownissue.ExpectFailure(t, "LIM12", "not found", err)
+	MustReturn(unaware.Sync(t.Context(), bkv.SyncOptions{}))
+	ExpectValue(t, servers.CloneLazily(), "main", "unsaved", "unsaved")
+	ExpectValue(t, servers.CloneLazily(), "main", "saved", "saved")
 }
 
 func TestHealingMergesNoUnsavedHeadThatHasADiscardedCommit(t *testing.T) {
