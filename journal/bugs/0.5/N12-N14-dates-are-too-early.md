@@ -18,3 +18,7 @@ Once the wrong clocks are corrected, a reader sees no difference. So the only fi
 I built that: `Move.BoundTime` ignored a bound below the author's clock. N14's test then passed, and four tests of a single wrong clock failed: `TestNeighboringEntriesCorrectAWrongClock`,
 `TestSlowReplyDoesNotDateThePushOfAWrongClockTooEarly`, `TestPushesOfOtherLabsCorrectAWrongClockOnItsOwnBranch` and `TestReaderRefutesAFastClockWithoutMaintenance`.
 A lab whose clock is an hour ahead, and which pushes hourly, would have no date at all, for good. N14 needs two clocks with the same error, and three on a pair of which both servers answer. The change was not kept.
+
+**The argument as a test.** `TestTwoWrongClocksLeaveTheFilesOfOneWrongClock` runs both histories, for slow and for fast clocks. Every file of the server has the same bytes and the same time, although the push is 5 or 9 minutes apart.
+I also considered refuting an author only if its previous push had the same lead. That fails as soon as the server is slow during two pushes. Refusing both histories would let one lab that is an hour ahead
+make every date of a shared branch ambiguous, since each of its pushes would span that hour.
