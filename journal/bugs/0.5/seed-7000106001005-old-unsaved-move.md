@@ -21,3 +21,6 @@ leaves the old move to the scrub, which lists it (`listUnsavedLosses`). In the s
 | Exempt such a move in the auditor until the scrub has run | That is a weaker check. |
 
 **Tests.** `TestKnownIssueServerReturnsWithAnOldUnsavedMoveWhoseSliceIsLost` is expected to fail.
+
+**A second look** found one more option, and did not build it either. The push that finds its upload corrupt could list the old move as broken itself. The scrub raises the collection count when it does that, so that nobody relies on
+the move any longer. A push that raised it would make every lab send its unsaved uploads again, and one that did not would keep the scrub from ever doing so.
