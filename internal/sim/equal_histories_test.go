@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -27,7 +26,7 @@ func TestTwoWrongClocksLeaveTheFilesOfOneWrongClock(t *testing.T) {
 				author.clockOffset, other.clockOffset, s.clockOffset = 0, 0, 0
 				w.runFor(pause - shift)
 				for path, f := range s.disk {
-					files[path] = fmt.Sprint(f.modTime, f.data)
+					files[path] = f.modTime.String() + string(f.data)
 				}
 				return nil
 			})
