@@ -197,7 +197,7 @@ func (m *Member) HasSyncFailure() bool {
 	return m.getMembership().StaleReasons&commitlog.StaleSyncFailure != 0 || (m.finding != nil && m.finding.Reason == commitlog.StaleSyncFailure)
 }
 
-// ForbidFlags keeps the operations from recording their findings on the servers, until allow is called.
+// ForbidFlags keeps the operations from recording their findings on the servers, and from copying a snapshot there, until allow is called.
 func (s *Session) ForbidFlags() (allow func()) {
 	s.forbidsFlags = true
 	return func() { s.forbidsFlags = false }
