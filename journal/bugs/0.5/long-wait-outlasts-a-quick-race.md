@@ -10,4 +10,7 @@ The proxy's record has those two, at 0.2 s after the last reply and at 20 ms aft
 
 **Fix.** A quick race resets the wait. The limit of six quick races a minute stays. A server that is slow for the old connection alone loses nothing by it: those six races now follow short waits, instead of long ones that were too short.
 
+**Result.** One run of 240 s with each build, at a load of 50 to 65: 1 of 8 repairs exited 5 before, and none of 8 afterwards. They were not clearly faster: 14 to 77 s, and 3 to 77 s. Waits of up to 13 s remain, probably
+because a connection gets twice the longest recent wait that has ended in a reply, and the proxy holds data for 3 s at a time. At the end of one repair, 45 s passed in its other work with one replaced connection, which I did not explain.
+
 **Test.** `TestQuickRaceEndsTheLongWaitOfEarlierRaces` gets the same error without the fix.
