@@ -64,13 +64,18 @@ func TestLostHeadsThatArriveAfterTheReturnToServiceDoNotBlockHealing(t *testing.
 	SaveNewCommit(t, author, "first")
 	operator := servers.CloneLazily()
 	_, _ = loseHeadOfLazyClone(servers, author).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // It stores that head.
-	path := getStorePath(servers, 1, "buckets/lost-heads")
-	delayed := MustReturn(os.ReadFile(path))
-	for index := range servers.Roots {
-		removeFiles(t, servers.GlobFiles(index, "buckets/lost-heads"))
+	delayed := map[string][]byte{}
+	for _, name := range []string{"lost-heads", "buckets/lost-heads"} {
+		path := getStorePath(servers, 1, name)
+		delayed[path] = MustReturn(os.ReadFile(path))
+		for index := range servers.Roots {
+			MustSucceed(os.Remove(getStorePath(servers, index, name)))
+		}
 	}
 	expectRepair(t, operator, bkv.RepairOptions{}, nil)
-	MustSucceed(os.WriteFile(path, delayed, 0o644))
+	for path, data := range delayed {
+		MustSucceed(os.WriteFile(path, data, 0o644))
+	}
 
 	servers.HalveDataFiles(1)
 	MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
