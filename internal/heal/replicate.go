@@ -3,6 +3,7 @@ package heal
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -129,6 +130,11 @@ func (t *task) settleDivergence(ctx context.Context, m *replica.Member, c *catch
 	case peerYields:
 		return keep(otherMove)
 	case yields:
+		if isReplaced, err := t.replaceLostHead(ctx, m, c, own); err != nil {
+			return err
+		} else if isReplaced {
+			return t.settleDivergence(ctx, m, c, ref)
+		}
 		next, err := t.mergeDiverged(ctx, m, c, own, other)
 		if err != nil || next.Head == ownMove.Head {
 			return err
@@ -143,6 +149,29 @@ func (t *task) settleDivergence(ctx context.Context, m *replica.Member, c *catch
 	}
 	t.mutex.Unlock()
 	return errors.Join(keep(ownMove), keep(otherMove))
+}
+
+// replaceLostHead reports whether own, a head that only the stale member m has, has lost a slice since prepareStale has checked it. No
+// listing shows that. It then replaces the head, so that no merge or recovered/ branch relies on it.
+func (t *task) replaceLostHead(ctx context.Context, m *replica.Member, c *catchup.Copier, own replica.Record) (isReplaced bool, _ error) {
+	if !isStale(m) || isStale(m.GetPeer()) || c.Absent.HasSlice(own.GetMove().Slice) {
+		return false, nil
+	}
+	broken, err := t.findBroken(ctx, m, []replica.Record{own}, m.GetPeer(), func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		headers, err := catchup.FindWholeSlices(ctx, t.session, m, addresses, func(slice.Address) bool { return true })
+		if err != nil {
+			return nil, err
+		}
+		return headers, t.rewriteSlices(ctx, m, c, addresses, headers)
+	})
+	if err != nil || len(broken) == 0 {
+		return false, err
+	}
+	remaining, err := t.replaceBroken(ctx, m, c, broken)
+	if err == nil && len(remaining) > 0 {
+		err = fmt.Errorf("%s: %w", own.Name, catchup.ErrNoCopy)
+	}
+	return !broken[0].cause.IsZero(), err
 }
 
 // replicateAll brings every ref of each of targets up to the other member, one target after the other. A blocked ref is a problem.
