@@ -316,3 +316,22 @@ func (s *salvage) applyIntactValues(ctx context.Context, base, root object.Hash)
 	})
 	return result, err
 }
+
+// visitOnce passes no address to visit twice, and gives a repeated one a header without links. A walk meets a slice for each move that
+// names it. If that is restored or lost in between, a salvage would count its objects as intact, and still list it as replaced.
+func visitOnce(visit visitor) visitor {
+	isVisited := map[slice.Address]bool{}
+	return func(ctx context.Context, addresses []slice.Address) ([]*slice.Header, error) {
+		newHeaders, err := visit(ctx, slices.DeleteFunc(slices.Clone(addresses), func(address slice.Address) bool { return isVisited[address] }))
+		if err != nil {
+			return nil, err
+		}
+		headers := make([]*slice.Header, len(addresses))
+		for index, address := range addresses {
+			if headers[index] = (&slice.Header{}); !isVisited[address] {
+				isVisited[address], headers[index], newHeaders = true, newHeaders[0], newHeaders[1:]
+			}
+		}
+		return headers, nil
+	}
+}

@@ -72,6 +72,9 @@ func (t *task) checkServer(ctx context.Context, m *replica.Member, objects *stor
 		return nil, err
 	}
 	check.records, check.walk = records, storeWalk{member: m, absent: check.absent, visit: check.addSlices}
+	if s != nil {
+		check.walk.visit = visitOnce(check.addSlices)
+	}
 	if err = check.walk.run(ctx, records); err == nil {
 		err = check.resolveDeltas(ctx, records)
 	}
