@@ -136,7 +136,7 @@ func (l *lease) newAppend() transport.Request {
 
 // readHolder returns the last claim that counts after writes, or zero.
 func (l *lease) readHolder(ctx context.Context, writes ...transport.Request) (holder claim) {
-	read := transport.Request{Operation: transport.OperationRead, Path: l.path, Length: maxLeaseSize, IsOptional: true}
+	read := transport.Request{Operation: transport.OperationRead, Path: l.path, Length: maxLeaseSize, IsOptional: true, ZeroesBadSectors: true}
 	replies, err := l.member.Client.RunBatch(ctx, 0, append(writes, read)...)
 	if err != nil {
 		return claim{}

@@ -35,7 +35,7 @@ func newSourceReader(session *replica.Session) *sourceReader {
 }
 
 func (r *sourceReader) storeFailure(err error) error {
-	if err == nil || errors.Is(err, context.Canceled) {
+	if err == nil || errors.Is(err, context.Canceled) || errors.Is(err, catchup.ErrStopped) { // The last has a stored cause.
 		return err
 	}
 	r.cause.Store(&err)

@@ -2,6 +2,7 @@ package heal_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -331,5 +332,27 @@ func TestOffsiteCopyContinuesAfterARestoreOfBackupsFromBeforeAMove(t *testing.T)
 		successor.sendHeartbeat()
 		successor.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
 		offsite.expectDates(heads, false)
+	})
+}
+
+func TestMoveCompletesAfterAnAcceptedLoss(t *testing.T) {
+	forEachServerCount(t, func(t *testing.T, f *fixture) {
+		successor, author := f.newSuccessor(), f.OpenClone(false)
+		lost := rand.Text()
+		CommitKey(t, author, "value", lost)
+		CommitKey(t, author, "value", "a later version")
+		ExpectPush(t, author, bkv.PushSaved, nil)
+		for index := range f.URLs {
+			CorruptValue(t, f.GlobFiles(index, "packs/*.data"), lost)
+		}
+		expectRepair(t, newOperator(f.Remote), bkv.RepairOptions{AcceptLoss: true}, nil)
+		f.copyTo(successor, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		lab := f.OpenClone(false)
+		head := SaveNewCommit(t, lab, "later")
+
+		f.copyTo(successor, moveOptions, bkv.PushSaved, nil)
+		MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, successor.URLs...))
+		ExpectRevision(t, successor.OpenClone(false), "origin/main", head)
+		SaveNewCommit(t, lab, "last")
 	})
 }

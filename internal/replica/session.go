@@ -170,7 +170,7 @@ func (s *Session) Fork() *Session {
 	defer s.mutex.Unlock()
 	fork := &Session{Config: s.Config, State: newState(), Random: s.Random, counters: s.counters, writes: s.writes, snapshot: s.snapshot}
 	fork.storedFindings, fork.ListKnownRefs = s.storedFindings, s.ListKnownRefs
-	fork.Config.IsExclusive, fork.forbidsFlags = false, s.forbidsFlags
+	fork.Config.IsExclusive, fork.forbidsFlags, fork.ignoresMoveNotices = false, s.forbidsFlags, s.ignoresMoveNotices
 	for _, m := range s.Members {
 		copied := newMember(fork, m.URL, m.clone())
 		copied.Client, copied.Random, copied.isUnreadable = m.Client, m.Random, m.isUnreadable

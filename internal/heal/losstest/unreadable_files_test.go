@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/commitlog"
@@ -124,6 +125,31 @@ func TestBadSectorAnywhereInTheLengthRecordGivesNoOldHeadAndIsHealed(t *testing.
 				MustReturn(lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{}))
 				MustReturn(operator.Fetch(ctx, bkv.FetchOptions{}))
 				ExpectRevision(t, operator, "origin/main", head)
+			})
+		})
+	}
+}
+
+func TestBadSectorInTheWitnessesOrALeaseStopsNoCommand(t *testing.T) {
+	for _, path := range []string{"feeds/witness-0", "lease-step"} {
+		t.Run(path, func(t *testing.T) {
+			runOnLinks(t, func(t *testing.T, r *Remote) {
+				var hasBadSector atomic.Bool
+				var failureCount atomic.Int64
+				ctx, lab := t.Context(), r.WithLinks(NewFastLink(), NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
+					return unreadableFileTransport{server, path, &hasBadSector, &failureCount}
+				}).OpenClone(false)
+				SaveNewCommit(t, lab, "first")
+				MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
+				hasBadSector.Store(true)
+				startTime := time.Now()
+				MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
+				CommitKey(t, lab, "later", "1")
+				MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+				MustSucceed(RunMaintenanceStep(ctx, lab))
+				if elapsed := time.Since(startTime); failureCount.Load() == 0 || elapsed >= 10*time.Second {
+					t.Errorf("%d reads have failed in %s of simulated time, expected some, and no retry timeout", failureCount.Load(), elapsed)
+				}
 			})
 		})
 	}
