@@ -37,7 +37,7 @@ type SavedState struct {
 	DeferredAncestors map[object.Hash]object.Hash
 	// SavedAt is when a push last ended as Saved or UpToDate, or zero.
 	SavedAt time.Time
-	// LostServers are the URLs that had lost data when they were last contacted, or have corruption that is not known to be repaired.
+	// LostServers are the URLs that had lost data when they or the other server were last contacted, or have corruption that is not known to be repaired.
 	LostServers []string
 	// HasOnlyCorruption is set if none of LostServers is out of service. A read may then have met only a torn or displaced append.
 	HasOnlyCorruption bool

@@ -250,10 +250,19 @@ func (s *Session) flagFindings(ctx context.Context) {
 // lossFile is also written by a session that is not exclusive.
 type lossFile struct {
 	Findings []finding
-	// LostURLs were out of service when they were last contacted.
+	// LostURLs were out of service when they were last contacted, or have been since by the other server's snapshot.
 	LostURLs []string
 	// SupersededEpochs are those of seen moves whose member has since shown another.
 	SupersededEpochs []codec.ID
+}
+
+// isStaleByPeer reports whether the other server has answered, and the snapshot has a stale member beside that one. That is m, or
+// the server that has replaced it. It needs the session's mutex.
+func (m *Member) isStaleByPeer() bool {
+	peer := m.GetPeer()
+	return peer != nil && peer.isRefreshed && slices.ContainsFunc(m.session.snapshot.Members, func(member commitlog.Membership) bool {
+		return member.StaleReasons != 0 && member.Directory != peer.directory
+	})
 }
 
 func (s *Session) saveFindings() {
@@ -274,6 +283,9 @@ func (s *Session) saveFindings() {
 	for _, m := range s.Members {
 		isOtherRemote := errors.Is(m.failure, errOtherRemote)
 		if !m.isRefreshed && m.finding == nil && !isOtherRemote {
+			if m.isStaleByPeer() && !slices.Contains(next.LostURLs, m.URL) {
+				next.LostURLs = append(next.LostURLs, m.URL)
+			}
 			continue
 		}
 		epoch := m.getMembership().Epoch
