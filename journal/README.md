@@ -35,6 +35,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [format-3-seeds.md](format-3-seeds.md): Failing seeds of format 3, and a review of the changed checks
 - [large-remote-simulation.md](large-remote-simulation.md): Thresholds that each seed draws, stricter checks, and what they found
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): The main job before and after the fixes that followed release 0.5
+- [durable-write-in-place.md](durable-write-in-place.md): One local sync for a push, instead of two and a rename
 - [final-run-errors.md](final-run-errors.md): The unexpected errors of the last simulation run, and their causes
 - [remote-copy.md](remote-copy.md): Copies of a remote
 - [operator-procedures.md](operator-procedures.md): Testing the manual, retiring the source of a move, and copying to a damaged destination

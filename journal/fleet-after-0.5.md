@@ -112,7 +112,7 @@ An otherwise idle machine of 32 cores ran release 0.5 and 2b4cd3e2 in turn, with
 | their first pushes, without faults | 4.33, 3.79, 3.67 | 2.62, 2.20, 2.28 |
 
 So the suspected regression of 1,000 small pushes is real. Their median rose too, and the clients' CPU time is the bottleneck there. A push now replaces one local file durably, with a rename and two fsyncs (TC5), and 1,000 labs share one file system here.
-That is my guess, and I have not tested it. With 200 labs on each client machine, the clients' CPU time rose by about a twentieth.
+That was my guess, and it [explains about 1 ms](durable-write-in-place.md). With 200 labs on each client machine, the clients' CPU time rose by about a twentieth.
 
 ## The recovery of 3,000 watchers
 

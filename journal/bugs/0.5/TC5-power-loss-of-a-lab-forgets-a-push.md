@@ -8,6 +8,6 @@
 
 **Fix.** Before its first entry or offer, a push durably replaces one copy of its state, which also has the last head that was sent of each branch. Syncing the two existing states, each with the copy that guards against a torn write, would take three or four replaces.
 
-**Cost.** Two local fsyncs, of a file and its directory, between round trips 1 and 2 of each push that moves a ref. No request.
+**Cost.** One local fsync ([at first two](../../durable-write-in-place.md)), between round trips 1 and 2 of each push that moves a ref. No request.
 
 **Tests.** `TestPushReadsBackAPartialOneAfterThePowerLossOfItsClone`, `TestResetKeepsASavedCommitAfterThePowerLossOfItsClone`.
