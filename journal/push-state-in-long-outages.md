@@ -29,7 +29,13 @@ The first encoding wrote an upload's head before its bases. The table of the las
 ## The binary encoding was undone
 
 Release 0.5 ignored the field with the older uploads. An independent tester made 20 partial pushes, corrupted the first on both servers, and ran 0.5's `push` in that clone. It exited 0, and a new clone then exited 8.
-A false `saved` is worse than the cost, so the encoding of commit 39dc7c4c is removed, and `TestStateListsEveryUnsavedUploadInTheFieldOfRelease05` keeps it out. It could return behind the required feature that 0.5 refuses.
+A false `saved` is worse than the cost, so the encoding of commit 39dc7c4c was removed. Each earlier partial push again added about 3 KB of writes to a push, which was PS1.
 
-The saved queries, the single encoding and the skipped decoding stay. Their CPU time without the binary encoding was not measured.
-Each earlier partial push still adds about 3 KB of writes and one lookup to a push. That is PS1, with `TestKnownIssueEarlierPartialPushesEnlargeTheStateOfAPush`.
+## It has returned behind the required feature
+
+Release 0.5 cannot push to a remote that requires marks, so a clone uses the binary field only there. `TestStateListsEveryUnsavedUploadInTheFieldOfRelease05` keeps it out of the others.
+
+- A refused push of release 0.5 may rewrite the state without that field. It also drops the count of the durable copy, so the next push reads the uploads from there.
+- A restore of both servers can remove the feature again. Their return to service hashes everything, which covers what release 0.5 would not read back.
+
+The cost stays linear, at a fifth of the bytes and one lookup for each earlier push: `TestEarlierPartialPushesAddLittleToTheStateOfAPush`. The CPU times above were not measured again.

@@ -10,7 +10,6 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
@@ -47,7 +46,7 @@ func (l *lab) pushPartially(prefix string, pushCount, valueSize int) (head backe
 	return head
 }
 
-func TestKnownIssueEarlierPartialPushesEnlargeTheStateOfAPush(t *testing.T) {
+func TestEarlierPartialPushesAddLittleToTheStateOfAPush(t *testing.T) {
 	runOnServers(t, 2, func(t *testing.T, f *fixture) {
 		// A push writes its state four times.
 		const pushCount, maxBytesPerPush = 40, 4 * 160
@@ -65,18 +64,15 @@ func TestKnownIssueEarlierPartialPushesEnlargeTheStateOfAPush(t *testing.T) {
 		}
 		// The one lookup shows that the clone still has the head of that push.
 		expectAtMost(t, "the lookups that the earlier pushes add", lookupCounts[1]-lookupCounts[0], pushCount)
-		var failure error
-		if byteCount := (byteCounts[1] - byteCounts[0]) / pushCount; byteCount > maxBytesPerPush {
-			failure = fmt.Errorf("an earlier push adds %d written bytes, expected at most %d", byteCount, maxBytesPerPush)
-		}
-		knownissue.ExpectFailure(t, "PS1", "written bytes, expected at most", failure)
+		expectAtMost(t, "the written bytes that an earlier push adds", (byteCounts[1]-byteCounts[0])/pushCount, maxBytesPerPush)
 	})
 }
 
-// Release 0.5 may run in the same clone, and reads back only the uploads in the field Unsaved.
+// Until the remote requires a feature, release 0.5 may push from the same clone, and reads back only the uploads in the field Unsaved.
 func TestStateListsEveryUnsavedUploadInTheFieldOfRelease05(t *testing.T) {
 	runOnServers(t, 2, func(t *testing.T, f *fixture) {
 		const pushCount = 40
+		f.updateSnapshot(func(next *commitlog.Snapshot) { next.RequiredFeatures = nil })
 		writer := f.newLab()
 		writer.save("first")
 		writer.pushPartially("partial", pushCount, 100)
@@ -90,15 +86,20 @@ func TestStateListsEveryUnsavedUploadInTheFieldOfRelease05(t *testing.T) {
 
 func TestSavedPushCoversTheOldestOfManyPartialPushes(t *testing.T) {
 	for _, fault := range []string{"corrupt upload", "collection"} {
-		for _, isStateTorn := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s,isStateTorn=%t", fault, isStateTorn), func(t *testing.T) {
+		for _, stateFile := range []string{"intact", "torn", "rewritten by release 0.5"} {
+			t.Run(fault+", "+stateFile, func(t *testing.T) {
 				runOnServers(t, 2, func(t *testing.T, f *fixture) {
 					const pushCount, valueSize = 40, 2000
 					writer := f.newLab()
 					writer.save("first")
 					head := writer.pushPartially("partial", pushCount, valueSize)
-					if isStateTorn {
-						MustSucceed(writer.config.Files.WriteFile(fmt.Sprint("push-", codec.ComputeDigest([]byte(writer.config.Name))), nil, false))
+					switch name := fmt.Sprint("push-", codec.ComputeDigest([]byte(writer.config.Name))); stateFile {
+					case "torn":
+						MustSucceed(writer.config.Files.WriteFile(name, nil, false))
+					case "rewritten by release 0.5": // Its refused push drops the fields that it does not know.
+						var fields struct{ Scope, Pack, Unsaved, Partial json.RawMessage }
+						MustSucceed(json.Unmarshal(MustReturn(writer.config.Files.ReadFile(name)), &fields))
+						MustSucceed(writer.config.Files.WriteFile(name, MustReturn(json.Marshal(fields)), false))
 					}
 					if fault == "collection" {
 						f.updateSnapshot(func(next *commitlog.Snapshot) { next.CollectionCount++ })

@@ -32,7 +32,25 @@ type state struct {
 	// StateEnds is the result of replica.Session.ListStateEnds after the last push.
 	StateEnds [2]replica.StateEnd `json:",omitzero"`
 
-	stored []byte
+	// OlderUploads is set only in the files. It has the result of upload.EncodeUploads for those that precede Unsaved there.
+	OlderUploads []byte `json:",omitempty"`
+
+	// isCompact permits OlderUploads. Release 0.5 ignores that field, and would save a push without reading those back, so the remote
+	// must require a feature that it lacks.
+	isCompact bool
+	stored    []byte
+}
+
+// maxJSONUploadCount bounds the uploads that are stored as JSON. While a server is out of service, each push adds one.
+const maxJSONUploadCount = 16
+
+func (s *state) encode() ([]byte, error) {
+	if !s.isCompact {
+		return json.Marshal(s)
+	}
+	stored, olderCount := *s, max(0, len(s.Unsaved)-maxJSONUploadCount)
+	stored.OlderUploads, stored.Unsaved = upload.EncodeUploads(s.Unsaved[:olderCount]), s.Unsaved[olderCount:]
+	return json.Marshal(&stored)
 }
 
 // scope is the part of a snapshot under which acknowledgements count.
@@ -79,6 +97,11 @@ func decodeState(encoded []byte) *state {
 	if json.Unmarshal(encoded, s) != nil {
 		return &state{}
 	}
+	older, err := upload.DecodeUploads(s.OlderUploads)
+	if err != nil {
+		return &state{}
+	}
+	s.OlderUploads, s.Unsaved, s.isCompact = nil, append(older, s.Unsaved...), len(older) > 0
 	return s
 }
 
@@ -111,7 +134,7 @@ func (s *state) saveDurably(config backend.Config, heads []backend.Head) error {
 		}
 	}
 	s.SyncCount++
-	encoded, err := json.Marshal(s)
+	encoded, err := s.encode()
 	if err != nil {
 		return err
 	}
@@ -121,7 +144,7 @@ func (s *state) saveDurably(config backend.Config, heads []backend.Head) error {
 
 // save ignores a failure, since a clone whose disk fails must still be able to push.
 func (s *state) save(config backend.Config) {
-	if encoded, err := json.Marshal(s); err == nil && config.Files != nil && config.IsExclusive {
+	if encoded, err := s.encode(); err == nil && config.Files != nil && config.IsExclusive {
 		s.writeEncoded(config, encoded)
 	}
 }
@@ -138,7 +161,7 @@ func (s *state) setSnapshot(snapshot commitlog.Snapshot) (hasChanged bool) {
 	for index, member := range snapshot.Members {
 		next.Epochs[index] = member.Epoch
 	}
-	if next == s.Scope {
+	if s.isCompact = snapshot.HasMarkFeature(); next == s.Scope {
 		return false
 	} else if next.Repository != s.Scope.Repository {
 		s.Unsaved = nil
