@@ -18,6 +18,8 @@ type SeenState struct {
 	HasSeenLoss bool
 	// SentCommits are the heads of this clone's unsaved pushes, which a server may have accepted.
 	SentCommits []object.Hash
+	// ProvisionalHeads are those of a single server that a lazy fetch has failed to make durable.
+	ProvisionalHeads []Head
 	// AtomicTags are unsaved tags that one atomic push has sent together with a tracked branch. Only a clone from before the upgrade has them.
 	AtomicTags []Head
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport"
@@ -98,29 +97,51 @@ func expectSyncAfterCollection(t *testing.T, interruptsFetch bool) {
 	ExpectValue(t, server.CloneFrom(), "main", "result", "1")
 }
 
-// The pull cannot write its barrier. The clone's branch moves to the provisional head without its values, and only then is that upload collected.
-func TestKnownIssueLazyCloneCannotSaveACommitOnACollectedProvisionalHead(t *testing.T) {
+// The fetch cannot write its barrier. The clone's branch moves to the provisional head, and only then is that upload collected.
+func TestLazyCloneSavesACommitOnACollectedHeadThatItCouldNotSync(t *testing.T) {
+	for _, command := range []string{"pull", "merge", "merge after the power loss"} {
+		t.Run(command, func(t *testing.T) { expectSyncOnCollectedHead(t, command) })
+	}
+}
+
+func expectSyncOnCollectedHead(t *testing.T, command string) {
 	server := StartLocal(t, 1)
 	operator := server.CloneFrom()
 	SaveNewCommit(t, operator, "saved")
 	var isCollected atomic.Bool
 	lab, recordPath := rejectAppendsUntil(server, &isCollected).OpenClone(true), server.GetRecordPath(0, "heads/main")
 	var savedRecord []byte
+	var appendsEntry atomic.Bool
 	writer := server.WithAppendHook(0, func(path string, data []byte) error {
 		if !IsEntryAppend(path, data) {
 			return nil
+		} else if !appendsEntry.Load() {
+			return transport.ErrRejected
 		}
 		savedRecord = MustReturn(os.ReadFile(recordPath))
 		EditFile(recordPath, func(record []byte) []byte { return append(record, data...) })
 		return transport.ErrRejected
 	}).OpenClone(false)
-	CommitRandomValues(t, writer, "unsaved", 4, UnsavedValueSize)
-	ExpectPush(t, writer, bkv.PushUnknown, transport.ErrRejected)
-	MustReturn(lab.Pull(t.Context(), bkv.PullOptions{Branch: "main"}))
+	for _, prefix := range []string{"linked", "unsaved"} { // The second upload links to the first, which no move names.
+		appendsEntry.Store(prefix == "unsaved")
+		CommitRandomValues(t, writer, prefix, 4, UnsavedValueSize)
+		ExpectPush(t, writer, bkv.PushUnknown, transport.ErrRejected)
+	}
+	losePower := func() { EditFile(recordPath, func([]byte) []byte { return savedRecord }) }
+	if command == "pull" {
+		MustReturn(lab.Pull(t.Context(), bkv.PullOptions{Branch: "main"}))
+	} else {
+		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+		if command != "merge" {
+			losePower()
+		}
+		MustReturn(lab.Merge(t.Context(), []string{"origin/main"}, bkv.MergeOptions{}))
+	}
 	CommitKey(t, lab, "result", "1")
-	EditFile(recordPath, func([]byte) []byte { return savedRecord })
+	losePower()
 	MustReturn(operator.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{IncludeRetained: true}))
 	isCollected.Store(true)
-	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
-	knownissue.ExpectFailure(t, "of a commit on a collected provisional head", "missing object", err)
+	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
+	server.ExpectIntact(server.CloneFrom())
+	ExpectValue(t, server.CloneFrom(), "main", "result", "1")
 }

@@ -114,6 +114,10 @@ func (s *Store) readSafeHeads() (*safeHeads, error) {
 
 func (s *Store) listSeenHeads(seen backend.SeenState) (sets []*ancestorSet) {
 	for _, heads := range seen.Servers {
+		heads = maps.Clone(heads)
+		for _, head := range seen.ProvisionalHeads {
+			delete(heads, head.Name)
+		}
 		sets = append(sets, newAncestorSet(s, slices.Collect(maps.Values(heads))))
 	}
 	return sets

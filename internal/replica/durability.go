@@ -3,14 +3,18 @@ package replica
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -73,8 +77,7 @@ func (s *Session) SyncNewHeads(ctx context.Context, refs Refs, exemptHeads ...ob
 	defer cancel()
 	for _, m := range s.ListUsable() {
 		isProvisional := func(record Record) bool {
-			peer := refs[m.GetPeer()][record.Name]
-			return !record.IsOnPeer && !m.IsDurable(record, peer) && !m.isWrittenBack(record)
+			return m.MayVanish(record, refs[m.GetPeer()][record.Name])
 		}
 		names := slices.DeleteFunc(Refs{m: refs[m]}.ListNames(), func(name string) bool {
 			move := refs[m][name].GetMove()
@@ -92,9 +95,37 @@ func (s *Session) SyncNewHeads(ctx context.Context, refs Refs, exemptHeads ...ob
 		})
 		if errors.Is(err, ErrChanged) {
 			return err
+		} else if err != nil && len(s.GetSnapshot().Members) == 1 && s.Config.Files != nil { // On a pair, such a head is on one server only.
+			s.storeProvisionalHeads(sliceutil.Map(names, func(name string) backend.Head { return backend.Head{Name: name, Commit: refs[m][name].GetMove().Head} }))
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// MayVanish reports whether the entry of record is recent, provisional and no copy. peerRecord is that of IsDurable.
+func (m *Member) MayVanish(record, peerRecord Record) bool {
+	return !record.IsOnPeer && !m.IsDurable(record, peerRecord) && !m.isWrittenBack(record)
+}
+
+// storeProvisionalHeads durably adds heads to the result of listProvisionalHeads.
+func (s *Session) storeProvisionalHeads(heads []backend.Head) {
+	encoded, _ := json.Marshal(append(s.listProvisionalHeads(), heads...)) // no field can fail
+	if err := s.Config.Files.WriteFile(getFileName(s.Config, provisionalSuffix), encoded, true); err != nil {
+		s.Config.Environment.OnWarning(fmt.Sprintf("cannot store which fetched heads are not durable: %v", err))
+	}
+}
+
+// listProvisionalHeads returns the heads that SyncNewHeads has failed to sync on a single server, unless a later read shows another head
+// or a durable entry. It is safe for concurrent use.
+func (s *Session) listProvisionalHeads() []backend.Head {
+	if len(s.GetSnapshot().Members) != 1 {
+		return nil
+	}
+	heads, _ := readJSONFile[[]backend.Head](s.Config, provisionalSuffix) // Without the file, a clone relies on those heads as on any other.
+	return slices.DeleteFunc(heads, func(head backend.Head) bool {
+		record := s.Members[0].GetCachedRecord(commitlog.GetRefID(head.Name))
+		return record.GetMove().Head != head.Commit || !s.Members[0].MayVanish(record, Record{})
+	})
 }
 
 // isWrittenBack reports whether the file of record has been unchanged for WritebackDelay.

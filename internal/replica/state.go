@@ -160,6 +160,8 @@ const (
 	lossSuffix   = "-losses"
 	// settingsSuffix has the snapshot of the last call of StoreSettings.
 	settingsSuffix = "-settings"
+	// provisionalSuffix has the heads of storeProvisionalHeads.
+	provisionalSuffix = "-provisional"
 )
 
 func getFileName(config backend.Config, suffix string) string {
@@ -276,9 +278,10 @@ func writeState(config backend.Config, encoded []byte, isDurable bool) (err erro
 
 // GetSeenState implements backend.Session.
 func (s *Session) GetSeenState() backend.SeenState {
+	provisional := s.listProvisionalHeads()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	seen := backend.SeenState{ServerCount: len(s.snapshot.Members), SentCommits: slices.Clone(s.State.SentCommits)}
+	seen := backend.SeenState{ServerCount: len(s.snapshot.Members), SentCommits: slices.Clone(s.State.SentCommits), ProvisionalHeads: provisional}
 	seen.HasSeenLoss = len(s.snapshot.Losses) > 0
 	for _, m := range s.Members {
 		heads := make(map[string]object.Hash, len(m.seen))

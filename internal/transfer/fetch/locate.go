@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -27,6 +28,8 @@ type locator struct {
 	downloaders map[*replica.Member]*download.Downloader
 	// singleCopies has the slices of the only usable server of a pair that may not be on the other, by their markers' locations.
 	singleCopies map[objectindex.Location]backend.CommitLocation
+	// provisionalSlices are those of the moves of a single server that a power loss can still remove.
+	provisionalSlices []objectindex.Location
 }
 
 // NewCommitLocator implements backend.ObjectSource.
@@ -48,6 +51,10 @@ func (l *locator) load(ctx context.Context) error {
 			}
 		}
 	}
+	provisionalHeads := s.GetSeenState().ProvisionalHeads
+	for _, head := range provisionalHeads {
+		differing = append(differing, head.Name)
+	}
 	slices.Sort(differing)
 	var refs replica.Refs
 	l.session, l.downloaders = s, map[*replica.Member]*download.Downloader{}
@@ -56,6 +63,11 @@ func (l *locator) load(ctx context.Context) error {
 		return err
 	})
 	for m := range refs {
+		for _, head := range provisionalHeads { // A record with another move may have lost that entry.
+			if record, seen := refs[m][head.Name], m.GetSeenMove(head.Name); record.GetMove().Slice != seen.Slice || m.MayVanish(record, replica.Record{}) {
+				l.loadErr = cmp.Or(l.loadErr, l.addProvisionalSlices(ctx, m, seen.Slice))
+			}
+		}
 		current := (&reading{refs: refs}).listHeads([]*replica.Member{m}, refs.ListNames())
 		l.downloaders[m] = download.NewDownloader(s, objectcache.NewOverlay(nil), download.Options{
 			Members: []*replica.Member{m}, Heads: append(current, download.ListEvidence(m)...), IsOperation: true, IsStrict: true, FindsOnlyCommits: true,
@@ -64,6 +76,25 @@ func (l *locator) load(ctx context.Context) error {
 		})
 	}
 	return l.loadErr
+}
+
+// addProvisionalSlices adds root to l.provisionalSlices, with the slices of commits that it reaches and that no other move names.
+func (l *locator) addProvisionalSlices(ctx context.Context, m *replica.Member, root slice.Address) error {
+	for level := []slice.Address{root}; len(level) > 0; {
+		l.provisionalSlices = append(l.provisionalSlices, sliceutil.Map(level, catalog.GetMarkerLocation)...)
+		tables, err := download.NewReader(l.session, m).ReadHeaders(ctx, level)
+		if level = nil; err != nil {
+			return err
+		}
+		for _, table := range tables {
+			for _, link := range cmp.Or(table.Header, &slice.Header{}).Links {
+				if link.Ref.IsZero() && link.Address.CommitLength > 0 && !slices.Contains(l.provisionalSlices, catalog.GetMarkerLocation(link.Address)) {
+					level = append(level, link.Address)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // LocateCommits implements backend.CommitLocator.
@@ -94,8 +125,11 @@ func (l *locator) LocateCommits(ctx context.Context, commits []object.Hash) ([]b
 		}
 		if len(locations) == len(usable) && len(usable) > 0 {
 			results[index].Redundancy = backend.RedundancySaved
-			if single, isSingle := l.singleCopies[catalog.GetMarkerLocation(catalog.GetPartialAddress(locations[0]))]; isSingle {
+			marker := catalog.GetMarkerLocation(catalog.GetPartialAddress(locations[0]))
+			if single, isSingle := l.singleCopies[marker]; isSingle {
 				results[index] = single
+			} else if slices.Contains(l.provisionalSlices, marker) {
+				results[index].Redundancy = backend.RedundancyUnsaved
 			}
 		} else if len(locations) > 0 {
 			results[index].Redundancy = backend.RedundancyUnsaved

@@ -17,7 +17,8 @@
 
 **Cost.** None for a confirmed head. One read of the record for a running push, and a barrier with its fsync for a killed or slow one.
 
-**Left.** The bug remains if that barrier fails.
+**If the barrier fails.** On a pair, that head is on one server only, so a lazy clone already downloads its values before a local ref builds on it. On a single server, the fetch now stores the head, and the same download covers the commits of its slice, and of the linked ones that no move names.
+A clone that only fetches downloads nothing.
+Wrong guess: that the cached entry could replace that stored fact. The entries of an offsite copy look provisional for good, so each merge in its clones would have needed the network.
 
-**Tests.** `TestLazyCloneSavesACommitOnAKilledPushAfterAPowerLossAndACollection`, `TestLazyPullSucceedsIfItsBarrierGetsNoReply`, `TestLazyPullOfARunningPushWritesNothing`.
-`TestKnownIssueLazyCloneCannotSaveACommitOnACollectedProvisionalHead` now rejects the barrier, and is still expected to fail.
+**Tests.** `TestLazyCloneSavesACommitOnAKilledPushAfterAPowerLossAndACollection`, `TestLazyPullSucceedsIfItsBarrierGetsNoReply`, `TestLazyPullOfARunningPushWritesNothing`, `TestLazyCloneSavesACommitOnACollectedHeadThatItCouldNotSync`.
