@@ -32,9 +32,14 @@ type inventory struct {
 	Addresses  []byte
 	lastSlices map[codec.ID]slice.Address
 	// Gaps is the encoding of gaps, which has the sorted ranges before each of lastSlices in which update has met no slice. It is a hint:
-	// release 0.5 drops it, and a range can hold the slices of moves that the record lacks.
+	// release 0.5 drops it, and a range can hold the parts of a slice whose header is lost.
 	Gaps []byte `json:",omitempty"`
 	gaps map[codec.ID][]packstore.Range
+	// IsClosed is set if every update has followed the links that name a move which the record lacks. Release 0.5 does not, and drops it.
+	IsClosed bool `json:",omitzero"`
+	// Pending is the encoding of pending, which has the slices of such links that no batch has visited yet.
+	Pending []byte `json:",omitempty"`
+	pending []slice.Link
 	// isReadOnly keeps update from storing it.
 	isReadOnly bool
 }
@@ -57,22 +62,67 @@ func readInventory(ctx context.Context, session *replica.Session, m *replica.Mem
 	snapshot, listedCount := session.GetSnapshot(), len(absent.ListAddresses(catchup.Broken))+len(absent.ListAddresses(catchup.Replaced))
 	scope := inventoryScope{m.GetMembership().Epoch, snapshot.CollectionCount, snapshot.RepairCount, listedCount}
 	stored, err := readDerivedFile[inventory](ctx, m, inventoryFileName)
-	if stored.Scope != scope {
-		stored = inventory{Scope: scope}
+	if stored.Scope != scope || (!stored.IsClosed && snapshot.HasMarkFeature()) { // Beside release 0.5, each step would begin again.
+		return newInventory(scope), err
 	}
-	stored.lastSlices = map[codec.ID]slice.Address{}
-	for decoder := codec.NewDecoder(stored.Addresses); decoder.Len() > 0; {
-		if address := slice.ReadAddress(decoder); !decoder.HasFailed() && !address.IsZero() {
-			stored.lastSlices[address.Pack] = address
-		}
+	stored.lastSlices, stored.gaps = map[codec.ID]slice.Address{}, map[codec.ID][]packstore.Range{}
+	for _, address := range decodeAddresses(stored.Addresses) {
+		stored.lastSlices[address.Pack] = address
 	}
-	stored.gaps = map[codec.ID][]packstore.Range{}
+	for _, address := range decodeAddresses(stored.Pending) {
+		stored.pending = append(stored.pending, slice.Link{Address: address})
+	}
 	for decoder := codec.NewDecoder(stored.Gaps); decoder.Len() > 0; {
 		if packID, gap := decoder.ReadID(), (packstore.Range{From: decoder.ReadInt(), To: decoder.ReadInt()}); !decoder.HasFailed() {
 			stored.gaps[packID] = append(stored.gaps[packID], gap)
 		}
 	}
 	return &stored, err
+}
+
+func newInventory(scope inventoryScope) *inventory {
+	return &inventory{Scope: scope, IsClosed: true, lastSlices: map[codec.ID]slice.Address{}, gaps: map[codec.ID][]packstore.Range{}}
+}
+
+func decodeAddresses(data []byte) (addresses []slice.Address) {
+	for decoder := codec.NewDecoder(data); decoder.Len() > 0; {
+		if address := slice.ReadAddress(decoder); !decoder.HasFailed() && !address.IsZero() {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// addClosure adds the slices of roots and v.pending, and what they reach other than through a move on m, which has its own turn. A catch-up
+// can omit a long chain of moves, so it leaves those after the first maxOmittedCount in v.pending. It returns the number of visited slices.
+func (v *inventory) addClosure(ctx context.Context, session *replica.Session, m *replica.Member, absent *catchup.Absent, roots []slice.Link, maxOmittedCount int,
+) (sliceCount int64, _ error) {
+	roots, v.pending = append(roots, v.pending...), nil
+	_, err := catchup.Walk{Visit: newHeaderVisitor(session, m), SelectLinks: func(ctx context.Context, links []slice.Link) ([]slice.Link, error) {
+		links, err := catchup.SelectUnproven(ctx, m, absent, slices.DeleteFunc(links, func(link slice.Link) bool {
+			return link.IsFallback() || absent.HasSlice(link.Address) || (!link.Ref.IsZero() && v.isCovered(link.Address))
+		}))
+		links = slices.DeleteFunc(links, func(link slice.Link) bool {
+			if link.Ref.IsZero() {
+				return false
+			} else if maxOmittedCount--; maxOmittedCount < 0 {
+				v.pending = append(v.pending, slice.Link{Address: link.Address})
+			}
+			return maxOmittedCount < 0
+		})
+		for _, link := range slices.SortedFunc(slices.Values(links), func(a, b slice.Link) int { return catchup.CompareLocations(a.Address, b.Address) }) {
+			v.addSlice(link.Address)
+		}
+		sliceCount += int64(len(links))
+		return links, err
+	}}.Run(ctx, roots)
+	return sliceCount, err
+}
+
+// isCovered reports whether addSlice has had address.
+func (v *inventory) isCovered(address slice.Address) bool {
+	return address.GetEnd() <= v.lastSlices[address.Pack].GetEnd() &&
+		!slices.ContainsFunc(v.gaps[address.Pack], func(gap packstore.Range) bool { return gap.From < address.GetEnd() && address.Offset < gap.To })
 }
 
 // addSlice records that a move reaches address.
@@ -143,26 +193,24 @@ func (v *inventory) update(ctx context.Context, session *replica.Session, m *rep
 		}
 	}
 	byteCount = int64(len(sizes)) * listedFileSize
-	for moveCount := max(cmp.Or(session.GetSizes().InventoryMoveCount, minInventoryBatchCount), int(v.getSize()/scrubbedMoveSize)); len(outdated) > 0; moveCount = min(2*moveCount, getMoveBatchSize(m)) {
+	for moveCount := max(cmp.Or(session.GetSizes().InventoryMoveCount, minInventoryBatchCount), int(v.getSize()/scrubbedMoveSize)); len(outdated)+len(v.pending) > 0; moveCount = min(2*moveCount, getMoveBatchSize(m)) {
 		batch := outdated[:min(len(outdated), moveCount)]
-		roots, err := advanceCursors(ctx, m, batch, sizes, int64(moveCount/len(batch)))
+		roots, err := advanceCursors(ctx, m, batch, sizes, int64(moveCount/max(len(batch), 1)))
 		if err != nil {
 			return 0, false, err
 		}
-		// A slice that a move names has its own turn.
-		addresses, err := listUploadSlices(ctx, session, m, absent, roots, func(link slice.Link) bool { return link.Ref.IsZero() && !link.IsFallback() })
+		sliceCount, err := v.addClosure(ctx, session, m, absent, roots, cmp.Or(session.GetSizes().InventoryMoveCount, minInventoryBatchCount))
 		if err != nil {
 			return 0, false, err
-		}
-		for _, address := range slices.SortedFunc(slices.Values(addresses), catchup.CompareLocations) {
-			v.addSlice(address)
 		}
 		if err := v.write(ctx, m); err != nil {
 			return 0, false, err
 		}
-		byteCount += int64(len(addresses)) * scrubbedMoveSize
+		byteCount += sliceCount * scrubbedMoveSize
 		if outdated = slices.DeleteFunc(outdated, func(cursor *inventoryCursor) bool { return cursor.Size == sizes[cursor.Ref] }); len(outdated) > 0 {
 			*nextRef = outdated[0].Ref
+		}
+		if len(outdated)+len(v.pending) > 0 {
 			if continues, err = finishBatch(byteCount); err != nil || !continues {
 				return 0, false, err
 			}
@@ -176,7 +224,10 @@ func (v *inventory) write(ctx context.Context, m *replica.Member) error {
 	if v.isReadOnly {
 		return nil
 	}
-	v.Addresses, v.Gaps = nil, nil
+	v.Addresses, v.Gaps, v.Pending = nil, nil, nil
+	for _, link := range v.pending {
+		v.Pending = slice.AppendAddress(v.Pending, link.Address)
+	}
 	for _, address := range v.listSlices() {
 		v.Addresses = slice.AppendAddress(v.Addresses, address)
 		for _, gap := range v.gaps[address.Pack] {

@@ -55,6 +55,9 @@ func (t *task) readUpdatedInventory(ctx context.Context, m *replica.Member, size
 		return nil, err
 	}
 	packs, err := readInventory(ctx, t.session, m, absent)
+	if !packs.IsClosed {
+		packs = newInventory(packs.Scope)
+	}
 	for _, cursor := range packs.Cursors {
 		sizes[cursor.Ref] = max(sizes[cursor.Ref]-cursor.Size, 0)
 	}
@@ -62,7 +65,10 @@ func (t *task) readUpdatedInventory(ctx context.Context, m *replica.Member, size
 		return nil, err
 	}
 	packs.isReadOnly = true
-	_, _, err = packs.update(ctx, t.session, m, absent, &commitlog.RefID{}, func(int64) (bool, error) { return true, nil })
+	_, isUpdated, err := packs.update(ctx, t.session, m, absent, &commitlog.RefID{}, func(int64) (bool, error) { return !isBounded || len(packs.pending) == 0, nil })
+	if !isUpdated && err == nil {
+		return nil, nil
+	}
 	return packs, err
 }
 

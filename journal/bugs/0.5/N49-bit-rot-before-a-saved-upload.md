@@ -6,8 +6,8 @@
 
 **Cause.** A bounded step finds the uploads without a move by the inventory, which had only the last reached slice of each pack.
 
-**Fix.** The inventory also has the gaps before that slice, and a hash pass ends by hashing them. They are a hint: a gap may hold the slice of a move that the record lacks, which is then hashed twice.
-An inventory that release 0.5 has written has no gaps for its older moves, until a new epoch, a collection or a repair rebuilds it.
+**Fix.** The inventory also has the gaps before that slice, and a hash pass ends by hashing them. They are a hint, so a wrong one only hashes a slice twice.
+An inventory that release 0.5 has written has no gaps for its older moves, until `remote upgrade`, a new epoch, a collection or a repair rebuilds it.
 
 **Cost.** About 20 bytes in the inventory for each gap, and the hashing of those uploads.
 

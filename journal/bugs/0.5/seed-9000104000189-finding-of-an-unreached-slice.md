@@ -16,7 +16,7 @@ Each transfer that writes, and each step, continues it for about 1 MiB or 16 bat
 
 | option | why not |
 |---|---|
-| Decide by the [gaps of the inventory](N49-bit-rot-before-a-saved-upload.md) | It takes constant time, but is inexact. The inventory follows no link that names a move, and a catch-up can omit that move, so a gap can hold saved data. |
+| Decide by the [gaps of the inventory](N49-bit-rot-before-a-saved-upload.md) | It takes constant time, but a gap can hold saved data: the parts of a slice whose header is lost, and [at the time](IV1-inventory-omits-linked-slices.md) the slices of omitted moves. It does not help with an outdated inventory either. |
 | Keep the position and the result on the server | Any client could continue the walk, but a stored "unreached" would also end a later finding, after a move has come to reach the slice. |
 | Store with a finding that no move had reached its slice | Only `verify` knows that. The seed's finding comes from a lookup. |
 | Ask the object index, which has an entry for each slice | It is a hint, and still has the slices of broken moves, so neither answer decides. |
