@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/refname"
@@ -65,9 +66,11 @@ func (a *attempt) recordVerdicts(ctx context.Context) {
 		}
 		if memberCount := len(a.session.GetSnapshot().Members); len(o.completed) == memberCount {
 			saved = append(saved, r)
-			if a.recordSaved(ctx, r); hasEntry && len(records) == memberCount {
-				a.session.SendWitness(records...)
+			hasSentMark := hasEntry && len(records) == memberCount && a.session.SendWitness(records...)
+			if !hasSentMark && !a.wasSaved(r) {
+				a.session.SendMark(commitlog.Mark{Ref: commitlog.GetRefID(r.Name), Head: r.Commit, Generation: r.generation})
 			}
+			a.recordSaved(ctx, r)
 		} else if len(o.completed) > 0 {
 			if partial = append(partial, r); a.state.Partial == nil {
 				a.state.Partial = map[string]partialPush{}
@@ -79,6 +82,15 @@ func (a *attempt) recordVerdicts(ctx context.Context) {
 		a.session.State.SavedAt = a.session.Config.Environment.Now()
 	}
 	a.updateUnsaved(ctx, saved, partial)
+}
+
+// wasSaved reports whether an earlier push has saved, and so marked, the head of r or a descendant. It precedes recordSaved.
+func (a *attempt) wasSaved(r *ref) bool {
+	savedHead := a.session.State.SavedHeads[r.Name]
+	return savedHead == r.Commit || slices.ContainsFunc(a.servers, func(s *server) bool {
+		record := s.refs[r.index].record
+		return record.IsConfirmed || record.GetMove().Head == savedHead
+	})
 }
 
 // recordSaved stores that the head of r is saved, unless a descendant is known to be.
