@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/value"
@@ -63,7 +64,7 @@ func (s *Source) NewListing() *Listing {
 }
 
 // VisitRounds passes all files to visit, and then repeatedly those that the changed directories have gained. It reports as skipped each
-// directory that still changes in the last round.
+// subdirectory that still changes in the last round, and fails if the directory of the Source does.
 func (l *Listing) VisitRounds(ctx context.Context, visit func(iter.Seq2[ListedFile, error]) error) error {
 	changed := []string{""}
 	l.directories[""] = &listedDirectory{keyPrefixes: []string{l.source.options.Prefix}}
@@ -78,13 +79,16 @@ func (l *Listing) VisitRounds(ctx context.Context, visit func(iter.Seq2[ListedFi
 		})
 	}
 	for _, pathPrefix := range changed {
+		if pathPrefix == "" { // no path of an entry covers its files
+			return errChangingDirectory
+		}
 		l.skipDirectory(pathPrefix, errChangingDirectory)
 	}
 	return nil
 }
 
 func (l *Listing) skipDirectory(pathPrefix string, err error) (isSkipped bool) {
-	return l.source.skipFile(sourceFile{path: path.Clean(pathPrefix), key: l.directories[pathPrefix].keyPrefixes[0]}, err)
+	return l.source.skipFile(sourceFile{path: strings.TrimSuffix(pathPrefix, "/"), key: l.directories[pathPrefix].keyPrefixes[0]}, err)
 }
 
 func (l *Listing) listDirectories(ctx context.Context, pathPrefixes []string) iter.Seq2[ListedFile, error] {

@@ -2,6 +2,7 @@ package filetree
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -15,8 +16,8 @@ import (
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-// listWithChanges returns the files of directory that still exist when they are examined, and the directories that keep changing. It
-// calls change before and after it examines a file.
+// listWithChanges returns the files of directory that still exist when they are examined, and the directories that keep changing, with
+// "" for an error of directory itself. It calls change before and after it examines a file.
 func listWithChanges(t *testing.T, directory string, change func() error) (paths, changingPaths []string) {
 	source, err := NewSource(directory, staging.Target{Objects: &object.Memory{}, Root: tree.EmptyRoot}, ReadOptions{
 		ReportSkipped: func(file SkippedFile) {
@@ -40,7 +41,9 @@ func listWithChanges(t *testing.T, directory string, change func() error) (paths
 			}
 		}
 		return nil
-	}); err != nil {
+	}); errors.Is(err, errChangingDirectory) {
+		return paths, []string{""}
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	return paths, changingPaths
@@ -73,18 +76,20 @@ func TestListingFindsAFileThatMovesDuringTheWalk(t *testing.T) {
 }
 
 func TestListingReportsADirectoryThatKeepsChanging(t *testing.T) {
-	directory, fileCount := t.TempDir(), 0
-	addFile := func() error {
-		fileCount++
-		return os.WriteFile(filepath.Join(directory, "busy", fmt.Sprint(fileCount)), nil, 0o666)
-	}
-	if err := cmp.Or(os.Mkdir(filepath.Join(directory, "busy"), 0o777), addFile()); err != nil {
-		t.Fatal(err)
-	}
-	paths, changingPaths := listWithChanges(t, directory, func() error {
-		return cmp.Or(os.Remove(filepath.Join(directory, "busy", fmt.Sprint(fileCount))), addFile())
-	})
-	if !slices.Equal(changingPaths, []string{"busy"}) || len(paths) > 0 {
-		t.Errorf("the listing has %q, and the changing directories are %q; expected only busy", paths, changingPaths)
+	for _, busyPath := range []string{"busy", ""} {
+		directory, fileCount := t.TempDir(), 0
+		addFile := func() error {
+			fileCount++
+			return os.WriteFile(filepath.Join(directory, busyPath, fmt.Sprint(fileCount)), nil, 0o666)
+		}
+		if err := cmp.Or(os.MkdirAll(filepath.Join(directory, busyPath), 0o777), addFile()); err != nil {
+			t.Fatal(err)
+		}
+		paths, changingPaths := listWithChanges(t, directory, func() error {
+			return cmp.Or(os.Remove(filepath.Join(directory, busyPath, fmt.Sprint(fileCount))), addFile())
+		})
+		if !slices.Equal(changingPaths, []string{busyPath}) || len(paths) > 0 {
+			t.Errorf("the listing has %q, and the changing directories are %q; expected only %q", paths, changingPaths, busyPath)
+		}
 	}
 }
