@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -93,6 +94,13 @@ func TestSyncEndsTheFindingOfAnUnreachedSliceThatTheInventoryLeavesUndecided(t *
 			})
 		})
 	}
+}
+
+func TestKnownIssueFindingOfAnUnreachedSliceOutlivesASyncOnAVeryLargeRemote(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		reader := f.syncWithUnreachedFinding(findingCase{rollbackReplay: 1, hashBatch: 1})
+		knownissue.ExpectFailure(t, "seed 9000104000189", "IsSaved is false with 2 lost servers", reader.checkSavedStatus())
+	})
 }
 
 // syncUntilSaved returns the number of syncs, each of a new commit, after which the status of l is saved, or maxCount.
