@@ -3,7 +3,6 @@
 import errno
 import functools
 import io
-import itertools
 import os
 import re
 import threading
@@ -24,7 +23,7 @@ from fsspec.utils import glob_translate, isfilelike, tokenize
 from . import copies
 from .errors import DiscardedWriteError, Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
-from .transactions import PendingChange, StagingTransaction, find_transaction
+from .transactions import PendingFiles, StagingTransaction, discard_on_failure, find_own_transaction, find_transaction
 from .writer import ValueWriter
 
 Info = dict[str, Any]
@@ -229,6 +228,10 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         super().__init__(**options)
         self.repository = _open_shared_repository(os.path.abspath(repository))
         self._writers: weakref.WeakValueDictionary[tuple[str, str], ValueWriter] = weakref.WeakValueDictionary()
+        # pandas opens a URL through a new object, and pyarrow's threads write through that.
+        self.shared_transactions: weakref.WeakSet[PendingFiles] = weakref.WeakSet(
+            filter(None, [find_own_transaction(self.repository.path)])
+        )
 
     @property
     def _intrans(self) -> bool:
@@ -238,16 +241,9 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     def _intrans(self, value: bool) -> None:
         """Only StagingTransaction starts and ends one."""
 
-    @property
-    def transaction(self) -> StagingTransaction:
-        if (active := find_transaction(self)) is not None:
-            return active
-        transaction: StagingTransaction = super().transaction
-        return transaction
-
     def start_transaction(self) -> StagingTransaction:
-        self.transaction.start()
-        return self.transaction
+        (transaction := StagingTransaction(self)).start()
+        return transaction
 
     def end_transaction(self) -> None:
         self.transaction.complete()
@@ -477,10 +473,8 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self._get_staged_key(path)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"mode {mode!r} is not supported")
-        if mode == "xb":
-            pending = self._find_pending_change(path)
-            if self.exists(path) if pending is None else pending.content is not None:
-                raise FileExistsError(errno.EEXIST, "Key exists", path)
+        if mode == "xb" and self.exists(path):
+            raise FileExistsError(errno.EEXIST, "Key exists", path)
         writer = self._writers[self._parse_path(path)] = ValueWriter(self, path, autocommit, options.get("compressor"))
         return writer
 
@@ -499,21 +493,25 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
                 else:
                     transaction.put(self._get_staged_key(path), value)
 
-    def _apply_changes(self, changes: Iterable[tuple[str, IO[bytes] | None]]) -> None:
-        """Call `stage_changes`, or add `changes` to the current transaction."""
-        if self._intrans:
-            self.transaction.files.extend([PendingChange(_join_path(STAGED, self._get_staged_key(path)), value) for path, value in changes])
-        else:
-            self.stage_changes(changes)
+    def _list_pending_writers(self, paths: Iterable[str], recursive: bool = False) -> list[ValueWriter]:
+        """Return the files of the current transaction that are at one of `paths`, or if `recursive` is set below one."""
+        if not (writers := [writer for writer in self.transaction.files if not writer.is_discarded]):
+            return []
+        keys = {key for revision, key in map(self._parse_path, paths) if revision == STAGED}
+        prefixes = tuple(key + "/" if key else "" for key in keys if recursive)
+        return [writer for writer in writers if (key := self._parse_path(writer.path)[1]) in keys or key.startswith(prefixes)]
 
-    def _find_pending_change(self, path: str) -> Any:
-        return self.transaction.find_change(path) if self._intrans else None
+    def _discard_pending_writers(self, paths: Iterable[str], recursive: bool = False) -> None:
+        """Follow a change of `paths`, which the earlier files of the transaction must not override."""
+        for writer in self._list_pending_writers(paths, recursive):
+            writer.is_discarded = True  # An open one still accepts writes.
 
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
         if isinstance(path, dict) and not options and not self._intrans:
             self.stage_changes((name, memoryview(content).tobytes()) for name, content in path.items())
         else:
-            super().pipe(path, value, **options)
+            with discard_on_failure(self, path if isinstance(path, dict) else []):
+                super().pipe(path, value, **options)
 
     def _plan_copies(
         self, source: Any, destination: copies.Paths, recursive: bool, maxdepth: int | None, is_directory: Callable[[str], bool]
@@ -565,8 +563,9 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         if refusals:
             warnings.warn(f"bkv: {copies.describe_refusals(refusals)}", stacklevel=2)
         if self._intrans:
-            for target, source in callback.wrap(sources_by_target.items()):
-                self.put_file(source, target, **options)
+            with discard_on_failure(self, sources_by_target):
+                for target, source in callback.wrap(sources_by_target.items()):
+                    self.put_file(source, target, **options)
         elif options:
             # A transaction of this object would also take the files of other threads, and keep a descriptor for each file.
             files = type(self)(**self.storage_options)
@@ -590,25 +589,28 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     def _stage_copies(self, plan: list[tuple[str, str]], deletes_sources: bool, ignores_missing: bool = False) -> int:
         """Stage all of the copies or none, and return their number."""
         entries = self._find_entries(source for source, _ in plan)
+        pending = self._list_pending_writers(entries) or self._list_pending_writers((path for path, _ in plan if path not in entries), True)
+        if pending:
+            raise InvalidError(f"{pending[0].path} cannot be copied or moved before the end of the transaction that has written it")
         for source, _ in plan:
-            if self._find_pending_change(source) is not None:
-                raise InvalidError(f"{source} cannot be copied or moved in the transaction that has changed it")
             if source not in entries and not ignores_missing and not self.isdir(source):
                 raise _create_absence_error(source)
         sources_by_key: dict[str, str] = {}
-        for source, destination in plan:
-            if source in entries:
+        with self.repository.transaction(None) as transaction:
+            for source, destination in plan:
+                if source not in entries:
+                    continue
                 key = self._get_staged_key(destination)
-                if deletes_sources and sources_by_key.get(key, source) != source:
-                    raise FileExistsError(errno.EEXIST, "Two keys have the same destination", destination)
+                if deletes_sources:
+                    if sources_by_key.get(key, source) != source:
+                        raise FileExistsError(errno.EEXIST, "Two keys have the same destination", destination)
+                    transaction.delete(self._get_staged_key(source))
                 sources_by_key[key] = source
-        prefetcher = _Prefetcher(self.repository, (entries[source] for source in sources_by_key.values()))
-        deletions = [(source, None) for source in sources_by_key.values() if deletes_sources]
-        values = (
-            (_join_path(STAGED, key), _ValueFile(self.repository, entries[source], prefetcher.prefetch_from(entries[source])))
-            for key, source in sources_by_key.items()
-        )
-        self._apply_changes(itertools.chain(deletions, values))
+            prefetcher = _Prefetcher(self.repository, (entries[source] for source in sources_by_key.values()))
+            for key, source in sources_by_key.items():
+                with _ValueFile(self.repository, entries[source], prefetcher.prefetch_from(entries[source])) as content:
+                    transaction.put(key, content)
+        self._discard_pending_writers(_join_path(STAGED, key) for key in sources_by_key)
         return len(sources_by_key)
 
     def cp_file(self, source: str, destination: str, **options: Any) -> None:
@@ -634,7 +636,9 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         entries = self._find_entries(paths)
         if not recursive and (other_paths := [name for name in paths if name not in entries]):
             raise IsADirectoryError(other_paths[0]) if self.isdir(other_paths[0]) else _create_absence_error(other_paths[0])
-        self._apply_changes((name, None) for name in entries)
+        self.stage_changes((name, None) for name in entries)
+        self._discard_pending_writers(entries)
+        self._discard_pending_writers((name for name in paths if name not in entries), maxdepth is None)
 
     def rm_file(self, path: str) -> None:
         if not self.isfile(path := self._resolve_joined_path(path)):
@@ -644,4 +648,5 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             if self._get_type(path) == "file":
                 # A failed COPY of DuckDB makes this call to remove its output, which has not replaced the value. It ignores the error.
                 raise OSError(errno.EBUSY, "The open file is discarded, but the key keeps its earlier value; call rm again", path)
-        self._apply_changes([(path, None)])
+        self.stage_changes([(path, None)])
+        self._discard_pending_writers([path])

@@ -16,7 +16,7 @@ from fsspec.spec import AbstractBufferedFile
 from .archives import find_completeness_check
 from .discards import count_finalizers, record_discard, register_writer
 from .errors import DiscardedWriteError
-from .transactions import stage_pending
+from .transactions import stage_writers
 
 Compressor = Callable[..., IO[bytes]]
 
@@ -154,7 +154,7 @@ class ValueWriter(AbstractBufferedFile):
 
     def commit(self) -> None:
         if not self.is_discarded:
-            stage_pending(self.fs, [self])
+            stage_writers(self.fs, [self])
 
     def discard(self) -> None:
         self.closed = self.is_discarded = True

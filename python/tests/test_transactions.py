@@ -1,4 +1,4 @@
-"""An fsspec transaction stages all of its changes in order, or none."""
+"""An fsspec transaction stages all of its files or none, and no later change is overridden by them."""
 
 import asyncio
 import contextlib
@@ -24,60 +24,91 @@ def read_values(files: BkvFileSystem) -> dict[str, bytes]:
     return {path[1:]: files.cat_file(path) for path in files.find(":")}
 
 
-def run_block(
-    files: BkvFileSystem, generator: random.Random, staged: dict[str, bytes], pending: dict[str, bytes | None], depth: int
-) -> None:
-    """Run random changes in a transaction that may fail, and add those of a successful one to `pending`."""
-    changes = dict(pending)
+def run_block(files: BkvFileSystem, generator: random.Random, staged: dict[str, bytes], blocks: list[dict[str, bytes]]) -> None:
+    """Run random changes in a transaction that may fail. `blocks` has the files of each open one, and first the staged values."""
+    blocks = [*blocks, {}]
+
+    def apply_change(key: str, value: bytes | None) -> None:
+        for block in blocks:
+            block.pop(key, None)
+        if value is not None:
+            staged[key] = value
+
     with contextlib.suppress(ZeroDivisionError), files.transaction:
         for _ in range(generator.randrange(6)):
-            source, key = generator.sample("abcd", 2)
+            source, key = generator.sample(("a", "b", "runs/c", "runs/d"), 2)
             path, value = generator.choice((":", ":/")) + key, generator.randbytes(4)
-            match generator.choice(("pipe", "url", "create", "rm", "copy", "mv", "block")):
+            match generator.choice(("pipe", "url", "failed pipe", "rm", "rm directory", "copy", "mv", "block")):
                 case "pipe":
                     files.pipe({path: value})
-                    changes[key] = value
+                    blocks[-1][key] = value
                 case "url":
                     with fsspec.open("bkv://" + path, "wb") as file:
                         file.write(value)
-                    changes[key] = value
-                case "create" if changes.get(key, staged.get(key)) is not None:
-                    pytest.raises(FileExistsError, files.open, path, "xb")
-                case "create":
-                    with files.open(path, "xb") as file:
-                        file.write(value)
-                    changes[key] = value
+                    blocks[-1][key] = value
+                case "failed pipe":
+                    pytest.raises(PermissionError, files.pipe, {path: value, "main:a": value})
                 case "rm" if key in staged:
                     files.rm(path)
-                    changes[key] = None
-                case "copy" | "mv" as method if source in staged and source in changes:
+                    apply_change(key, None)
+                case "rm directory" if files.isdir(":runs"):
+                    files.rm(":runs", recursive=True)
+                    apply_change("runs/c", None)
+                    apply_change("runs/d", None)
+                case "copy" | "mv" as method if source in staged and any(source in block for block in blocks[1:]):
                     pytest.raises(bkv.InvalidError, getattr(files, method), ":" + source, path)
                 case "copy" | "mv" as method if source in staged:
                     getattr(files, method)(":" + source, path)
-                    changes |= {key: staged[source]} | ({source: None} if method == "mv" else {})
-                case "block" if depth < 2:
-                    run_block(files, generator, staged, changes, depth + 1)
+                    apply_change(key, staged[source])
+                    if method == "mv":
+                        apply_change(source, None)
+                case "block" if len(blocks) < 4:
+                    run_block(files, generator, staged, blocks)
         assert read_values(files) == staged
         if generator.random() < 0.3:
             raise ZeroDivisionError
-        pending.update(changes)
+        blocks[-2].update(blocks[-1])
 
 
 @pytest.mark.parametrize("seed", range(4))
 def test_transactions_agree_with_a_model(files: BkvFileSystem, seed: int) -> None:
     generator, staged = random.Random(seed), dict[str, bytes]()
     for _ in range(40):
-        pending: dict[str, bytes | None] = {}
-        run_block(files, generator, staged, pending, 0)
-        staged = {key: value for key, value in (staged | pending).items() if value is not None}
+        run_block(files, generator, staged, [staged])
         assert read_values(files) == staged
 
 
+@pytest.mark.parametrize("has_failure", [False, True])
+def test_dataset_that_pyarrow_writes_in_its_threads_is_part_of_the_transaction(files: BkvFileSystem, has_failure: bool) -> None:
+    for gain in (1, 2):
+        with contextlib.suppress(ZeroDivisionError), files.transaction:
+            if gain == 2 and not has_failure:
+                files.rm(":runs", recursive=True)
+            frame = pandas.DataFrame({"site": [1, 2], "gain": gain})
+            frame.to_parquet("bkv://:runs", partition_cols=["site"], basename_template="part-{i}.parquet")
+            if gain == 2 and has_failure:
+                raise ZeroDivisionError
+    assert list(pandas.read_parquet("bkv://:runs")["gain"]) == [1 if has_failure else 2] * 2
+
+
+def test_threads_have_separate_transactions_on_one_object(files: BkvFileSystem) -> None:
+    with ThreadPoolExecutor(1) as other, ThreadPoolExecutor(1) as worker:
+        with pytest.raises(ZeroDivisionError), files.transaction:
+            files.pipe(":discarded", b"1")
+            other.submit(files.start_transaction).result()
+            other.submit(files.pipe, ":kept", b"2").result()
+            pytest.raises(bkv.InvalidError, worker.submit(files.pipe, ":ambiguous", b"3").result)
+            raise ZeroDivisionError
+        other.submit(files.end_transaction).result()
+    assert read_values(files) == {"kept": b"2"}
+
+
 def test_failed_transaction_discards_the_writes_of_pandas_and_of_its_workers(files: BkvFileSystem) -> None:
+    independent = BkvFileSystem()
     with ThreadPoolExecutor() as workers, pytest.raises(ZeroDivisionError), files.transaction:
         pandas.DataFrame({"gain": [1]}).to_csv("bkv://:pandas.csv")
         workers.submit(files.pipe, ":worker", b"1").result()
-        workers.submit(BkvFileSystem().pipe, ":independent", b"2").result()
+        workers.submit(independent.pipe, ":independent", b"2").result()
         if (pid := os.fork()) == 0:
             files.pipe(":child", b"3")
             os._exit(0)

@@ -8,11 +8,13 @@ After `COPY ... (OVERWRITE)` of one row into a directory, its glob returned 377,
 **Cause.** fsspec's other file systems are cached for each thread, so pandas gets the object that has the transaction. This one is not cached, as it depends on the working directory. `rm`, `copy` and `mv` staged at once.
 DuckDB joins a directory with the full names that `ls` returns, finds no such file, and deletes nothing. fsspec's memory file system has that fault too.
 
-**Fix.** A transaction is an ordered list of all changes, and belongs to its object and to its thread or task (python/bkv/transactions.py). The inherited class also forgot the earlier files at a nested block, and a forked process's writes joined a transaction that it never completes. Both are fixed.
+**Fix.** A transaction belongs to its thread or task, to its object, and to each object that is created inside it (python/bkv/transactions.py). A later `rm` or `copy` discards its earlier file of that key. The inherited class also forgot the earlier files at a nested block, and a forked process's writes joined a transaction that it never completes. Both are fixed.
 The calls that DuckDB makes resolve an absent path of that doubled form.
 
 **Not changed.** Another thread's write through the same object joins the transaction, as in fsspec, since pyarrow and thread pools write that way. The manual now says so.
 
-**Not built.** Applying each change at once, with an undo, would let reads see it. A kill or a watcher's commit would then keep half of the transaction.
+**Tried and undone.** Commit c1daf61c also deferred `rm`, `copy` and `mv` to the block's end. A second tester showed that this loses data: after `rm(directory)`, pyarrow's own threads staged a new dataset at once, and the deferred `rm` then deleted it.
+Any writer outside the transaction has that effect, as another process does, and a rewritten file can have equal bytes. So those calls take effect at once, as they do in fsspec's local file system, and a failed block keeps them.
+That commit also gave overlapping blocks of two threads one stack, so that the failed one discarded the other's file.
 
 **Tests.** python/tests/test_transactions.py, with a seeded model.
