@@ -16,13 +16,20 @@ const SectorSize = transport.SectorSize
 // maxBadSectorCount bounds the search of one ReadWithSubstitute. More of them mean that the disk as a whole has failed.
 const maxBadSectorCount = 64
 
+// sectorAttemptCount replaces maxUnreadableCount within a range that is known to have a bad sector.
+const sectorAttemptCount = 2
+
 // ReadWithSubstitute is Read for a file that only grows. Each bad sector reads as substitute, which has SectorSize bytes,
 // and unreadableEnd is the end of the last one, or 0. The result is one reply, unless attempts keep failing with transport.ErrUnreadable, or
 // a long one is interrupted.
 func (c *Client) ReadWithSubstitute(
 	ctx context.Context, path string, offset, length int64, substitute []byte,
 ) (data []byte, unreadableEnd int64, err error) {
-	data, isUnreadable, err := c.readResuming(ctx, path, offset, length)
+	attemptCount := int32(maxUnreadableCount)
+	if badOffset, isKnown := c.badOffsets.Load(path); isKnown && offset <= badOffset.(int64) && badOffset.(int64)-offset < length {
+		attemptCount = sectorAttemptCount
+	}
+	data, isUnreadable, err := c.readResuming(ctx, path, offset, length, attemptCount)
 	if !isUnreadable {
 		return data, 0, err
 	}
@@ -34,7 +41,7 @@ func (c *Client) ReadWithSubstitute(
 	end, sectorCount, badCount := min(offset+length, info.Size), int64(1), 0
 	for start := offset; start < end; start = offset + int64(len(data)) {
 		size := min(end-start, sectorCount*SectorSize-start%SectorSize)
-		next, isUnreadable, err := c.readUnlessUnreadable(ctx, path, start, size, 2)
+		next, isUnreadable, err := c.readUnlessUnreadable(ctx, path, start, size, sectorAttemptCount)
 		switch {
 		case err != nil:
 			return nil, 0, err
@@ -49,6 +56,7 @@ func (c *Client) ReadWithSubstitute(
 				transport.ErrUnreadable, maxBadSectorCount, path)
 		default:
 			data, badCount, unreadableEnd = append(data, substitute[start%SectorSize:][:size]...), badCount+1, start+size
+			c.badOffsets.Store(path, start+size-1)
 		}
 	}
 	return data, unreadableEnd, nil
@@ -78,7 +86,7 @@ const overlapSize = 512
 
 // readResuming is readUnlessUnreadable for a file that only grows, and continues an interrupted reply. A power loss can replace the end
 // of such a file, so each continuation repeats overlapSize bytes, and the read starts again if those differ.
-func (c *Client) readResuming(ctx context.Context, path string, offset, length int64) (data []byte, isUnreadable bool, _ error) {
+func (c *Client) readResuming(ctx context.Context, path string, offset, length int64, attemptCount int32) (data []byte, isUnreadable bool, _ error) {
 	const maxRestartCount = 4
 	type reply struct {
 		data                    []byte
@@ -89,7 +97,7 @@ func (c *Client) readResuming(ctx context.Context, path string, offset, length i
 		var unreadableCount atomic.Int32
 		next, err := runRead(ctx, c, func(ctx context.Context) (reply, error) {
 			received, err := c.readOnce(ctx, path, offset+int64(start), length-int64(start))
-			if errors.Is(err, transport.ErrUnreadable) && unreadableCount.Add(1) >= maxUnreadableCount {
+			if errors.Is(err, transport.ErrUnreadable) && unreadableCount.Add(1) >= attemptCount {
 				return reply{isUnreadable: true}, nil
 			} else if IsInterruption(err) && !errors.Is(err, transport.ErrUnreadable) && len(received) >= smallSize && ctx.Err() == nil && restartCount < maxRestartCount {
 				return reply{data: received, isPartial: true}, nil
