@@ -2,10 +2,13 @@ package heal_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/heal"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -42,6 +45,39 @@ func TestLostSliceIsReportedAfterNewEpochsUntilItIsSettled(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A return beside a member in service hashes only the newest uploads, and the next pass can take weeks to reach the slice.
+func TestLostSliceIsReportedAfterEachServerHasReturnedToService(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		author := f.newLab("main")
+		value := author.getValue(author.save(1))
+		f.newLab("main").save(20)
+		for index := range 2 {
+			f.corruptValue(index, value)
+		}
+		_, err := newOperator(f.Remote).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})
+		expectError(t, "PerformMaintenance", err, bkv.ErrCorrupt)
+		AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) { environment.Sizes.ReturnHash = 1 })
+		MustReturn(author.ConfigureRemote(t.Context(), "", heal.ScrubLimitSetting, "1"))
+		for index := range 2 {
+			size := f.sumSizes(index, "/heads/")
+			lab := f.CloneLazily()
+			SaveNewCommit(t, lab, fmt.Sprint("later", index))
+			MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
+			_, _ = lab.Fetch(t.Context(), bkv.FetchOptions{}) // It flags the server.
+			if f.isInService(index) {
+				t.Fatalf("server %d is in service after its loss", index)
+			}
+			f.runSteps()
+			if !f.isInService(index) {
+				t.Fatalf("server %d has not returned to service", index)
+			}
+			f.expectMissingCommits(true)
+		}
+		expectRepair(t, author.Repository, bkv.RepairOptions{}, nil)
+		f.expectMissingCommits(false)
+	})
 }
 
 func (f *fixture) expectMissingCommits(isExpected bool) {

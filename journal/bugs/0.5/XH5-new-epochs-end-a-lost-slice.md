@@ -8,7 +8,10 @@
 
 **Fix.** The file also has the snapshot's last loss. A new epoch without a new loss starts both passes again, and keeps the lost slices.
 
-Keeping them across a return too was rejected. A return that hashes has settled them, and the status would report them for the weeks of the next pass. After one that does not hash, the other member's file still has
-them, once its own pass has reached them. A step advances both passes.
+I first let a return end them, since the other member's file still has them. The tester objected, rightly: both members can return, one after the other, before a new pass has reached the slice. So a return that has not hashed
+the member keeps them too, and the first pass of the epoch reports them from its start. Hashing them again first was not enough: the daily limit can end a step before that, and the report then has a gap.
+Keeping the member out of service instead would stop every saved push for an old loss that is already reported.
 
-**Test.** `TestLostSliceIsReportedAfterNewEpochsUntilItIsSettled`, which also checks that a repair and an accepted loss end the report.
+**Cost.** A slice that the return itself has restored is reported until `maintain`, a repair or the pass after that one has read it again.
+
+**Tests.** `TestLostSliceIsReportedAfterEachServerHasReturnedToService`, and `TestLostSliceIsReportedAfterNewEpochsUntilItIsSettled`, which also checks that a repair and an accepted loss end the report.
