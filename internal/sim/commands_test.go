@@ -211,6 +211,7 @@ func reportPushed(p *process, command string, status bkv.PushStatus, heads []sav
 // recordSave checks and records that p has reported head as saved.
 func (w *world) recordSave(p *process, head savedHead) {
 	w.requireHolders(head, w.countPushHolders(p, head), len(w.servers))
+	w.checkMarked(p, head)
 	w.history.addSaved(p, head)
 	p.client.savedHeads = append(p.client.savedHeads, head)
 }

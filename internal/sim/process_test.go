@@ -111,6 +111,8 @@ type process struct {
 	missedStatCounts [2]int
 	// hasMetFault is set, by server index, once a request was held, delayed, cut or refused.
 	hasMetFault [2]bool
+	// entryPaths has the records to which the process has sent an entry.
+	entryPaths map[string]bool
 	// snapshotCount is that of the world when the process started.
 	snapshotCount int
 	// overlapsFetch is set if a concurrent fetch was running in the clone when the process started.
@@ -145,6 +147,7 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 	p := &process{
 		world: w, client: c, command: command, number: w.processCount, startTime: time.Now(), name: fmt.Sprintf("%s.%d", c.name, w.processCount),
 		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved), snapshotCount: w.snapshotCount,
+		entryPaths:    map[string]bool{},
 		overlapsFetch: slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
 	}
 	p.mustAdmit = slices.ContainsFunc(w.servers, func(s *server) bool {
