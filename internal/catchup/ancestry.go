@@ -24,16 +24,26 @@ func IsAncestor(ctx context.Context, session *replica.Session, m *replica.Member
 	if history := session.Config.Local.Graph; history != nil && history.Contains(descendant.Head) && history.Contains(ancestor) {
 		return history.IsAncestor(ctx, ancestor, descendant.Head)
 	}
-	parents, closure, err := readParents(ctx, session, m, generation, descendant)
-	if err != nil {
-		return false, err
-	}
-	for queue := []object.Hash{descendant.Head}; len(queue) > 0; queue = queue[1:] {
-		if queue[0] == ancestor {
-			return true, nil
+	var closure Closure
+	for _, followsEveryLink := range []bool{false, true} {
+		history, err := readParents(ctx, session, m, generation, descendant, followsEveryLink)
+		if err != nil {
+			return false, err
 		}
-		queue = append(queue, parents[queue[0]]...)
-		delete(parents, queue[0])
+		hasUnreadCommit := false
+		for queue := []object.Hash{descendant.Head}; len(queue) > 0; queue = queue[1:] {
+			if queue[0] == ancestor {
+				return true, nil
+			}
+			parents, isRead := history.parents[queue[0]]
+			if hasUnreadCommit = hasUnreadCommit || !isRead; isRead {
+				queue, history.parents[queue[0]] = append(queue, parents...), nil
+			}
+		}
+		// The commits of a substitute may have parents that only its fallback link reaches, behind slices with older commits.
+		if closure = history.closure; !hasUnreadCommit || !history.hasFallbackLink {
+			break
+		}
 	}
 	if closure.IsComplete(descendant.Slice) {
 		return false, nil
@@ -49,14 +59,23 @@ func IsAncestor(ctx context.Context, session *replica.Session, m *replica.Member
 
 // HasHead reports whether the slices of move, a move on m, hold its commit.
 func HasHead(ctx context.Context, session *replica.Session, m *replica.Member, move commitlog.Move) (bool, error) {
-	parents, _, err := readParents(ctx, session, m, move.Generation-1, move)
-	_, found := parents[move.Head]
+	history, err := readParents(ctx, session, m, move.Generation-1, move, false)
+	_, found := history.parents[move.Head]
 	return found, err
 }
 
-// readParents returns the parents of the commits above generation in the slices that descendant reaches.
-func readParents(ctx context.Context, session *replica.Session, m *replica.Member, generation int64, descendant commitlog.Move,
-) (map[object.Hash][]object.Hash, Closure, error) {
+// sliceHistory is the result of readParents.
+type sliceHistory struct {
+	// parents has the commits that were read. The value is nil for one that is not above the generation.
+	parents         map[object.Hash][]object.Hash
+	closure         Closure
+	hasFallbackLink bool
+}
+
+// readParents returns the parents of the commits above generation in the slices that descendant reaches. Unless followsEveryLink is
+// set, it stops at a slice whose linked commit is not above generation.
+func readParents(ctx context.Context, session *replica.Session, m *replica.Member, generation int64, descendant commitlog.Move, followsEveryLink bool,
+) (history sliceHistory, err error) {
 	members := []*replica.Member{m}
 	if peer := m.GetPeer(); peer != nil && peer.GetError() == nil && m.GetError() != nil {
 		members = append(members, peer) // A stale member gets its older slices back only after its refs.
@@ -80,9 +99,11 @@ func readParents(ctx context.Context, session *replica.Session, m *replica.Membe
 				hasLinkedCommit = hasLinkedCommit || slice.Abbreviate(hash) == linkedCommits[addresses[index]]
 				if commit.Generation > generation {
 					parents[hash], isNeeded = commit.Parents, true
+				} else if !followsEveryLink { // That walk may read the whole history, and no other follows it.
+					parents[hash] = nil
 				}
 			}
-			if header != nil && hasLinkedCommit && !isNeeded { // A part can still have newer commits.
+			if header != nil && hasLinkedCommit && !isNeeded && !followsEveryLink { // A part can still have newer commits.
 				header.Links = slices.DeleteFunc(header.Links, func(link slice.Link) bool { return !link.IsPart() })
 			}
 		}
@@ -90,14 +111,15 @@ func readParents(ctx context.Context, session *replica.Session, m *replica.Membe
 	}
 	selectLinks := func(_ context.Context, links []slice.Link) ([]slice.Link, error) {
 		for _, link := range links {
-			linkedCommits[link.Address] = link.Commit
+			linkedCommits[link.Address], history.hasFallbackLink = link.Commit, history.hasFallbackLink || link.IsFallback()
 		}
 		return slices.DeleteFunc(links, func(link slice.Link) bool { // a part that only has values
 			return link.IsPart() && link.Address.CommitLength == 0 && link.Address.Length-link.Address.GetRecordsOffset() > pack.GetTableSize(0)+slice.TrailerSize
 		}), nil
 	}
-	closure, err := Walk{selectLinks, visit}.Run(ctx, []slice.Link{NewLink(commitlog.RefID{}, descendant)})
-	return parents, closure, err
+	history.parents = parents
+	history.closure, err = Walk{selectLinks, visit}.Run(ctx, []slice.Link{NewLink(commitlog.RefID{}, descendant)})
+	return history, err
 }
 
 // decodeCommits decodes data, which is the slice at address up to the end of its commits.

@@ -208,6 +208,19 @@ func TestManualBackupIsCompleteAndIsNeverOverwritten(t *testing.T) {
 	})
 }
 
+func TestKnownIssueBackupOfAServerThatIsBeingFilledSucceeds(t *testing.T) {
+	s := newSandbox(t)
+	s.startPairWithLab()
+	s.runOn("store2", `rm -r /srv/bkv/results/*`)
+	s.runOn("workstation", "bkv -C operator repair origin --admit --start")
+	_, _, err := s.pasteScript("store2", s.readProcedure("backups.md", "Back up a server", "store2")[0].script, s.environment...)
+	var failure error
+	if err == nil && s.runOn("store2", "find backup -name '*.data' -o -path '*/heads/*' -type f") == "" {
+		failure = errors.New("the backup has succeeded without the saved push")
+	}
+	knownissue.ExpectFailure(t, "XO10", "without the saved push", failure)
+}
+
 func TestManualRestoresBothServers(t *testing.T) {
 	runInEachMode(t, func(s *manualScenario) {
 		lab := s.startPairWithLab()

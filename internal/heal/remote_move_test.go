@@ -253,6 +253,27 @@ func TestSuccessorReportsAWatcherThatHasNotReachedIt(t *testing.T) {
 	})
 }
 
+func TestHeartbeatKeepsItsTimeWhileOneServerIsReplacedAfterTheOther(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		readTime := func() time.Time {
+			return MustReturn(newOperator(f.Remote).ListBranchStatuses(t.Context(), ""))[0].HeartbeatTime
+		}
+		for range 2 {
+			f.sendHeartbeat()
+			expected := time.Now()
+			for _, index := range []int{0, 1, 0} {
+				time.Sleep(time.Hour)
+				f.ReplaceDisk(index, "")
+				f.admit(newOperator(f.Remote), nil)
+				if actual := readTime(); actual.Sub(expected).Abs() > time.Minute {
+					t.Fatalf("after the replacement of server %d the heartbeat has the time %v, expected %v", index, actual, expected)
+				}
+			}
+		}
+	})
+}
+
 func TestLabsContinueAfterARestoreOfBackupsFromBeforeAMove(t *testing.T) {
 	for _, changesURLs := range []bool{false, true} {
 		t.Run(fmt.Sprint("changes URLs: ", changesURLs), func(t *testing.T) {

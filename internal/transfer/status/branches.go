@@ -118,10 +118,12 @@ func (r *branchReader) readHeartbeats(ctx context.Context, m *replica.Member, fi
 			return nil
 		}
 		data, err := m.Files.ReadHeartbeat(ctx, file.Name)
-		if status = (backend.BranchStatus{HeartbeatTime: file.ModTime}); err == nil && json.Unmarshal(data, &status.Heartbeat) == nil {
+		if status = (backend.BranchStatus{HeartbeatTime: replica.GetHeartbeatTime(data, file.ModTime)}); err == nil && json.Unmarshal(data, &status.Heartbeat) == nil {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			r.heartbeats[file.Name] = status
+			if !status.HeartbeatTime.Before(r.heartbeats[file.Name].HeartbeatTime) {
+				r.heartbeats[file.Name] = status
+			}
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
