@@ -142,3 +142,8 @@ A month of each role, from the manual alone, lost nothing and gave no wrong answ
 `metrics` ran the whole status: 7.1 s and 29 MB with 3,000 branches, of which 3.1 s were the headers of 8,192 pushes, 1.1 s the listings, and 1.3 s the clone's own heads. Running those concurrently
 would still have cost 8 GB a day, and grown with the store. Above 256 refs it now checks the 64 newest pushes, so older damage shows only with maintenance or `remote status`. Reading half of the heartbeats
 from each server, beside the records, took `--branches` from 2.0 to 1.2 s. `du` of a million keys stays slow in a new clone: a tree node has no totals, and no hash may change.
+
+## A month on a long history
+
+`bkv-bench month --history 35000 --labs 5` passed with seed 1 at 8ab3b144, and with seed 2 at b5bb93c5: no watcher logged an error, and each server had all 105.6 MB.
+The largest clone had 7.5 and 6.8 MB under a `max-size` of 2 MiB, and the largest watcher 54 and 59 MiB. Five labs on a busy machine say nothing about 40.

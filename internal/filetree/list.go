@@ -47,8 +47,8 @@ type listedDirectory struct {
 	// version precedes the last listing. hasMissingFile is set if a file has disappeared since.
 	version        directoryVersion
 	hasMissingFile bool
-	// isVisited has the hash of the path of each entry.
-	isVisited map[uint64]bool
+	// inodes has the hash of the path of each visited entry, with the inode that StatFile has found there, or 0.
+	inodes map[uint64]uint64
 }
 
 // directoryVersion changes with the entries of a directory. nameSum covers a directory that is too young for its times to show that.
@@ -137,8 +137,8 @@ func (l *Listing) addDirectory(pathPrefix string, keyPrefixes []string, info fs.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	listed := l.directories[pathPrefix]
-	if listed == nil || listed.isVisited == nil || listed.inode != inode {
-		listed = &listedDirectory{keyPrefixes: keyPrefixes, inode: inode, isVisited: map[uint64]bool{}}
+	if listed == nil || listed.inodes == nil || listed.inode != inode {
+		listed = &listedDirectory{keyPrefixes: keyPrefixes, inode: inode, inodes: map[uint64]uint64{}}
 		l.directories[pathPrefix] = listed
 	}
 	listed.version, listed.hasMissingFile = version, false
@@ -154,25 +154,31 @@ func (l *Listing) addEntry(pathPrefix string, entry fs.DirEntry) (isNew bool) {
 		entryPath += "/"
 	}
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	isVisited, hash := l.directories[pathPrefix].isVisited, maphash.String(l.seed, entryPath)
-	isNew = !isVisited[hash]
-	isVisited[hash] = true
-	return isNew
+	inodes, hash := l.directories[pathPrefix].inodes, maphash.String(l.seed, entryPath)
+	inode, isVisited := inodes[hash]
+	inodes[hash] = inode
+	l.mutex.Unlock()
+	if inode == 0 {
+		return !isVisited
+	}
+	info, err := entry.Info() // another file may have been renamed to this path
+	return err != nil || getInode(info) != inode
 }
 
 // StatFile returns the current size and StatDigest of file. If that is missing, the next round looks for it again.
 func (l *Listing) StatFile(file ListedFile) (size int64, _ StatDigest, _ error) {
 	info, err := os.Lstat(filepath.Join(l.source.directory, file.Path))
+	hash := maphash.String(l.seed, file.Path)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if errors.Is(err, fs.ErrNotExist) {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		delete(file.directory.isVisited, maphash.String(l.seed, file.Path))
+		delete(file.directory.inodes, hash)
 		file.directory.hasMissingFile = true
 	}
 	if err != nil {
 		return 0, StatDigest{}, err
 	}
+	file.directory.inodes[hash] = getInode(info)
 	return info.Size(), getStatDigest(info), nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/staging"
@@ -91,5 +92,23 @@ func TestListingReportsADirectoryThatKeepsChanging(t *testing.T) {
 		if !slices.Equal(changingPaths, []string{busyPath}) || len(paths) > 0 {
 			t.Errorf("the listing has %q, and the changing directories are %q; expected only %q", paths, changingPaths, busyPath)
 		}
+	}
+}
+
+func TestListingFindsAFileThatIsRenamedOverAListedOne(t *testing.T) {
+	directory, replacement := t.TempDir(), filepath.Join(t.TempDir(), "new")
+	if err := cmp.Or(os.WriteFile(filepath.Join(directory, "result"), nil, 0o666), os.WriteFile(replacement, nil, 0o666)); err != nil {
+		t.Fatal(err)
+	}
+	callCount := 0
+	paths, _ := listWithChanges(t, directory, func() error {
+		if callCount++; callCount != 2 {
+			return nil
+		}
+		// The times of the directory must change too, however coarse they are.
+		return cmp.Or(os.Rename(replacement, filepath.Join(directory, "result")), os.Chtimes(directory, time.Unix(1e9, 0), time.Unix(1e9, 0)))
+	})
+	if !slices.Equal(paths, []string{"result", "result"}) {
+		t.Errorf("the listing has %q, expected both files of that path", paths)
 	}
 }

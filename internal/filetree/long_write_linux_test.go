@@ -43,3 +43,16 @@ func TestWaitForWritesOutlastsAWriteThatHasChangedTheTimes(t *testing.T) {
 		t.Errorf("the last byte is %d, expected 1: %v", lastByte[0], err)
 	}
 }
+
+// The kernel grants no lease on a device, as it grants none on another user's file.
+func TestFileWithoutAVisibleWriterMayBeInAWriteThatItsSizeAllows(t *testing.T) {
+	file, err := os.Open("/dev/zero")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	reader := &fileReader{sourceFile: sourceFile{path: "scan.bin"}, source: &Source{}, file: file}
+	if isEarly, isLate := reader.mayBeInWrite(256<<20, time.Minute), reader.mayBeInWrite(256<<20, 5*time.Minute); !isEarly || isLate {
+		t.Errorf("mayBeInWrite of 256 MiB is %v after 1 minute and %v after 5, expected true and false", isEarly, isLate)
+	}
+}

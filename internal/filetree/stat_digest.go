@@ -17,6 +17,9 @@ const maxTimestampResolution = 3 * time.Second
 // maxWriteDuration is how long one system call may write to a file. An older file that is still open is not read in each scan.
 const maxWriteDuration = time.Hour
 
+// minWriteBytesPerSecond is assumed for a writer that may be invisible.
+const minWriteBytesPerSecond = 1 << 20
+
 // StatDigest holds the metadata of a file that changes with its content. The zero value matches no file.
 type StatDigest [32]byte
 
@@ -39,11 +42,22 @@ func (r *fileReader) getReliableStatDigest(info fs.FileInfo) StatDigest {
 			age = time.Since(previous.digestSince)
 		}
 	}
-	// A write sets the times as it starts. waitForWrites does not wait for direct I/O, or on every file system.
-	if age < maxTimestampResolution || (age < maxWriteDuration && !r.isAppendOnly() && r.source.writers.hasWriter(r.file, "")) {
+	if age < maxTimestampResolution || r.mayBeInWrite(info.Size(), age) {
 		return StatDigest{}
 	}
 	return digest
+}
+
+// mayBeInWrite reports whether the write that has set the times of the file, age ago, may still be running. waitForWrites does not wait
+// for direct I/O, or on every file system.
+func (r *fileReader) mayBeInWrite(size int64, age time.Duration) bool {
+	if age >= maxWriteDuration || r.isAppendOnly() {
+		return false
+	} else if hasWriter, isKnown := queryWriter(r.file); isKnown {
+		return hasWriter
+	}
+	// The list of writers lacks those of other users and of other machines.
+	return age.Seconds() < float64(size)/minWriteBytesPerSecond || r.source.writers.hasWriter(r.file, "")
 }
 
 // omitUnchangedFiles returns those of files that must be read.

@@ -6,5 +6,7 @@
   Direct I/O does not exclude that seek, so the stat cache also omits a file with a known writer, for an hour after its last change.
 - **Rejected.** No limit for open files, or the same rule for `append-only` ones: each scan would hash every open log.
 - **Cost.** A scan waits for such a write. An open file is hashed by each scan during that hour, and `status` compares only 64 MiB of such files, and lists the others.
-- **What remains.** One direct write that outlasts `min-age`, by a process that the watcher cannot see.
-- **Tests.** `TestWaitForWritesOutlastsAWriteThatHasChangedTheTimes`, `TestFileThatItsWriterChangesWithoutItsTimesIsImportedAgain`.
+- **It was incomplete.** A test under the systemd unit's user saved 256 MiB of zeros from one direct write, since that watcher sees no writer. Where the kernel gives no answer, a file is now read again for a second for each MiB.
+  A whole hour for each such file would hash every new one hundreds of times, and keep it from being deleted.
+- **What remains.** One direct write below 1 MiB/s that outlasts `min-age`, by a process that the watcher cannot see. `CAP_LEASE` ends that on a local disk.
+- **Tests.** `TestFileWithoutAVisibleWriterMayBeInAWriteThatItsSizeAllows`, `TestWaitForWritesOutlastsAWriteThatHasChangedTheTimes`, `TestFileThatItsWriterChangesWithoutItsTimesIsImportedAgain`.
