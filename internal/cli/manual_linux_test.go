@@ -443,6 +443,12 @@ func TestManualUpgradesAPairOfRelease05(t *testing.T) {
 	})
 }
 
+func TestRolledBackFlagChangesNoRemoteOfRelease05(t *testing.T) {
+	s := newSandbox(t)
+	s.startOldPair("format-3.zip")
+	s.runOn("workstation", "bkv remote upgrade --rolled-back && exit 1 || test $? = 2\nbkv remote status 2>&1 | grep 'remote upgrade'")
+}
+
 func TestManualUpgradesOneServerOfAPair(t *testing.T) {
 	runInEachMode(t, func(s *manualScenario) {
 		s.startOldPair("format-2.zip")

@@ -47,17 +47,29 @@ func (s Snapshot) Replaces(repository codec.ID) bool {
 	return s.Settings[replacementPrefix+repository.String()] != ""
 }
 
-// Succeeds reports whether a clone that knows the snapshot known of another repository accepts s in its place. That is a successor's, or
-// a predecessor's whose members have all been restored since its replacement, as from backups that precede a move.
+// Succeeds reports whether a clone that knows the snapshot known of another repository accepts s in its place. That is a successor's.
+// Or the members of a predecessor have all been restored since its replacement, as from backups that precede a move, and s is of that
+// predecessor, or has replaced it after the restore. A copy only inherits such losses.
 func (s Snapshot) Succeeds(known Snapshot) bool {
-	if s.Replaces(known.Repository) {
-		return true
-	} else if !known.Replaces(s.Repository) {
-		return false
+	if _, isCopy := s.GetCopyTime(); isCopy || s.Replaces(known.Repository) {
+		return s.Replaces(known.Repository)
 	}
-	replacementTime := parseTime(known.Settings[replacementPrefix+s.Repository.String()])
-	return !slices.ContainsFunc(s.Members, func(m Membership) bool { return m.StaleReasons&StaleAdmission == 0 }) ||
-		slices.ContainsFunc(s.Losses, func(loss Loss) bool { return !loss.HadIntactPeer && loss.UnixTime >= replacementTime })
+	hasRestoreBetween := func(startTime, endTime int64) bool { // The loss of a replacement has a StartTime.
+		return slices.ContainsFunc(s.Losses, func(loss Loss) bool {
+			return !loss.HadIntactPeer && loss.StartTime == 0 && startTime <= loss.UnixTime && loss.UnixTime <= endTime
+		})
+	}
+	for name, value := range known.SelectReplacementSettings() {
+		if name == replacementPrefix+s.Repository.String() {
+			isAdmitted := !slices.ContainsFunc(s.Members, func(m Membership) bool { return m.StaleReasons&StaleAdmission == 0 })
+			if isAdmitted || hasRestoreBetween(parseTime(value), math.MaxInt64) {
+				return true
+			}
+		} else if s.Repository != known.Repository && s.Settings[name] != "" && hasRestoreBetween(parseTime(value), parseTime(s.Settings[name])) {
+			return true
+		}
+	}
+	return false
 }
 
 // SelectReplacementSettings returns the settings of s that name its predecessors.

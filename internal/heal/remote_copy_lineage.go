@@ -94,10 +94,10 @@ func (c *remoteCopy) isDestinationInUse() bool {
 	return c.mode != modeCopy && (c.source.GetSnapshot().IsCopyOf(destination.Repository) || len(destination.SelectReplacementSettings()) > 0)
 }
 
-// isReturnOfLostData reports whether the source is a copy, and the destination a remote in use whose servers have all lost data.
+// isReturnOfLostData reports whether the source is a copy, and the destination a remote in use.
 func (c *remoteCopy) isReturnOfLostData() bool {
 	_, isSourceCopy := c.source.GetSnapshot().GetCopyTime()
-	return isSourceCopy && c.isDestinationInUse() && c.session.GetSnapshot().HasUnhealedLoss()
+	return isSourceCopy && c.isDestinationInUse()
 }
 
 // checkLineage refuses a destination that is neither new nor related to the source. The mark of a copy is permanent, and a

@@ -185,6 +185,8 @@ func TestCopyMovesNoTagUnlessItsSourceHasLostData(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		main, offsite := f.newLab("main"), f.newDestination(1)
 		main.save(2)
+		f.restoreBackups(f.BackUp(0), f.BackUp(1)) // This loss precedes both tags.
+		f.admit(newOperator(f.Remote), nil)
 		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
 		for revision, repository := range map[string]*bkv.Repository{"HEAD": main.Repository, "HEAD~1": offsite.OpenClone(false)} {
 			MustReturn(repository.CreateTag(t.Context(), "v1", revision))
@@ -230,4 +232,23 @@ func TestReturnKeepsTheLostHeadOfABranchThatHasMovedOn(t *testing.T) {
 
 func getShortRecoveredName(head backend.Head) string {
 	return strings.TrimPrefix(backend.GetRecoveredName(head), backend.BranchPrefix)
+}
+
+func TestReturnKeepsAHeadThatAnAcceptedLossHasDiscarded(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main, offsite := f.newLab("main"), f.newDestination(1)
+		main.save(1)
+		retired := &lab{f.OpenClone(false), f, "main"}
+		key := retired.save(1)
+		lost := backend.Head{Name: "heads/main", Commit: MustReturn(retired.Resolve(t.Context(), "HEAD"))}
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		for index := range f.Servers {
+			f.corruptValue(index, retired.getValue(key))
+		}
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		SaveNewCommit(t, main.Repository, "later")
+		offsite.copyTo(f, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		ExpectValue(t, f.OpenClone(false), lost.Commit.String(), key, string(retired.getValue(key)))
+		MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{}))
+	})
 }

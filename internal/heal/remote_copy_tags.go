@@ -14,11 +14,12 @@ import (
 
 // settleDivergedTag handles a tag that has another value on m than in record, which is that of the source of copier.
 func (c *remoteCopy) settleDivergedTag(ctx context.Context, m *replica.Member, record replica.Record, copier *catchup.Copier) error {
-	if c.isDestinationInUse() || !c.source.GetSnapshot().HasUnhealedLoss() || !c.source.IsEveryServerUsable() || !c.session.IsEveryServerUsable() {
+	move, ownMove := record.GetMove(), m.GetCachedRecord(record.Ref).GetMove()
+	mayBeLost := c.source.GetSnapshot().HasUnhealedLoss() && !m.GetCachedRecord(record.Ref).IsConfirmed // Only a push to m confirms an entry.
+	if c.isDestinationInUse() || !mayBeLost || !c.source.IsEveryServerUsable() || !c.session.IsEveryServerUsable() {
 		c.refuse(record.Ref)
 		return nil
 	}
-	move, ownMove := record.GetMove(), m.GetCachedRecord(record.Ref).GetMove()
 	if err := c.keepRecovered(ctx, copier, record.Name, ownMove); err != nil {
 		return err
 	}

@@ -27,3 +27,5 @@ No client can fix the rest. Each case has a twin with the same files, URLs and r
 
 Refusing both would need an admission for each spelling of a URL, and so for each name, port, proxy and `~/.ssh/config` of a lab. An entry cannot store its author's URLs to any effect, since they are equal in each pair of histories.
 The tests are `TestKnownIssueOriginalOfAnUnrenamedCopyStillSavesPushes` and `TestKnownIssueUnrenamedCopyPassesItsPushesToARealServer`.
+
+A tester confirmed that one lab of release 0.5 with the old URL undoes an admission: the original and the copy then take each other out of service, as before the fix. Only `remote upgrade` may stop that release.

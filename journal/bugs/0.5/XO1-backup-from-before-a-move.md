@@ -8,3 +8,10 @@
 - **Not built.** An admission that gives the restored directories the successor's ID. A kill between its two entries would leave two repositories at the URLs of one pair, which every command refuses.
   For the same reason a clone ignores a restored predecessor until its admission, so that the labs keep using the other server if only one was restored.
 - **Test.** `TestLabsContinueAfterARestoreOfBackupsFromBeforeAMove`, `TestLabSavesPartiallyWhileOneServerHasABackupFromBeforeAMove`.
+
+A second tester found a regression and a rest, both in `TestCloneAcceptsOnlyTheRemotesThatContinueItsOwn`.
+
+| case | cause | fix |
+|---|---|---|
+| After a return from the offsite copy, each clone accepted that copy as its remote | the pair replaces it, and it inherits the pair's losses | no copy counts as restored |
+| A lab that was off from before the restore until after another move refused the last pair | that pair replaces only the restored repository | it counts too, if the restore lies between the two replacements |

@@ -6,3 +6,4 @@
 - **Fix.** `remote upgrade --rolled-back` puts a loss into the first snapshot. The manual, and the message of each clone that has seen format 3, name that flag.
 - **Not built.** `repair --rolled-back` as a second step: dates are wrong between the two, and a repeat of it changes the epochs. A loss in every upgrade would refuse each date since a branch's last push.
 - **Test.** `TestManualUpgradesARestoredBackupAndRefusesTheLostDates`.
+- **Regression.** On a remote of release 0.5 the flag exited 2 only after it had fenced out that release. The check now precedes every write (`TestRolledBackFlagChangesNoRemoteOfRelease05`).

@@ -5,5 +5,5 @@
   Meanwhile the live pair stayed marked as a copy.
 - **Cause.** A return treated a diverged head as a rebuild does, where nobody pushes to the destination.
 - **Fix.** It keeps that head under `recovered/`, as a clone does that pushes a lost head back. The merge then goes to the live pair, as an ordinary push. The same rule serves [a tag](XO2-recreated-tag-blocks-the-copy.md).
-  A destination without a loss on every server still refuses, since somebody has then pushed to the copy.
+  The first fix also required a loss without an intact peer. A second tester showed that `--accept-loss` records none, so that condition is gone.
 - **Test.** `TestReturnKeepsTheLostHeadOfABranchThatHasMovedOn`.
