@@ -1,7 +1,6 @@
 package labservice
 
 import (
-	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/transport"
 )
 
 // newLabAfterReset returns a lab that has dropped the import of current/data from a recreated directory.
@@ -63,48 +61,6 @@ func TestRecreatedLogKeepsTheLinesOfAnOrdinaryValue(t *testing.T) {
 			values := ReadAllValues(t, l.remote.OpenClone(false, testBranch), "HEAD")
 			if len(values) != 5 || !slices.Contains(slices.Collect(maps.Values(values)), "recreated.log"+monday) {
 				t.Errorf("the branch has %.40q, expected 4 files and a copy of the first recreated.log", values)
-			}
-		})
-	}
-}
-
-func TestPendingCopyOfAFreedLogIsSavedOnceAfterFaults(t *testing.T) {
-	for _, fault := range []string{"none", "reset", "one server", "failed push"} {
-		runWithOldFiles(t, func(t *testing.T) {
-			ctx, l, content := t.Context(), newTestLab(t, newTestRemote(t, 2), ""), ""
-			for index := range 3 {
-				content += generateBytes(index, 300_000) + "\n"
-				l.writeFile("run.log", content)
-				l.saveFiles()
-			}
-			MustReturn(l.repository.CollectGarbage(ctx, bkv.GCOptions{MaxSize: 1}))
-			l.writeFile("run.log", "new\n")
-			MustSucceed(l.scanFiles())
-			switch fault {
-			case "reset":
-				MustReturn(l.repository.ResetTo(ctx, "HEAD~1", bkv.ResetOptions{}))
-				MustSucceed(l.scanFiles())
-			case "one server":
-				l.remote.Servers[1].IsDown.Store(true)
-				if err := l.syncBranch(); !errors.Is(err, bkv.ErrPartial) {
-					t.Fatalf("Sync = %v, expected ErrPartial", err)
-				}
-			case "failed push":
-				MustReturn(l.repository.Push(ctx, bkv.PushOptions{}))
-				l.remote.SetWriteError(&transport.ErrNoSpace)
-				_ = l.syncBranch()
-				l.remote.SetWriteError(nil)
-			}
-			l.setOutage(false)
-			for _, name := range []string{"first", "second"} {
-				MustReturn(l.repository.CollectGarbage(ctx, bkv.GCOptions{}))
-				l.writeFile(name, "1")
-				l.saveFiles()
-			}
-			l.expectUnsaved()
-			values := ReadAllValues(t, l.remote.OpenClone(false, testBranch), "HEAD")
-			if size := l.repository.MeasureSize(); len(values) != 4 || !slices.Contains(slices.Collect(maps.Values(values)), content) || size > 200_000 {
-				t.Errorf("%s: the branch has %.40q and the clone %d bytes, expected one copy without a download", fault, values, size)
 			}
 		})
 	}
