@@ -35,6 +35,14 @@ func (m Mapping) getDirectoryPath(names *filetree.NameMap, directory string) str
 type Unmarked struct {
 	mapping    Mapping
 	isUnmarked map[string]bool
+	// storeEdits has the entry for RecordStore of each recorded directory that is still at its path, if mapping is exclusive.
+	storeEdits map[string]value.Ref
+}
+
+// RecordStore records that this store has the bindings that were valid when u was found, which earlier releases have not done.
+func (x *Index) RecordStore(ctx context.Context, u Unmarked) (err error) {
+	x.Root, err = tree.Apply(ctx, x.Objects, x.Root, iterateEdits(u.storeEdits))
+	return err
 }
 
 // Contains reports whether the innermost existing directory above the file of key is in u.
@@ -47,10 +55,12 @@ func (u Unmarked) Contains(key []byte) bool {
 // The result is empty if the directory of mapping was declared exclusive.
 func (x *Index) ForgetReplacedDirectories(ctx context.Context, r *Record, mapping Mapping) (Unmarked, error) {
 	statuses, err := x.forgetDirectories(ctx, r, mapping, []string{"/"})
-	unmarked := Unmarked{mapping, map[string]bool{}}
+	unmarked := Unmarked{mapping, map[string]bool{}, map[string]value.Ref{}}
 	for _, status := range statuses {
 		if status.exists && !r.IsExclusive && !mapping.IsExclusive {
 			unmarked.isUnmarked[status.name] = status.isUnmarked()
+		} else if status.isValid && status.token != (filetree.Marker{}) {
+			unmarked.storeEdits[status.bindingKey+storeSuffix] = x.getStoreEntry()
 		}
 	}
 	return unmarked, err

@@ -57,11 +57,12 @@ func (u diskUsage) getImportRoom() int64 {
 	return u.freeBytes - minDiskReserve - min(u.cloneSize/16, maxIndexReserve) - u.sizeLimit/2
 }
 
-// newDownloadLimit returns a bkv.ExportOptions.GetFreeSpace. An export may take half of what the imports leave, so they never block a small one.
+// newDownloadLimit returns a bkv.ExportOptions.GetFreeSpace. An export may take half of what the imports leave, and half of the
+// free space in any case, so that a small one is not refused.
 func (d *diskBudget) newDownloadLimit() func() int64 {
 	getReserve := sync.OnceValue(func() int64 {
 		usage := d.measureUsage()
-		return (usage.freeBytes-usage.getImportRoom())/2 + minDiskReserve/2
+		return (min(usage.freeBytes-usage.getImportRoom(), usage.freeBytes) + minDiskReserve) / 2
 	})
 	return func() int64 { return d.readFreeBytes() - getReserve() }
 }

@@ -53,3 +53,14 @@ func TestExportThatExceedsTheDiskOfTheCloneProceedsInParts(t *testing.T) {
 		l.saveFiles()
 	})
 }
+
+func TestSmallExportPassesTheReserveOfALargeClone(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		l, capacity := newTestLab(t, newTestRemote(t, 1), "max-size = '200M'"), int64(20_000_000)
+		CommitRandomValues(t, l.repository, "unsaved", 18, 1_000_000)
+		l.limitDisk(&capacity)
+		approveValue(t, l.remote.OpenClone(false), "approved", "calibration/gain", "1.07")
+		l.runExport(ExportConfig{Directory: l.directory, Branch: "approved", Prefix: "calibration/"}, "")
+		l.expectFile("gain", "1.07")
+	})
+}

@@ -337,6 +337,7 @@ func (d *directoryImporter) recordVersions(ctx context.Context) (err error) {
 	}
 	d.batch.baselineEdits = append(d.batch.baselineEdits,
 		func(index *baseline.Index) error { return index.UpdateRecord(ctx, d.mapping, d.stored, d.record) },
+		func(index *baseline.Index) error { return index.RecordStore(ctx, d.unmarked) },
 		func(index *baseline.Index) error { return index.StageImport(ctx, d.mapping, imported) },
 		func(index *baseline.Index) error {
 			if d.skippedCounts[filetree.SkipDeferred] > 0 { // the last batch records the listing

@@ -8,7 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	. "github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
 )
 
 // importReadOnly is importFiles while the directory refuses a marker, also from root.
@@ -39,6 +42,12 @@ func TestReadOnlyDirectoryCanBeRecreatedIfItIsExclusive(t *testing.T) {
 			w.writeFile("result", content)
 		}
 		w.writeFile("result", "monday")
+		w.importReadOnly(options)
+		mustSucceed(getWorktree(w.repository).WriteBaseline(t.Context(), func(index *baseline.Index) (err error) { // as release 0.5 leaves it
+			entries := collectItems(tree.Scan(t.Context(), index.Objects, index.Root, []byte("binding/")))
+			index.Root, err = tree.Apply(t.Context(), index.Objects, index.Root, pipeline.IterateSlice([]tree.Entry{{Key: entries[len(entries)-1].Key}}))
+			return err
+		}))
 		w.importReadOnly(options)
 		restored := w.copyClone()
 		if recreate("tuesday"); !isExclusive {

@@ -20,7 +20,9 @@ import (
 // version, so it ceases to match whenever any command changes the file's entry in Record.Files. It also ceases to match
 // once the remote has lost more objects than lostCount, since the file may then be the last copy of its value.
 func getStatEntry(digest filetree.StatDigest, version value.Ref, lostCount int) value.Ref {
-	fields := append(digest[:], version.Hash[:]...)
+	// The entries of release 0.5 lack statEntryFormat, and may describe a file that was read during a write.
+	const statEntryFormat = 2
+	fields := slices.Concat([]byte{statEntryFormat}, digest[:], version.Hash[:])
 	if lostCount > 0 {
 		fields = binary.AppendUvarint(fields, uint64(lostCount))
 	}

@@ -6,5 +6,6 @@
 - **Rejected.** Admitting files by their sizes, which refuses compressible or mostly local ones that fit. Downloading past the store, which needs a second cache within the watcher's memory, and loses the copy for an outage.
 - **Wrong guess: each download may take one object while any space is free.** Concurrent ones then exceeded the disk by 0.2 MB. They now wait for each other.
 - **Wrong guess: the order does not matter.** A value that never fits took the room of a small one in every attempt. Values whose size exceeds the room are now written last.
+- **Wrong guess: an export can leave the reserve of a collection.** That grows with `max-size`, so 1,000 bytes were refused beside 9 MiB of free space. An export may now always take half of that space.
 - **Cost.** Only where the disk is too small: the directory has both versions between the parts, each part compares the earlier files again, and the collection reads the values back from each server.
-- **Test.** `TestExportThatExceedsTheDiskOfTheCloneProceedsInParts`.
+- **Tests.** `TestSmallExportPassesTheReserveOfALargeClone`, `TestExportThatExceedsTheDiskOfTheCloneProceedsInParts`.

@@ -5,5 +5,5 @@
 - **Fix.** An exclusive directory needs no marker for this.
 - **Wrong guess: that is all.** The substitute for a marker covers the directory and the clone's store, so a restored clone would look like a recreated directory, and could import a reverted version again.
   Each binding now records its store, and the rule needs the same one.
-- **Cost.** One more entry for each directory. A directory in which no import has changed a file since the upgrade lacks it, and conflicts once more.
+- **Cost.** One more entry for each directory. Every scan of an exclusive import adds the missing ones, since a clone of release 0.5 has none, and its first recreated directory conflicted.
 - **Test.** `TestReadOnlyDirectoryCanBeRecreatedIfItIsExclusive`.
