@@ -29,6 +29,7 @@ func TestQuickVerificationAndAPassOfTheMarksReadEachRecordOnce(t *testing.T) {
 		for index, l := range f.saveBranches(branchCount, valueSize) {
 			l.save(index % 7) // The first read of a record without a listing covers three entries.
 		}
+		time.Sleep(2 * time.Minute) // A push may have run a step, and the sweep of the records that have changed since must be due now.
 		MustReturn(newOperator(f.Remote).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 		r, counts := f.countFileReads("/heads/")
 		MustReturn(newOperator(r).VerifyRemote(t.Context(), bkv.DefaultRemote, bkv.VerifyRemoteOptions{Quick: true}))
