@@ -116,3 +116,15 @@ func TestKnownIssueSplitThatAnotherBranchHasMergedLeavesNoEvidenceForTheDates(t 
 		knownissue.ExpectFailure(t, "of a forgotten split", "without the saved push", s.checkDatesAfterReplacement())
 	})
 }
+
+// The push cannot link to the move of the server that is down, and sends its commit again.
+func TestKnownIssueSplitThatAPartialPushHasMergedLeavesNoEvidenceForTheDates(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		s := f.createSplit(t, 1)
+		merger := f.newLab("main")
+		MustReturn(merger.Pull(t.Context(), bkv.PullOptions{}))
+		merger.pushWithout(1)
+		merger.save(1)
+		knownissue.ExpectFailure(t, "of a forgotten split", "without the saved push", s.checkDatesAfterReplacement())
+	})
+}
