@@ -14,3 +14,7 @@ A receipt of a leader and a sync without a push rest on such a verdict.
 **Cost.** One unsynced append to each server, in those pushes only. They still send no witness, so the loss is noticed by `repair`, `verify`, `remote status` and the pass of the marks, and not by the next push.
 
 **Test.** `TestLossOfAHeadIsReportedIfOthersHaveBuiltOnItBeforeItWasSaved`.
+
+**A mark of a commit that was never a head.** Seed 9000000000145 failed at 7a2ddc17: a sync confirmed its own commit, which only its merge had brought to the servers, and marked it.
+That mark is true, and the pass releases it like any ancestor. The simulation had required a move with exactly that head, and now requires one that contains it.
+`TestPushOfAnAncestorOfAnUnsavedHeadSendsAMarkThatARepairReleases` has that case.
