@@ -107,6 +107,7 @@ func (d *Downloader) FetchCommits(ctx context.Context, roots []Target, limits Co
 	}}
 	walk.getKnownSequence, walk.minGeneration = newSequenceFinder(d.session), limits.MinGeneration
 	walk.Add(roots...)
+	defer walk.dropUnlinkedFindings(r)
 	flusher, remaining := newFlusher(d.Cache, d.session.Config.Environment.Now), limits.Size
 	if remaining == 0 {
 		remaining = math.MaxInt64

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catalog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/loss"
@@ -332,6 +333,11 @@ func readAbsent(ctx context.Context, r *Reader, s *server) (data []byte) {
 	return data
 }
 
+// getPartialAddress returns as much of address as the object index has.
+func getPartialAddress(address slice.Address) slice.Address {
+	return catalog.GetPartialAddress(catalog.GetMarkerLocation(address))
+}
+
 // reportFindings stores where r has read corrupt bytes, and warns once of each such server. It omits the slices that a repair has
 // replaced, to which links and indexes still lead.
 func (d *Downloader) reportFindings(ctx context.Context, r *Reader) {
@@ -349,7 +355,9 @@ func (d *Downloader) reportFindings(ctx context.Context, r *Reader) {
 			encoded, isReplaced := bytes.CutPrefix(bytes.TrimSpace(line), []byte("replaced "))
 			marker, _ := hex.DecodeString(string(encoded))
 			if address, isValid := slice.DecodeMarker(marker); isReplaced && isValid {
-				findings = slices.DeleteFunc(findings, func(f finding) bool { return f.server == s && getSliceID(f.address) == getSliceID(address) })
+				findings = slices.DeleteFunc(findings, func(f finding) bool {
+					return f.server == s && getPartialAddress(f.address) == getPartialAddress(address)
+				})
 			}
 		}
 	}

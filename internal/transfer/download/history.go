@@ -62,7 +62,7 @@ func (r *Reader) readMarkers(ctx context.Context, locations map[object.Hash]obje
 		partial := catalog.GetPartialAddress(locations[hash])
 		extents[index] = &Extent{Address: partial, Length: slice.MarkerSize, Consume: func(marker []byte) error {
 			address, isValid := slice.DecodeMarker(marker)
-			if !isValid || catalog.GetPartialAddress(catalog.GetMarkerLocation(address)) != partial {
+			if !isValid || getPartialAddress(address) != partial {
 				return failure.Errorf(failure.ErrCorrupt, "the marker of a slice is invalid")
 			}
 			targets[index] = Target{Link: slice.Link{Address: address, Commit: slice.Abbreviate(hash)}, Head: hash}

@@ -109,6 +109,8 @@ type finding struct {
 	server  *server
 	address slice.Address
 	err     error
+	// hasIntactCopy is set if the other server has returned those bytes intact.
+	hasIntactCopy bool
 }
 
 // NewReader returns a Reader that asks members in their order, and an unusable one last. It performs no I/O.
@@ -287,7 +289,7 @@ func (r *Reader) Read(ctx context.Context, extents []*Extent) error {
 		for index, s := range r.servers {
 			if err := extent.attempts[index].corruption; err != nil && !errors.Is(err, errRejectedCopy) {
 				err = fmt.Errorf("%s is corrupt near offset %d of its pack: %w", extent.attempts[index].filePath, extent.getStart(), err)
-				r.findings = append(r.findings, finding{s, extent.Address, err})
+				r.findings = append(r.findings, finding{s, extent.Address, err, extent.IsRead})
 			}
 		}
 	}

@@ -50,6 +50,7 @@ func (d *Downloader) FetchSlices(ctx context.Context, roots []Target) error {
 	walk := Walk{IsNeeded: func(t Target) bool { return t.IsPart() || !local.Graph.ContainsPrefix(t.Commit[:]) }}
 	walk.getKnownSequence = newSequenceFinder(d.session)
 	walk.Add(roots...)
+	defer walk.dropUnlinkedFindings(r)
 	// The records of many slices are read together, beside the headers of the next ones.
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(2)

@@ -47,6 +47,8 @@ type Target struct {
 	chainSequence int64
 	// upload is the slice that links to the target, if that is a part.
 	upload slice.Address
+	// source is the slice that links to the target. It is zero for a move.
+	source sliceID
 	// isResumed is set if an earlier fetch has begun to store the target's upload.
 	isResumed bool
 }
@@ -63,9 +65,9 @@ func (t Target) GetRef() commitlog.RefID { return commitlog.RefID{Digest: t.Ref,
 // Follow returns the target of a link in the header of t.
 func (t Target) Follow(link slice.Link) Target {
 	if link.IsPart() {
-		return Target{Link: link, Generation: t.Generation, isResumed: t.isResumed, upload: t.Address}
+		return Target{Link: link, Generation: t.Generation, isResumed: t.isResumed, upload: t.Address, source: getSliceID(t.Address)}
 	}
-	next := Target{Link: link, Generation: t.Generation}
+	next := Target{Link: link, Generation: t.Generation, source: getSliceID(t.Address)}
 	if !link.Ref.IsZero() && link.Ref == t.Ref {
 		next.chainSequence = t.Sequence
 	}
@@ -84,6 +86,8 @@ type Walk struct {
 	// pending is a stack, so that the links of a round come before the targets that it has left.
 	pending []Target
 	isAdded map[sliceID]bool
+	// unlinked has the added slices to which no links lead from a root, each with the targets of its own links.
+	unlinked map[sliceID][]sliceID
 	// readRanges has the moves of each ref that the walk has read last.
 	readRanges map[commitlog.RefID]sequenceRange
 }
@@ -91,17 +95,46 @@ type Walk struct {
 type sequenceRange struct{ low, high int64 }
 
 // Add adds those of targets that are new and needed. They precede the pending ones, in their order.
-func (w *Walk) Add(targets ...Target) {
+func (w *Walk) Add(targets ...Target) { w.addTargets(targets, false) }
+
+// addTargets is Add. With isReadAhead, targets are neither roots nor links.
+func (w *Walk) addTargets(targets []Target, isReadAhead bool) {
 	if w.isAdded == nil {
-		w.isAdded, w.readRanges = map[sliceID]bool{}, map[commitlog.RefID]sequenceRange{}
+		w.isAdded, w.unlinked, w.readRanges = map[sliceID]bool{}, map[sliceID][]sliceID{}, map[commitlog.RefID]sequenceRange{}
 	}
 	start := len(w.pending)
 	for _, target := range targets {
+		id := getSliceID(target.Address)
 		if w.isNew(target) {
-			w.isAdded[getSliceID(target.Address)], w.pending = true, append(w.pending, target)
+			w.isAdded[id], w.unlinked[id], w.pending = true, nil, append(w.pending, target)
+		}
+		if links, isSourceUnlinked := w.unlinked[target.source]; isSourceUnlinked {
+			w.unlinked[target.source] = append(links, id)
+		} else if !isReadAhead {
+			w.markLinked(id)
 		}
 	}
 	slices.Reverse(w.pending[start:])
+}
+
+// markLinked removes id from w.unlinked, with all that its links lead to.
+func (w *Walk) markLinked(id sliceID) {
+	links := w.unlinked[id]
+	delete(w.unlinked, id)
+	for _, link := range links {
+		w.markLinked(link)
+	}
+}
+
+// dropUnlinkedFindings removes the findings of r that have no intact copy, and that w has met only by reading ahead. A record keeps
+// its broken moves, and the other server need not have their slices at all.
+func (w *Walk) dropUnlinkedFindings(r *Reader) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.findings = slices.DeleteFunc(r.findings, func(f finding) bool {
+		_, isUnlinked := w.unlinked[getSliceID(f.address)]
+		return isUnlinked && !f.hasIntactCopy
+	})
 }
 
 func (w *Walk) isNew(target Target) bool {
@@ -158,7 +191,7 @@ func (w *Walk) AddEarlierMoves(ctx context.Context, r *Reader, targets []Target,
 	for index, ref := range refs {
 		w.readRanges[ref] = ranges[index]
 	}
-	w.Add(slices.Concat(earlier...)...)
+	w.addTargets(slices.Concat(earlier...), true)
 	return err
 }
 

@@ -22,8 +22,8 @@ Each transfer that writes, and each step, continues it for about 1 MiB or 16 bat
 | Ask the object index, which has an entry for each slice | It is a hint, and still has the slices of broken moves, so neither answer decides. |
 | End the finding after a later pass of the scrub has not listed the slice | It needs no person, but takes up to 40 days at 1.5 TB, and `status` is wrong until then. |
 
-**Left.** A walk that exceeds one sync leaves the false alarm for that long, and the simulation refuses that: seed 9000000000063 did at 8a8f4c5d, after a new disk and an accepted loss.
-Dropping the finding of a slice that the other server lists as broken would pass that seed. It was rejected, since a saved move on this server may reach that slice. `TestKnownIssueFindingOfAnUnreachedSliceOutlivesASyncOnAVeryLargeRemote` shows the rest.
+**Left.** A walk that exceeds one sync leaves the false alarm for that long. A fetch [no longer stores such a finding](seed-9000000000063-read-ahead-stores-a-finding.md), but `verify` and a lookup still can.
+`TestKnownIssueFindingOfAnUnreachedSliceOutlivesASyncOnAVeryLargeRemote` shows the rest.
 
 **Tests.** `TestSyncEndsTheFindingOfAnUnreachedSliceThatTheInventoryLeavesUndecided`, `TestSyncsContinueTheSearchForAnUnreachedSlice`, `TestSearchKeepsTheFindingOfAReachedSlice`, `TestRepairAndFullMaintenanceEndTheFindingOfAnUnreachedSlice`.
 They get the unreached slice from a killed push and the finding from `verify`, where the seed has a restore and a sync.
