@@ -111,6 +111,24 @@ func TestRepeatedAdmissionLeavesALaterRollbackToHealing(t *testing.T) {
 	}
 }
 
+func TestRollbackAcrossAnAdmissionIsHealedAtTheURLsOfThatAdmission(t *testing.T) {
+	for index := range 2 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				main := f.newLab("main")
+				main.save(1)
+				backup := f.BackUp(index)
+				f.admit(newOperator(f.Remote), nil)
+				main.save(1)
+				f.ReplaceDisk(index, backup)
+				f.runSteps()
+				main.save(1)
+				f.expectHealed()
+			})
+		})
+	}
+}
+
 func TestAdmissionOfCurrentMembersCanBeRepeatedAfterAKill(t *testing.T) {
 	for caseIndex := range 4 {
 		index, appendLimit := caseIndex%2, int64(caseIndex/2)

@@ -5,7 +5,7 @@
 - **Cause.** The name of the store directory is a server's identity, and a server offers no rename. An admission that found no new name wrote nothing, since it may be a repeat.
 - **Fix.** Such an admission now raises the generation, and stores it as the minimum in `last-admission`. A second URL of one directory shows that write, and an original does not. A directory below the minimum is no member: it gets no
   push, no snapshot and no healing. The setting also has a digest of the URLs of the last admission, so a repeat still writes nothing.
-- **Cost.** No request in any other command. After such an admission, a rollback of one disk to before it needs another admission, where it healed by itself. So does a kill between its two entries. Release 0.5 ignores the setting, and heals the original as before.
+- **Cost.** No request in any other command. After such an admission, [only a clone with its URLs](needless-admission-ends-healing.md) heals a rollback of one disk to before it, or a kill between its two entries. Release 0.5 ignores the setting, and heals the original as before.
 - **Tests.** `TestAdmissionOfAnUnrenamedCopyTakesItsOriginalOutOfService`, `TestAdmittedUnrenamedCopiesPassNoPushToARealServer`, and the others in their file. The simulation admits with `--rolled-back`, which confirms nothing.
 
 An earlier note called this impossible, because the original then equals a rollback of the copy. That is true, but only a rollback across an admission has to be refused, and one across a rename already is.
