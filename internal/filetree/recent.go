@@ -20,6 +20,8 @@ const (
 type RecentFiles struct {
 	mutex     sync.Mutex
 	sightings map[sightingKey]sighting
+	// startTimes has the start of the last import of each directory.
+	startTimes map[string]time.Time
 }
 
 // sightingKey has either a path or an inode.
@@ -48,16 +50,24 @@ func (s sighting) describes(info fs.FileInfo) bool {
 	return s.hasSameFile(info) && s.size == info.Size() && s.modificationTime == info.ModTime().UnixNano()
 }
 
-// dropExpired also makes room, if f is full, by dropping the files that have reached minAge. It and addSighting accept a nil f.
-func (f *RecentFiles) dropExpired(minAge time.Duration) {
-	if f != nil {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		isFull := len(f.sightings) >= maxSightingCount
-		maps.DeleteFunc(f.sightings, func(_ sightingKey, s sighting) bool {
-			return time.Since(s.foundTime) > sightingLifetime || (isFull && s.foundTime.Sub(s.digestSince) >= max(minAge, maxTimestampResolution))
-		})
+// dropExpired precedes each import of directory. If f is full, it also drops the files that have reached minAge, unless the previous
+// import has still found them, as it does one that waits for a batch or a server. It and addSighting accept a nil f.
+func (f *RecentFiles) dropExpired(directory string, minAge time.Duration) {
+	if f == nil {
+		return
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isFull, previousStart := len(f.sightings) >= maxSightingCount, f.startTimes[directory]
+	maps.DeleteFunc(f.sightings, func(key sightingKey, s sighting) bool {
+		excessAge := s.foundTime.Sub(s.digestSince) - max(minAge, maxTimestampResolution)
+		isImported := key.directory == directory && excessAge >= 0 && s.foundTime.Before(previousStart)
+		return time.Since(s.foundTime) > sightingLifetime || (isFull && (isImported || excessAge > sightingLifetime))
+	})
+	if f.startTimes == nil {
+		f.startTimes = map[string]time.Time{}
+	}
+	f.startTimes[directory] = time.Now()
 }
 
 // addSighting returns the previous sightings of the file and of its path. Each may be zero.
