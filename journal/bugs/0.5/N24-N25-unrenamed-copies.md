@@ -29,3 +29,4 @@ Refusing both would need an admission for each spelling of a URL, and so for eac
 The tests are `TestKnownIssueOriginalOfAnUnrenamedCopyStillSavesPushes` and `TestKnownIssueUnrenamedCopyPassesItsPushesToARealServer`.
 
 A tester confirmed that one lab of release 0.5 with the old URL undoes an admission: the original and the copy then take each other out of service, as before the fix. Only `remote upgrade` may stop that release.
+If both servers are copied, no write of the admission reaches an original, with or without a rename. That is the manual's rehearsal, which must leave the real servers in service, so the manual now says so.
