@@ -3,6 +3,7 @@ package branchsync_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -52,11 +53,34 @@ func (f *lazyFleet) syncUntilSaved(maxRoundCount int) (failureCount int) {
 	}
 }
 
+func TestFailedSyncMovesNoBranchToACommitThatWasNeverItsHead(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	operator := servers.CloneFrom()
+	saved := SaveNewCommit(t, operator, "base")
+	restoreBackups, lab, analyst := servers.TakeBackups(), servers.CloneLazily(), servers.CloneLazily()
+	MustSucceed(SwitchTo(ctx, lab, "lab", "main"))
+	SaveNewCommit(t, lab, "result")
+	draft := CommitKey(t, analyst, "calibration", "draft")
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab"}))
+	SaveNewCommit(t, analyst, "final")
+	restoreBackups()
+	ExpectRepair(t, operator, bkv.RepairOptions{Admit: AnnounceReplacements(operator, bkv.DefaultRemote)}, nil)
+	for range 2 {
+		if _, err := analyst.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+			t.Fatalf("Sync = %v, expected ErrCorrupt", err)
+		}
+	}
+	expected := map[string]bkv.Hash{"heads/main": saved, fmt.Sprintf("heads/recovered/main-%.8s", draft): draft}
+	if heads := servers.ReadHeads(0); !maps.Equal(heads, expected) {
+		t.Errorf("the server has the heads %v, expected %v", heads, expected)
+	}
+}
+
 func TestSyncsOfLazyClonesRestoreTheirInterleavedCommits(t *testing.T) {
 	const stepCount = 6
-	for seed := range uint64(8) {
-		isShared, hasOtherURLs := seed&1 != 0, seed&2 != 0
-		t.Run(fmt.Sprintf("seed=%d,isShared=%t,hasOtherURLs=%t", seed, isShared, hasOtherURLs), func(t *testing.T) {
+	for seed := range uint64(12) {
+		isShared, procedure := seed%2 != 0, []string{"restore", "rebuild at other URLs", "restore with a lazy admission"}[seed%3]
+		t.Run(fmt.Sprintf("seed=%d,isShared=%t,%s", seed, isShared, procedure), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			fleet := &lazyFleet{Remote: StartOnHTTP(t, 2), branches: []string{"main", "lab/1", "lab/2"}, keysByBranch: map[string][]string{}}
@@ -87,16 +111,30 @@ func TestSyncsOfLazyClonesRestoreTheirInterleavedCommits(t *testing.T) {
 			}
 
 			servers := fleet.Remote
-			if hasOtherURLs {
+			switch procedure {
+			case "rebuild at other URLs":
 				servers = rebuilt
 				for _, clone := range fleet.clones {
 					MustSucceed(clone.SetRemoteURLs(t.Context(), bkv.DefaultRemote, rebuilt.URLs...))
 				}
-			} else {
+			case "restore":
 				restoreBackups()
 				ExpectRepair(t, operator, bkv.RepairOptions{Admit: AnnounceReplacements(operator, bkv.DefaultRemote)}, nil)
+			default: // That clone knows the lost heads, which keep both servers out of service.
+				operator = fleet.CloneLazily()
+				restoreBackups()
+				ExpectRepair(t, operator, bkv.RepairOptions{Admit: AnnounceReplacements(operator, bkv.DefaultRemote)}, bkv.ErrCorrupt)
+				for index := 0; fleet.GetHealth(0) == bkv.ServerLost; index++ {
+					if index == 2*stepCount*len(fleet.clones) {
+						t.Fatalf("the servers are out of service after %d steps", index)
+					}
+					MustSucceed(RunMaintenanceStep(t.Context(), fleet.clones[index%len(fleet.clones)]))
+				}
 			}
-			if fleet.syncUntilSaved(2*stepCount) == 0 {
+			if seed >= 6 { // Each sync of that branch must now merge first.
+				SaveNewCommit(t, servers.CloneLazily(), "newcomer")
+			}
+			if fleet.syncUntilSaved(2*stepCount) == 0 && procedure != "restore with a lazy admission" {
 				t.Error("no sync has failed, so no clone has depended on another")
 			}
 			reader := servers.CloneFrom()

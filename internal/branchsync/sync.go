@@ -88,7 +88,7 @@ func Run(ctx context.Context, tracker *tracking.Session, request Request) (Resul
 	if s.remote.Close(); s.hasSaved && s.result.Status == backend.UpToDate {
 		s.result.Status = backend.Saved
 	}
-	err = s.reportEarlierPushes(err)
+	err = s.reportEarlierPushes(tracker.PushCompleteAncestors(ctx, s.Name, err))
 	return s.result, err
 }
 
@@ -254,7 +254,7 @@ func (s *syncRun) pushBacklog(ctx context.Context, commit object.Hash, mayOffer 
 		pushed, err := s.tracker.PushThrough(ctx, s.remote, request)
 		backlog, isBacklog := errors.AsType[*backend.BacklogError](err)
 		if !isBacklog {
-			return pushed, s.tracker.PushCompleteAncestors(ctx, request.Heads[0], err)
+			return pushed, err
 		}
 		pushed, err = s.tracker.Push(ctx, backend.PushRequest{Heads: []backend.Head{{Name: s.Name, Commit: backlog.Ancestor}}, LimitsEachCommit: true})
 		if pushed.Status.IsAccepted() {

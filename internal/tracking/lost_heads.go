@@ -5,13 +5,15 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/store"
 )
 
 // RestoreLostHeads follows an operation that has loaded the servers, and has used only some refs. If the servers may have
 // lost another head that this clone has seen, it compares them all, and fetches the lost ones, which pushes them back.
 func (s *Session) RestoreLostHeads(ctx context.Context) error {
-	if err := s.queueIncompleteHeads(); err != nil {
+	if err := s.queueIncompleteHeads(ctx); err != nil {
 		return err
 	}
 	state, err := s.Store.Local.GetState()
@@ -35,16 +37,19 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	})
 }
 
-// queueIncompleteHeads moves each of incompleteHeads from keptHeads to pendingHeads, as the remote may have its objects again.
-func (s *Session) queueIncompleteHeads() error {
+// queueIncompleteHeads moves those of incompleteHeads from keptHeads to pendingHeads whose objects the remote may have again: each tag,
+// and each branch head that isFetchedAgain finds. A failed attempt searches the remote, and an analyst has a lost head of every lab.
+func (s *Session) queueIncompleteHeads(ctx context.Context) error {
 	state, err := s.Store.Local.GetState()
-	if err != nil {
+	if err != nil || !s.Remote.IsEveryServerUsable() {
 		return err
 	}
 	var updates []store.RefUpdate
 	for _, head := range incompleteHeads.listHeads(state, s.RemoteName) {
-		if s.Remote.IsEveryServerUsable() && keptHeads.containsHead(state, s.RemoteName, head) &&
-			!s.Store.Graph.GetLosses().IsDiscarded(head.Name, head.Commit) {
+		if !keptHeads.containsHead(state, s.RemoteName, head) || s.Store.Graph.GetLosses().IsDiscarded(head.Name, head.Commit) {
+			continue
+		}
+		if backend.IsTag(head.Name) || s.isFetchedAgain(ctx, state, head) {
 			updates = append(updates, keptHeads.deleteHead(s.RemoteName, head), pendingHeads.addHead(s.RemoteName, head))
 		}
 	}
@@ -52,4 +57,16 @@ func (s *Session) queueIncompleteHeads() error {
 		return nil
 	}
 	return s.Store.Local.UpdateRefs(updates)
+}
+
+// isFetchedAgain reports whether the clone's commits show that the remote has head.Commit, on that branch or on one that is also local.
+func (s *Session) isFetchedAgain(ctx context.Context, state store.State, head backend.Head) bool {
+	names := sliceutil.Map(state.ListRefs(backend.BranchPrefix), func(ref store.Ref) string { return ref.Name })
+	return slices.ContainsFunc(append(names, head.Name), func(name string) (isAncestor bool) {
+		trackingName, _ := s.getTrackingName(name)
+		if tracked, found := state.GetRef(trackingName); found {
+			isAncestor, _ = s.Store.Graph.IsAncestor(lazy.WithoutDownloads(ctx), head.Commit, tracked) // Deferred history shows nothing.
+		}
+		return isAncestor
+	})
 }

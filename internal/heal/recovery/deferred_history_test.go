@@ -62,6 +62,7 @@ func TestLazyCloneSyncsALostBranchOnceItsValuesAreBack(t *testing.T) {
 		}
 		MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
 		SaveNewCommit(t, writer, "later")
+		MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{}))
 
 		MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
 		ExpectRevision(t, servers.CloneLazily(), "origin/approved", commit)
@@ -69,4 +70,35 @@ func TestLazyCloneSyncsALostBranchOnceItsValuesAreBack(t *testing.T) {
 			t.Errorf("the clone still has the incomplete heads %v", heads)
 		}
 	})
+}
+
+// countRequestsBesideLostHeads returns the reads of an analyst's first two syncs after a restore has removed the head of each lab.
+func countRequestsBesideLostHeads(t *testing.T, labCount int) (counts [2]int64) {
+	ctx, servers := t.Context(), StartMetered(t)
+	writer := servers.CloneFrom()
+	SaveNewCommit(t, writer, "first")
+	restoreBackups := servers.TakeBackups()
+	for index := range labCount {
+		MustSucceed(SwitchTo(ctx, writer, fmt.Sprint("lab/", index), "main"))
+		SaveNewCommit(t, writer, fmt.Sprint("result", index))
+	}
+	analyst := servers.CloneLazily()
+	restoreBackups()
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
+	for index, expectedErr := range []error{bkv.ErrCorrupt, nil} {
+		analyst = reopenClone(servers, analyst)
+		counts[index], _ = servers.CountReads(func() {
+			if _, err := analyst.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, expectedErr) {
+				t.Fatalf("sync %d returned %v, expected %v", index, err, expectedErr)
+			}
+		})
+	}
+	return counts
+}
+
+func TestLostHeadsOfOtherLabsCostOneSyncALinearSearch(t *testing.T) {
+	const labCount, maxReadsPerHead, maxIdleReadCount = 30, 150, 30
+	if counts := countRequestsBesideLostHeads(t, labCount); counts[0] > labCount*maxReadsPerHead || counts[1] > maxIdleReadCount {
+		t.Errorf("the syncs have sent %v reads, expected at most %d and %d", counts, labCount*maxReadsPerHead, maxIdleReadCount)
+	}
 }

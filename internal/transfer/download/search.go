@@ -201,15 +201,26 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 	if err != nil {
 		return err
 	}
+	// A restore removes the slices of lost heads. That is final, and hides no slice of a move, unless the server has such a move again.
+	isUnreferenced := map[sliceID]bool{}
 	if !l.isStrict {
-		others = append(listUnreferenced(l.reader.session), others...)
+		unreferenced := listUnreferenced(l.reader.session)
+		for _, target := range unreferenced {
+			isUnreferenced[getSliceID(target.Address)] = true
+		}
+		for _, target := range others {
+			delete(isUnreferenced, getSliceID(target.Address))
+		}
+		others = append(unreferenced, others...)
 	}
-	for _, target := range l.unreadable {
+	mayHideMoves := func(target Target) bool { return !isUnreferenced[getSliceID(target.Address)] }
+	retried := slices.DeleteFunc(slices.Clone(l.unreadable), func(target Target) bool { return !mayHideMoves(target) })
+	for _, target := range retried {
 		delete(l.isVisited, getSliceID(target.Address))
 	}
-	l.walk.Restore(l.unreadable)
-	l.unreadable = nil
-	if err = l.runWalk(ctx, searched, others); err == nil && len(l.missing) > 0 && len(l.unreadable) > 0 {
+	l.walk.Restore(retried)
+	l.unreadable = slices.DeleteFunc(l.unreadable, mayHideMoves)
+	if err = l.runWalk(ctx, searched, others); err == nil && len(l.missing) > 0 && slices.ContainsFunc(l.unreadable, mayHideMoves) {
 		// The links of a lost slice are lost too, so the heads and the index may not lead to the slice of an earlier move.
 		if err = l.reader.run(ctx, searched.server, func(ctx context.Context) (err error) {
 			others, err = listAllMoves(ctx, searched.server.member)

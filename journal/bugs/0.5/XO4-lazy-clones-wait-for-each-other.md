@@ -6,11 +6,15 @@
 
 **Cause.** A push sends its head or nothing. Each lab's head needed a value that only the other had.
 
-**Fix.** A lazy clone's sync that fails on a lost object pushes the newest commits whose objects, and whose ancestors' objects, it has (`tracking.PushCompleteAncestors`). Only a first-parent ancestor moves the branch itself:
-a merged lab's commit was never the state of a branch such as `approved`. The others get `recovered/` branches, which listings omit once the branch contains them.
+**Fix.** A lazy clone's sync that fails on a lost object pushes the newest commits whose objects, and whose ancestors' objects, it has (`tracking.PushCompleteAncestors`). They get `recovered/` branches, which listings omit once the branch contains them.
+
+**A second tester's finds in the first version.**
+- It moved the branch itself to a first-parent ancestor. Readers then got an analyst's draft, which had been pushed only together with its correction. No branch moves now.
+- It followed only a failed push. After anybody's new push, the sync failed earlier, in its merge. It now follows the whole sync.
+- A lost head that a lazy clone knows keeps both servers out of service, where no sync runs. A step now restores the same ancestors (`restoreCompleteAncestors`). My first attempt stopped its walk at a commit that the servers have, but the admission's salvage had stored those commits without their values.
 
 **Not built.** A search by trial pushes needs no check of objects, but abandons an upload at each failure, and finds no second parent.
 
 **Cost.** Each failing sync reads the unsent commits, and looks up one object for each commit at the boundary. A history takes one round of syncs for each change of author, so a busy shared branch is restored sooner by `repair` in each clone.
 
-**Test.** `TestSyncsOfLazyClonesRestoreTheirInterleavedCommits`. The tester's script passes in both modes.
+**Test.** `TestSyncsOfLazyClonesRestoreTheirInterleavedCommits` and `TestFailedSyncMovesNoBranchToACommitThatWasNeverItsHead`. Both testers' scripts pass.
