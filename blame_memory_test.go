@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 // The test is not parallel, since it measures the allocations of the process.
@@ -26,4 +28,33 @@ func TestBlameOfOneCellDoesNotListEveryCell(t *testing.T) {
 	if bytesPerCell := (after.TotalAlloc - before.TotalAlloc) / (size * size); len(attributions) != 1 || bytesPerCell > maxBytesPerCell {
 		t.Errorf("%d attributions took %d bytes for each cell, expected 1 and at most %d", len(attributions), bytesPerCell, maxBytesPerCell)
 	}
+}
+
+// measureLogBlame returns the bytes that the blame of a log allocates, after versionCount commits that each append 20 lines.
+func measureLogBlame(t *testing.T, versionCount int) uint64 {
+	const linesPerVersion = 20
+	repository := initRepositoryAt(t, new(int64(1)))
+	var log []byte
+	for line := range versionCount * linesPerVersion {
+		if log = fmt.Appendln(log, "measurement", line, "has ended"); (line+1)%linesPerVersion == 0 {
+			commitKey(t, repository, "run.log", string(log))
+		}
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	attributions := mustReturn(mustReturn(repository.OpenSnapshot(t.Context(), "HEAD")).Blame(t.Context(), CellQuery{Key: "run.log"}))
+	runtime.ReadMemStats(&after)
+	if len(attributions) != versionCount*linesPerVersion {
+		t.Fatalf("blame has attributed %d lines, expected %d", len(attributions), versionCount*linesPerVersion)
+	}
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// Four times the versions take four times the bytes if the cost is linear, and 16 times if it is quadratic. The test is not parallel either.
+func TestKnownIssueBlameOfALogHasAQuadraticCost(t *testing.T) {
+	var failure error
+	if short, long := measureLogBlame(t, 50), measureLogBlame(t, 200); long > 8*short {
+		failure = fmt.Errorf("blame has allocated %d bytes for 50 versions and %d for 200, expected linear growth", short, long)
+	}
+	knownissue.ExpectFailure(t, "of a long blame", "expected linear growth", failure)
 }

@@ -2,6 +2,7 @@ package ancestry
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
@@ -202,4 +204,33 @@ func TestIndexAnswersBeyond65536Chains(t *testing.T) {
 			t.Errorf("the index has only %d chains", len(x.tips))
 		}
 	}
+}
+
+// listRunsAfterChains lists the runs of a history with one fork, in an index that already has chainCount chains. Adding a commit for
+// each would take quadratic time.
+func listRunsAfterChains(t *testing.T, chainCount int) error {
+	h := &history{}
+	root := h.addLine(1, 1)
+	branch, fork := h.addLine(1, 2, root...), h.addLine(1, 3, root...)
+	heads := slices.Concat(h.addLine(1, 4, fork...), h.addLine(1, 5, fork...))
+	x := Open(nil, nil, newLocalReader(t, h))
+	_, err := x.findNodes(t.Context(), branch, maxUnindexedCount)
+	MustSucceed(t, err)
+	x.tips = append(x.tips, slices.Repeat(x.tips[:1], chainCount-len(x.tips))...)
+	runs, err := Pair{x}.ListRuns(t.Context(), heads, root, nil)
+	if expected := h.walkRuns(slices.Concat(fork, heads), nil); !errors.Is(err, errTooManyChains) && !slices.Equal(runs, expected) {
+		t.Errorf("after %d chains, ListRuns = %v, %v; expected %v or errTooManyChains", chainCount, runs, err, expected)
+	}
+	return err
+}
+
+func TestQueryBeyondTheLastChainGivesNoWrongRuns(t *testing.T) {
+	t.Parallel()
+	MustSucceed(t, listRunsAfterChains(t, maxChainCount-2))
+	_ = listRunsAfterChains(t, maxChainCount-1)
+}
+
+func TestKnownIssueIndexAddsNoCommitBeyondTheLastChain(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "N40", "needs more than", listRunsAfterChains(t, maxChainCount))
 }

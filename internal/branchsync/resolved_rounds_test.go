@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -92,4 +93,52 @@ func TestSyncWithResolutionsIsSavedBesideAFasterWriter(t *testing.T) {
 			ExpectValue(t, servers.CloneFrom(), "main", "status", "slow")
 		})
 	}
+}
+
+// syncBesidePeriodicWriter returns the error of a sync with a resolution, under a simulated clock. Another client changes the resolved key
+// after every three of its round trips, and sends it by push or by sync, until that fails or the first sync has ended.
+func syncBesidePeriodicWriter(t *testing.T, servers *Remote, roundTripTime time.Duration, usesSync bool) error {
+	fast, link := servers.CloneThrough(NewFastLink()), NewFastLink()
+	SaveNewCommit(t, fast, "base")
+	slow := servers.CloneThrough(link)
+	link.RoundTripTime = roundTripTime
+	CommitKey(t, slow, "status", "slow")
+	result := make(chan error, 1)
+	go func() {
+		_, err := slow.Sync(t.Context(), bkv.SyncOptions{Merge: bkv.MergeOptions{Resolutions: []bkv.Resolution{{Key: "status", Take: bkv.TakeOurs}}}})
+		result <- err
+	}()
+	var err error
+	for index := 0; err == nil && len(result) == 0; index++ {
+		if CommitKey(t, fast, "status", fmt.Sprint(index)); usesSync {
+			_, err = fast.Sync(t.Context(), bkv.SyncOptions{})
+		} else {
+			_, err = fast.Push(t.Context(), bkv.PushOptions{})
+		}
+		time.Sleep(3 * roundTripTime)
+	}
+	if err != nil && !errors.Is(err, bkv.ErrRefused) && !errors.Is(err, bkv.ErrConflict) {
+		t.Errorf("the other client has failed with %v, expected a refusal or a conflict", err)
+	}
+	return <-result
+}
+
+func TestSyncWithResolutionsIsSavedOverASlowLinkBesideAPeriodicWriter(t *testing.T) {
+	for _, usesSync := range []bool{false, true} {
+		t.Run(fmt.Sprint("usesSync=", usesSync), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, servers *Remote) {
+				if err := syncBesidePeriodicWriter(t, servers, 300*time.Millisecond, usesSync); err != nil {
+					t.Fatal(err)
+				}
+				ExpectValue(t, servers.CloneThrough(NewFastLink()), "main", "status", "slow")
+			})
+		})
+	}
+}
+
+// A push waits at most 30 s for a reservation, and each round of this sync takes longer.
+func TestKnownIssueSyncWithResolutionsAndLongRoundsIsRefusedBesideAFasterWriter(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		knownissue.ExpectFailure(t, "CO9", "has moved during each of 8 rounds", syncBesidePeriodicWriter(t, servers, 5*time.Second, false))
+	})
 }

@@ -116,3 +116,15 @@ func TestKnownIssueLogOfLabsThatNeverPullMakesAMergeReadTheWholeHistory(t *testi
 	}
 	knownissue.ExpectFailure(t, "N39", "grows with the history", failure)
 }
+
+// Until a fold is cheaper, the merge replays every commit that such a lab lacks.
+func TestKnownIssueLabThatNeverPullsMakesEarlyMergesReadTheWholeHistory(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "N39", "grows with the history", dailyEdits{isolatedCount: 2}.checkReadGrowth(t))
+}
+
+func TestKnownIssueFirstMergeOfACloneReadsTheWholeHistoryOfEqualWrites(t *testing.T) {
+	t.Parallel()
+	edits := dailyEdits{dateWriterCount: 6, editCache: func(files memoryFiles) { clear(files) }}
+	knownissue.ExpectFailure(t, "ME9", "grows with the history", edits.checkReadGrowth(t))
+}

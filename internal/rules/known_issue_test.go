@@ -74,3 +74,13 @@ func TestKnownIssueUndeclaredLogEntriesOfOneDateConflict(t *testing.T) {
 	_, err := (&Rule{Strategy: Union}).Merge([]byte(base), []byte(base+"2026-01-03: cleaned\n"), []byte(base+"2026-01-03: filled\n"))
 	knownissue.ExpectFailure(t, "N57", errUndeclared.Error(), err)
 }
+
+// Every declaration gives these two deletions one result, so no second history needs the conflict.
+func TestKnownIssueUndeclaredDeletionsOfDifferentLinesConflict(t *testing.T) {
+	const base, left, right, expected = "a=1\nb=2\nc=3\nd=4\n", "b=2\nc=3\nd=4\n", "a=1\nb=2\nc=3\n", "b=2\nc=3\n"
+	for _, rule := range []*Rule{newLogRule(""), mustParseRule(t, "merge='set'"), mustParseRule(t, "merge='settings'", "separator='='")} {
+		runMergeCases(t, rule, []mergeCase{{"declared", base, left, right, expected}})
+	}
+	_, err := (&Rule{Strategy: Union}).Merge([]byte(base), []byte(left), []byte(right))
+	knownissue.ExpectFailure(t, "N57", errUndeclared.Error(), err)
+}

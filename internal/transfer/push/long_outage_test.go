@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
@@ -46,25 +47,43 @@ func (l *lab) pushPartially(prefix string, pushCount, valueSize int) (head backe
 	return head
 }
 
+// maxStateBytesPerPush allows for the four writes of its state by a push.
+const maxStateBytesPerPush = 4 * 160
+
+// measureStateGrowth returns the bytes that each earlier partial push adds to the local writes of a push.
+func (f *fixture) measureStateGrowth(t *testing.T) int64 {
+	const pushCount = 40
+	writer := f.newLab()
+	writer.save("first")
+	files, store := &countingFiles{Files: writer.config.Files}, &countingStore{Store: writer.config.Local.Store}
+	writer.config.Files, writer.config.Local.Store = files, store
+	var byteCounts, lookupCounts [2]int64
+	for round := range 2 {
+		writer.pushPartially(fmt.Sprint(round, "/"), pushCount-1, 100)
+		files.byteCount.Store(0)
+		store.lookupCount.Store(0)
+		writer.pushPartially(fmt.Sprint(round, "/counted"), 1, 100)
+		byteCounts[round], lookupCounts[round] = files.byteCount.Load(), store.lookupCount.Load()
+	}
+	// The one lookup shows that the clone still has the head of that push.
+	expectAtMost(t, "the lookups that the earlier pushes add", lookupCounts[1]-lookupCounts[0], pushCount)
+	return (byteCounts[1] - byteCounts[0]) / pushCount
+}
+
 func TestEarlierPartialPushesAddLittleToTheStateOfAPush(t *testing.T) {
 	runOnServers(t, 2, func(t *testing.T, f *fixture) {
-		// A push writes its state four times.
-		const pushCount, maxBytesPerPush = 40, 4 * 160
-		writer := f.newLab()
-		writer.save("first")
-		files, store := &countingFiles{Files: writer.config.Files}, &countingStore{Store: writer.config.Local.Store}
-		writer.config.Files, writer.config.Local.Store = files, store
-		var byteCounts, lookupCounts [2]int64
-		for round := range 2 {
-			writer.pushPartially(fmt.Sprint(round, "/"), pushCount-1, 100)
-			files.byteCount.Store(0)
-			store.lookupCount.Store(0)
-			writer.pushPartially(fmt.Sprint(round, "/counted"), 1, 100)
-			byteCounts[round], lookupCounts[round] = files.byteCount.Load(), store.lookupCount.Load()
+		expectAtMost(t, "the written bytes that an earlier push adds", f.measureStateGrowth(t), maxStateBytesPerPush)
+	})
+}
+
+func TestKnownIssueEarlierPartialPushesEnlargeTheStateOfAPushBeforeTheUpgrade(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		f.updateSnapshot(func(next *commitlog.Snapshot) { next.RequiredFeatures = nil })
+		var failure error
+		if byteCount := f.measureStateGrowth(t); byteCount > maxStateBytesPerPush {
+			failure = fmt.Errorf("an earlier push adds %d written bytes, expected at most %d", byteCount, maxStateBytesPerPush)
 		}
-		// The one lookup shows that the clone still has the head of that push.
-		expectAtMost(t, "the lookups that the earlier pushes add", lookupCounts[1]-lookupCounts[0], pushCount)
-		expectAtMost(t, "the written bytes that an earlier push adds", (byteCounts[1]-byteCounts[0])/pushCount, maxBytesPerPush)
+		knownissue.ExpectFailure(t, "PS1", "written bytes, expected at most", failure)
 	})
 }
 
