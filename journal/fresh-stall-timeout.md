@@ -95,6 +95,8 @@ These were judged by the kernel's documented behaviour, and not measured.
 - A lab without a standby that meets a fault during congestion takes 3 to 5 s, since the pool delays its login. That is the protection against login storms, and applies for up to 30 s after the lab's previous fault in a storm.
 - A standard push with a fault ends 0.1 to 0.4 s after its peers, as it sends its upload again. 100 such pushes at 833 Mbit/s had a p99 of 1.6 to 1.8 times the floor, against 2.0 before, at a load of 130. Without a fault they took 1.3 times the floor, so detection alone cannot reach 1.25.
 - A firewall that passes only handshakes (N34) gives the same signals as a full accept queue, behind which a login must be able to wait 70 s. A shorter limit needs other evidence.
+  A second reading leaves it open. The wait is 151 s where 70 s are needed, and other evidence exists: for an unanswered SYN, a client already asks the other server whether other labs' pushes still reach both.
+  The fix to try is to count a completed handshake as progress only while they do. Only a single server, or a firewall in front of one lab, would then be a limit.
 
 ## Wrong guesses
 

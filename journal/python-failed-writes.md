@@ -61,7 +61,7 @@ These parts need no inference, and remain:
 | case | evidence |
 |---|---|
 | RA6 | A successful and a failed partitioned, compressed `COPY` make the same sequence of `isdir`, `mkdir`, `open`, `write` and finalizers, and both end their streams. The exception follows the last of them. Only the rejected delay, or an undo of a staged value, could use it. |
-| PY1 | The file system of bkv gets no call of `open` or `put` at all. |
+| PY1 | The file system of bkv gets no call of `open` or `put` at all. A second reading leaves it open: the process does differ, by an unclosed `LocalTempFile` whose file system wraps bkv's. fsspec should close that with its compressor. Until then, a finalizer on that class could report it as a discarded write, at the price of patching another library. |
 | OU3, a cache | It calls nothing at `open`, and uploads by an ordinary `put`, also after a failure. Refusing `put` during any exception would also refuse a handler's own report. |
 | OU3, pyarrow's compressor | Its destructor calls `close` after the handler, exactly as a program does that keeps its file. |
 | A pool's task | The pool discards its workers' exit statuses. |

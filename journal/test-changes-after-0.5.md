@@ -118,3 +118,32 @@ These are bc48c0d6, dcb32079 and 22f7ce60. The last changes only a link.
 | `watchers-report` | It accepts a machine log that covers only a part of the run. | **Weaker:** `server_cpu` could be too low without an error. A finished run without `--events` needs the whole log again. |
 | A failed sync | It is no failure with `--external-faults`. | Right. Without the flag it still is one. The last sync must now also succeed, and a partial push no longer counts. |
 | The tests of `cmd/bkv-bench` | Their fixture skips and runs `remote init` itself. | As strict, with one more expected field. |
+
+## Changes from 8ab3b144 to 09fc8044
+
+The expected failures of 8ab3b144 in the changed packages, except `cli`, were also run against the new program. Each one that a fix has removed reports that it no longer fails, except those of CO9, N39 and ME9.
+No Python test has changed, and no restored check has shown a new bug.
+
+| check | change | verdict |
+|---|---|---|
+| `TestSyncWithResolutionsEndsBesideAFasterWriter` | The other client cannot read the offers. | Right. It keeps the bound of 8 rounds under test, with the same limits. |
+| The expected failure of CO9 | Replaced by `TestSyncWithResolutionsIsSavedBesideAFasterWriter`, whose entry waits only 2 s | **Weaker.** Its case `sync` passes with `ReserveBranch` disabled, and the rounds of over 30 s had no test or row. `TestSyncWithResolutionsIsSavedOverASlowLinkBesideAPeriodicWriter` fails in both cases without the reservation, and a new expected failure has the long rounds. |
+| The expected failure of N39 | It compared day 10 with day 4. Its successor compares days 25 to 32. | **Weaker.** The old measure still fails, with 88 values against 31, and 80 without the cache. It is an expected failure again, beside the new test. |
+| The expected failure of ME9 | The measured merge has the cache of the earlier ones. | Right for a clone that merges daily. Without a cache it still reads 78 values against 29, which is an expected failure again. |
+| `TestQueryBeyondTheLastChainGivesNoWrongRuns` | Replaced by `TestIndexAnswersBeyond65536Chains` | **Weaker:** nothing reached the new limit of 2^20. It is restored, with padded tips in place of a million commits. |
+| `TestRevertOfRepeatedValuesOnBranchesAgreesWithModel` | Other conditions for a needless conflict | Stricter. A conflict without an analyst's edit is now an error. The seeds and the count of clean reverts are the same. |
+| `killAfterCopy` | The killed connection can replace no later file of a pack. | As strict. A trace shows that each later repair dials again, and so can still copy. Only the file `synced` was refused. |
+| `startAppendOnlyPair` | It protects more files. | Stricter, and closer to the manual's job. |
+| The tests of withdrawn keys | The job's test clears the attribute first. The expected failure of N46 is replaced. | As strict. Its edit of the list must now be refused, and the procedure must end the connection wherever it is interrupted. |
+| `relocateScript` | It drops `chattr`. | Right. That test runs outside the sandbox, and the sandbox runs the line. |
+| `TestStateListsEveryUnsavedUploadInTheFieldOfRelease05` | It runs without required features. | Right: only there can release 0.5 push, and a new case covers its refused push. But the expected failure of PS1 remained true there, with 3,226 bytes against 640, and is restored for it. |
+| `TestQuickVerificationAndAPassOfTheMarksReadEachRecordOnce` | Its setup waits two simulated minutes. | Right. The count included a sweep, which is not its subject. It injects no fault, and the limits are the same. |
+| sim `findMarkedMove` | A mark may name an ancestor of an accepted move. | Weaker, with need (XH6). It accepts any ancestor, and not only an offered one. The mark must still be durable, and the new `checkMarked` rejects a push without faults whose mark is too old. |
+| sim `runFor` | It splits a long delay. | The same. No wait for the program is longer. |
+| The race pass | It omits `TestKnownIssueHealingMergesNoUnsavedHeadAboveOneSlice`. | Accepted. That test is new, and the smaller cases of the same merge run there. |
+| `TestLostHeadsThatArriveAfterTheReturnToServiceDoNotBlockHealing` | It delays both files of lost heads. | Right. There is a second file now. |
+| The other expected failures that became tests | | As strict or stricter. Where a rest is open (RM2, N24, N36, LIM12, the split dates, the unreached slice), it has a new expected failure. |
+| `EXIT_WITHOUT_SHUTDOWN` (a0e8fadb) | It waits without its bound of 2 s. | Stricter. The timeout of the subprocess still ends a hang. |
+| `TestReadersWritersAndPushesRunBesideCollections` (ba0b1f7c) | Two deferred calls | The same. They matter only after a failure. |
+
+Other changes only follow a signature or add cases: in `labservice`, `merge`, `protocol` and `push`.

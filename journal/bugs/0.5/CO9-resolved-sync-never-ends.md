@@ -7,3 +7,4 @@
 - **Fix.** After two refused rounds it [reserves the branch](../../../docs/format/remote.md#offers), with the items for which pushes and syncs already wait, also those of release 0.5. It still merges in its own branch, so no resolution reaches a leader.
 - **Cost.** The other writers wait for one of its rounds, and then get the refusal or the conflict. A push waits at most 30 s, so a longer round can still lose, and the bound of 8 stays.
 - **Tests.** `TestSyncWithResolutionsIsSavedBesideAFasterWriter`, and `TestSyncWithResolutionsEndsBesideAFasterWriter`, whose other client now cannot read the offers file.
+- **Open.** At a round trip of 5 s, every round outlasts that wait: `TestKnownIssueSyncWithResolutionsAndLongRoundsIsRefusedBesideAFasterWriter`.

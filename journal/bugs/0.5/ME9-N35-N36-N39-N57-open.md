@@ -11,3 +11,9 @@ ME9 and N39 have [their own note](ME9-N39-daily-merges-read-the-history.md).
 
 N57 has no fix without a declaration. Two sides that append `2026-01-03: cleaned` and `2026-01-03: filled` have added two entries to a log, or have given one setting two values. The commits are the same in both cases,
 so only a conflict is right for both. [Heuristics](../../declared-rules.md) gave 295 wrong results in 35,126 merges. The same holds for the edits that resemble a renumbering (`TestEditsThatResembleRenumberingMerge`).
+
+## Second reading of the argument
+
+**N57 stays open.** The argument holds for two entries with one name, and for the exchanged rows. But `mergeUndeclared` merges only an unchanged side, or appends that continue each other, and refuses everything else.
+If the sides delete different lines, `log`, `set` and `settings` give one result, and `union` still conflicts (`TestKnownIssueUndeclaredDeletionsOfDifferentLinesConflict`). Mixed line endings conflict only for the sake of release 0.4.
+The fix to try is to run the merge under each declaration, with each usual separator, and to take a result on which all agree, unless an earlier release has merged that text to other bytes. The remaining conflicts would be a limit.

@@ -21,3 +21,14 @@
   That doubles the comparisons, and the bytes that a merge of runs downloads. Rebuilding both key indexes of 180,000 keys took 0.93 to 1.01 s of CPU, against 0.50 to 0.51 s, in three alternating runs. Walking the history whenever one server is down was rejected, since every lazy import would load the remaining server with that.
 - **What remains.** Forged indexes, and a wrong run that release 0.5 has built. No commit has a digest of the index, and adding one would change hashes, so only a walk could show an omission.
 - **Tests.** `TestWrongEntriesOfOneKeyIndexChangeNoAnswer`, `TestKeyIndexAnswersBesideASilentPeer`, `TestMemoryFaultOfTheIndexingMachineStoresNoWrongEntry`, `TestRunWhoseBuildsDifferIsNotStored`.
+
+## Second reading of the argument
+
+**Both stay open.** A forged history has other bytes than an honest one, and a full clone answers rightly from them, without any authentication. Only the cost keeps a lazy clone from doing so.
+That a hostile client is outside the [guarantees](../../../docs/guarantees.md#what-a-server-must-provide) makes the forgery unpromised, and not unavoidable.
+
+- The parts that release 0.5 has caused need no forger. `remote upgrade` stops that release, and could have both key indexes rebuilt then.
+- For N11, a merge could be marked `u` whenever a key differs from what the three-way rule gives, whatever its record says. The indexer would compare each merge with its base once, instead of every query.
+- For N16, the scrub could rebuild a sample of the runs and compare them, which bounds how long a forgery lasts. Only a walk excludes it from an answer.
+
+None of these was built.

@@ -22,3 +22,12 @@ A lab whose clock is an hour ahead, and which pushes hourly, would have no date 
 **The argument as a test.** `TestTwoWrongClocksLeaveTheFilesOfOneWrongClock` runs both histories, for slow and for fast clocks. Every file of the server has the same bytes and the same time, although the push is 5 or 9 minutes apart.
 I also considered refuting an author only if its previous push had the same lead. That fails as soon as the server is slow during two pushes. Refusing both histories would let one lab that is an hour ahead
 make every date of a shared branch ambiguous, since each of its pushes would span that hour.
+
+## Second reading of the argument
+
+**It stays open.** The argument holds where the files know only three clocks: the author's, the server's and the later command's. The test has only that case, on one server.
+In a fleet they know more. The date is also wrong if five or ten labs with right clocks push just before or after the author, or if one runs `maintain` then (`TestKnownIssueTwoSlowClocksRefuteTheRightClocksOfManyLabs`).
+The other history would need eleven clocks with one error, and refusing both of those prevents no ordinary use.
+
+The fix to try: before a command refutes an author, it reads the moves of a few other labs from the same time, which the feeds name. If their clocks had the same lead over the server, it stores no bound, and those dates are refused.
+A single wrong lab is still refuted, which the four tests above need. The remainder, in which no other lab has pushed, would then be a limit.

@@ -12,3 +12,9 @@ It also misses a backup that has copied the packs before the records ([unconfirm
 **Cost.** With that barrier, an ordinary push took 5 round trips instead of 3, 4 fsyncs on each server instead of 3, and 71 requests on each OpenSSH server. Sending it to both servers at once would save one of those round trips.
 
 **Tests.** `TestKnownIssueServerAcceptsAHeadWhoseSliceARestoreHasRemoved` is expected to fail.
+
+## Second reading of the argument
+
+**It stays open.** For the snapshot of the trigger, the barrier did prevent the acceptance, so the objection is its cost. The exit code 8 that remained reports a real rollback, which is another matter than a head without its objects.
+Only a backup that copies the packs before the records defeats every writer, and that is not the listed trigger.
+The fix to try is the barrier behind the slice in one batch, as the entry's base. OpenSSH runs a batch in order, so it should cost one fsync and no round trip. It was never built.

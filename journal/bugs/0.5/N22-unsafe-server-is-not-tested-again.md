@@ -29,3 +29,9 @@ Refusing each file system without an ID would also refuse the safe case of one m
 
 Nor does any check cover the filter. In one history the directory stays. In the other it moves after the last reply before an append, which may land minutes later. The client has the same replies in both, and the first needs that append.
 That an append never overwrites is therefore a [requirement](../../../docs/guarantees.md#what-a-server-must-provide), which a probe can refute and cannot establish.
+
+## Second reading of the argument
+
+**It stays open.** The twin covers only a move while an append is in transit. After a move between two commands, `statvfs` gives another reply, and the objection above is its cost.
+The fix to try is to send it once for each connection, with the first reads, to compare the ID of the file system with that of the clone's last probe, and to probe again if they differ. That would end the expected failure's kind of storage after a real move.
+Storage that passes every probe and fails beside a second host is outside the requirements, and would remain.

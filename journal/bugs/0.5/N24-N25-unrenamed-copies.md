@@ -30,3 +30,14 @@ The tests are `TestKnownIssueOriginalOfAnUnrenamedCopyStillSavesPushes` and `Tes
 
 A tester confirmed that one lab of release 0.5 with the old URL undoes an admission: the original and the copy then take each other out of service, as before the fix. Only `remote upgrade` may stop that release.
 If both servers are copied, no write of the admission reaches an original, with or without a rename. That is the manual's rehearsal, which must leave the real servers in service, so the manual now says so.
+
+## Second reading of the argument
+
+**Both stay open.** The twins leave the same files, but that is only half of a limit.
+
+- **N24.** Over SFTP, a copy on another machine usually has another host key, so the replies differ from those of a second sshd. If the admission stored each member's host keys, a client could refuse that copy until it is admitted.
+  A reinstalled server would need one admission, which is a cost. Only a cloned disk and HTTP would remain. The case of release 0.5 has no twin either: a required feature stops that release.
+- **N25.** Refusing both histories needs no admission for each spelling. An entry could store a digest of each of its author's URLs. A healer that shares the URL of the source with that author, but not the URL of the destination, would then leave the push alone.
+  In the twin, the author's own clone heals it, or any other with a consistent pair of URLs. That delays a healing, and stops no lab.
+
+Neither fix was built.

@@ -25,3 +25,8 @@ So a key that opens a pack before any job has seen it keeps that access until it
 | packs that root creates in advance | the server would have to know the format, and side files and new records have names that no one can predict |
 
 No client can end it either. A server has no condition on a delete or a truncate, and a stolen key sends the same bytes as the lab's own rollback or `remote gc`, which need them.
+
+## Second reading of the argument
+
+**N43 stays open.** A stolen key does send the bytes of a rollback. But the job refuses both a minute later, and pushes, healing and maintenance go on (`TestAppendOnlyPairHealsALossOfData`), so refusing both prevents no ordinary use.
+What is missing is a way to refuse them from a file's creation on. The fix to try is the untested one above: a security module that gives the SFTP server only the append permission on those paths. Only a server without any such protection is a limit.

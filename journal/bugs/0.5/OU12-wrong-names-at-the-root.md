@@ -12,3 +12,8 @@ Making `REV:/KEY` the only spelling would also fix `DirFileSystem` at the root, 
 **Cost.** None.
 
 **Tests.** `test_names_are_relative_to_each_spelling_of_a_directory`, `test_pandas_reads_a_directory_in_both_spellings`, `test_walk_reports_an_unreachable_server`.
+
+## Second reading of the argument
+
+**The rest stays open.** No two histories are claimed. `DirFileSystem` has the fix that is named above, whose cost is the changed names of the results.
+A narrower one to try is to keep the slash of `REV:/` in `_strip_protocol`, so that only a caller of that spelling gets other names. The case of DuckDB's `:KEY` has no recorded argument or test.
