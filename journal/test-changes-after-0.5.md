@@ -147,3 +147,5 @@ No Python test has changed, and no restored check has shown a new bug.
 | `TestReadersWritersAndPushesRunBesideCollections` (ba0b1f7c) | Two deferred calls | The same. They matter only after a failure. |
 
 Other changes only follow a signature or add cases: in `labservice`, `merge`, `protocol` and `push`.
+
+`TestSyncsOfLazyClonesRestoreTheirInterleavedCommits` (7927783a) has a third procedure, and so gives seven of its eight seeds other workloads. It is as strict: each combination remains with the same limit of rounds, and the eight earlier cases pass with the new program.
