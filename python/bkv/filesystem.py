@@ -11,6 +11,7 @@ import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timezone
+from pathlib import Path
 from typing import IO, Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -24,7 +25,7 @@ from . import copies
 from .errors import DiscardedWriteError, Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
 from .transactions import PendingFiles, StagingTransaction, discard_on_failure, find_own_transaction, find_transaction
-from .writer import ValueWriter
+from .writer import ValueWriter, find_failure_of_cached_write
 
 Info = dict[str, Any]
 
@@ -551,6 +552,12 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, maxdepth: int | None = None, **options: Any
     ) -> None:
         """Like `bkv import`, skip metadata, symbolic links and special files below `lpath`, and stage all other files or none."""
+        if (exception := find_failure_of_cached_write()) is not None:
+            for path in [lpath] if isinstance(lpath, str) else lpath:
+                Path(path).unlink(missing_ok=True)  # The cache would serve it.
+            message = f"bkv: {rpath} is not staged, because its file was closed during the exception {type(exception).__name__}"
+            warnings.showwarning(RuntimeWarning(message), RuntimeWarning, "bkv", 0)
+            return
         local = copies.SourceFileSystem()
         plan = copies.plan_copies(local, _convert_local_paths(lpath), copies.convert_paths(rpath), recursive, maxdepth, self.isdir)
         roots_by_argument = {

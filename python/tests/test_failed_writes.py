@@ -320,12 +320,58 @@ def test_failed_partitioned_duckdb_copy_is_not_staged(files: BkvFileSystem) -> N
     expect_nothing_staged(files)
 
 
+class UnprintableCell:
+    def __str__(self) -> str:
+        raise ZeroDivisionError
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+@pytest.mark.parametrize("writer", ["binary", "compressed text", "open_files", "method", "pandas"])
+def test_failed_write_through_a_cache_is_not_staged(files: BkvFileSystem, tmp_path: Path, protocol: str, writer: str) -> None:
+    url, options = f"{protocol}::bkv://:a", {"bkv": files.storage_options, protocol: {"cache_storage": str(tmp_path / "cache")}}
+    with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
+        if writer == "pandas":
+            pandas.DataFrame({"gain": [1, UnprintableCell()]}).to_csv(url, storage_options=options)
+        elif writer == "open_files":
+            stack.enter_context(fsspec.open_files([url], "wb", **options))[0].write(b"part")
+        elif writer == "method":
+            stack.enter_context(fsspec.url_to_fs(url, **options)[0].open(":a", "wb")).write(b"part")
+        else:
+            mode, compression, data = ("wb", None, b"part") if writer == "binary" else ("w", "gzip", "part")
+            stack.enter_context(fsspec.open(url, mode, compression=compression, **options)).write(data)
+        raise ZeroDivisionError
+    expect_nothing_staged(files)
+    assert not list((tmp_path / "cache").iterdir())
+
+
+def test_exception_handler_writes_through_a_cache(files: BkvFileSystem) -> None:
+    def write_report(key: str) -> None:
+        with fsspec.open(f"simplecache::bkv://:{key}", "wb", bkv=files.storage_options) as file:
+            file.write(b"report")
+        unmanaged = fsspec.open(f"simplecache::bkv://:{key}-closed", "wb", bkv=files.storage_options)
+        unmanaged.open().write(b"report")
+        unmanaged.close()
+
+    try:
+        with contextlib.ExitStack() as stack:
+            stack.callback(write_report, "callback")
+            raise ZeroDivisionError
+    except ZeroDivisionError:
+        write_report("handler")
+    assert files.cat([":callback", ":callback-closed", ":handler", ":handler-closed"]) == dict.fromkeys(
+        [":callback", ":callback-closed", ":handler", ":handler-closed"], b"report"
+    )
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the cache uploads its file by a call of put, which an exception handler may also make"
+    strict=True, raises=AssertionError, reason="the cache's call of put is the same as for a file that a handler has written"
 )
-def test_failed_write_through_a_cache_is_not_staged(files: BkvFileSystem) -> None:
-    with pytest.raises(ZeroDivisionError), fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file:
-        file.write(b"part")
+def test_failed_write_through_a_cache_without_a_block_is_not_staged(files: BkvFileSystem) -> None:
+    with (
+        pytest.raises(ZeroDivisionError),
+        contextlib.closing(fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options)) as opened,
+    ):
+        opened.open().write(b"part")
         raise ZeroDivisionError
     expect_nothing_staged(files)
 
