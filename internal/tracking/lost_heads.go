@@ -38,7 +38,7 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 }
 
 // queueIncompleteHeads moves those of incompleteHeads from keptHeads to pendingHeads whose objects the remote may have again: each tag,
-// and each branch head that isFetchedAgain finds. A failed attempt searches the remote, and an analyst has a lost head of every lab.
+// and each branch head for which isRetried holds. A failed attempt searches the remote, and an analyst has a lost head of every lab.
 func (s *Session) queueIncompleteHeads(ctx context.Context) error {
 	state, err := s.Store.Local.GetState()
 	if err != nil || !s.Remote.IsEveryServerUsable() {
@@ -49,7 +49,7 @@ func (s *Session) queueIncompleteHeads(ctx context.Context) error {
 		if !keptHeads.containsHead(state, s.RemoteName, head) || s.Store.Graph.GetLosses().IsDiscarded(head.Name, head.Commit) {
 			continue
 		}
-		if backend.IsTag(head.Name) || s.isFetchedAgain(ctx, state, head) {
+		if backend.IsTag(head.Name) || s.isRetried(ctx, state, head) {
 			updates = append(updates, keptHeads.deleteHead(s.RemoteName, head), pendingHeads.addHead(s.RemoteName, head))
 		}
 	}
@@ -59,13 +59,16 @@ func (s *Session) queueIncompleteHeads(ctx context.Context) error {
 	return s.Store.Local.UpdateRefs(updates)
 }
 
-// isFetchedAgain reports whether the clone's commits show that the remote has head.Commit, on that branch or on one that is also local.
-func (s *Session) isFetchedAgain(ctx context.Context, state store.State, head backend.Head) bool {
-	names := sliceutil.Map(state.ListRefs(backend.BranchPrefix), func(ref store.Ref) string { return ref.Name })
+// isRetried reports whether the clone's commits show head.Commit in the local branch of that name, whose last commits may be this clone's
+// own, or in the remote's branch of that name or of any local one.
+func (s *Session) isRetried(ctx context.Context, state store.State, head backend.Head) bool {
+	names := sliceutil.Map(append(state.ListRefs(backend.BranchPrefix), store.Ref{Name: head.Name}), func(ref store.Ref) string {
+		trackingName, _ := s.getTrackingName(ref.Name)
+		return trackingName
+	})
 	return slices.ContainsFunc(append(names, head.Name), func(name string) (isAncestor bool) {
-		trackingName, _ := s.getTrackingName(name)
-		if tracked, found := state.GetRef(trackingName); found {
-			isAncestor, _ = s.Store.Graph.IsAncestor(lazy.WithoutDownloads(ctx), head.Commit, tracked) // Deferred history shows nothing.
+		if commit, found := state.GetRef(name); found {
+			isAncestor, _ = s.Store.Graph.IsAncestor(lazy.WithoutDownloads(ctx), head.Commit, commit) // Deferred history shows nothing.
 		}
 		return isAncestor
 	})

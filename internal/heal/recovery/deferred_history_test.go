@@ -102,3 +102,26 @@ func TestLostHeadsOfOtherLabsCostOneSyncALinearSearch(t *testing.T) {
 		t.Errorf("the syncs have sent %v reads, expected at most %d and %d", counts, labCount*maxReadsPerHead, maxIdleReadCount)
 	}
 }
+
+func TestLazyCloneSyncsItsOwnCommitOnAnotherLocalBranch(t *testing.T) {
+	ctx, servers := t.Context(), startRemote(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	restoreBackups := servers.TakeBackups()
+	MustSucceed(SwitchTo(ctx, lab, "lab", "main"))
+	SaveNewCommit(t, lab, "result")
+	analyst := servers.CloneLazily()
+	MustSucceed(SwitchTo(ctx, analyst, "release", "origin/lab"))
+	commit := SaveNewCommit(t, analyst, "report")
+	MustSucceed(SwitchTo(ctx, analyst, "main"))
+	restoreBackups()
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
+	analyst, lab = reopenClone(servers, analyst), reopenClone(servers, lab)
+	if _, err := analyst.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Fatalf("the first sync returned %v, expected it to report the lost commits", err)
+	}
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+
+	MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
+	ExpectRevision(t, servers.CloneLazily(), "origin/release", commit)
+}
