@@ -49,10 +49,10 @@ func (s Snapshot) Replaces(repository codec.ID) bool {
 
 // Succeeds reports whether a clone that knows the snapshot known of another repository accepts s in its place. That is a successor's.
 // Or the members of a predecessor have all been restored since its replacement, as from backups that precede a move, and s is of that
-// predecessor, or has replaced it after the restore. A copy only inherits such losses.
+// predecessor, or has replaced it after the restore.
 func (s Snapshot) Succeeds(known Snapshot) bool {
-	if _, isCopy := s.GetCopyTime(); isCopy || s.Replaces(known.Repository) {
-		return s.Replaces(known.Repository)
+	if s.Replaces(known.Repository) {
+		return true
 	}
 	hasRestoreBetween := func(startTime, endTime int64) bool { // The loss of a replacement has a StartTime.
 		return slices.ContainsFunc(s.Losses, func(loss Loss) bool {
@@ -62,7 +62,8 @@ func (s Snapshot) Succeeds(known Snapshot) bool {
 	for name, value := range known.SelectReplacementSettings() {
 		if name == replacementPrefix+s.Repository.String() {
 			isAdmitted := !slices.ContainsFunc(s.Members, func(m Membership) bool { return m.StaleReasons&StaleAdmission == 0 })
-			if isAdmitted || hasRestoreBetween(parseTime(value), math.MaxInt64) {
+			// Each restore is admitted, which raises the generation. An offsite copy only inherits the loss.
+			if s.Generation > 1 && (isAdmitted || hasRestoreBetween(parseTime(value), math.MaxInt64)) {
 				return true
 			}
 		} else if s.Repository != known.Repository && s.Settings[name] != "" && hasRestoreBetween(parseTime(value), parseTime(s.Settings[name])) {

@@ -8,7 +8,7 @@ import (
 
 func TestCloneAcceptsOnlyTheRemotesThatContinueItsOwn(t *testing.T) {
 	newRemote := func(id byte) Snapshot {
-		return Snapshot{Repository: codec.ID{id}, Members: make([]Membership, 2), Settings: map[string]string{}}
+		return Snapshot{Generation: 1, Repository: codec.ID{id}, Members: make([]Membership, 2), Settings: map[string]string{}}
 	}
 	copyFrom := func(destination, source Snapshot, unixTime int64) Snapshot {
 		destination = destination.NewVersion(codec.ID{})
@@ -23,6 +23,7 @@ func TestCloneAcceptsOnlyTheRemotesThatContinueItsOwn(t *testing.T) {
 	}
 	restore := func(s Snapshot, unixTime int64) Snapshot {
 		s = s.NewVersion(codec.ID{})
+		s.Generation++
 		s.AddLoss(Loss{UnixTime: unixTime})
 		return s
 	}
@@ -37,6 +38,7 @@ func TestCloneAcceptsOnlyTheRemotesThatContinueItsOwn(t *testing.T) {
 		"a predecessor":                               {moved, first, false},
 		"a restored predecessor":                      {moved, restore(first, 200), true},
 		"the successor of a restored predecessor":     {moved, replace(newRemote(3), restore(first, 200), 300, true), true},
+		"a restored predecessor during a return":      {moved, copyFrom(restore(first, 200), copyFrom(offsite, moved, 150), 0), true},
 		"a rebuild from an older copy":                {moved, replace(newRemote(3), offsite, 300, false), false},
 		"a restored rebuild from an older copy":       {moved, restore(replace(newRemote(3), offsite, 300, false), 400), false},
 		"the copy after a return":                     {returned, copyFrom(offsite, returned, 200), false},

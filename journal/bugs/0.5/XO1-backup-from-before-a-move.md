@@ -13,5 +13,5 @@ A second tester found a regression and a rest, both in `TestCloneAcceptsOnlyTheR
 
 | case | cause | fix |
 |---|---|---|
-| After a return from the offsite copy, each clone accepted that copy as its remote | the pair replaces it, and it inherits the pair's losses | no copy counts as restored |
+| After a return from the offsite copy, each clone accepted that copy as its remote | the pair replaces it, and it inherits the pair's losses | only a remote that has had an admission counts as restored. Refusing every copy was a second regression, found by a third tester: a return marks the live pair as one while it runs. An offsite copy that has had an admission of its own is still accepted after a return, a later restore and an explicit `set-url` |
 | A lab that was off from before the restore until after another move refused the last pair | that pair replaces only the restored repository | it counts too, if the restore lies between the two replacements |
