@@ -50,6 +50,14 @@ const (
 	UnknownTime = 1<<35 - 1
 )
 
+// SkipSequence gives m, which is in no record yet, the next sequence. That shows that the record lacks a move.
+func (m *Move) SkipSequence() {
+	if m.RunStart == m.Sequence {
+		m.RunStart++
+	}
+	m.Sequence++
+}
+
 // BoundTime records that m had happened by unixTime, unless that is 0 or UnknownTime. A time before the author's own reading refutes the
 // author's clock, so that only the servers' clocks remain in LatestTime.
 func (m *Move) BoundTime(unixTime int64) {

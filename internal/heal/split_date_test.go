@@ -77,6 +77,50 @@ func TestDateInAMergedSplitIsRefusedAfterAServerIsReplaced(t *testing.T) {
 	}
 }
 
+func TestDateInASplitThatWasMergedDuringAnOutageIsRefusedAfterAServerIsReplaced(t *testing.T) {
+	for _, unsavedCount := range []int{1, 4, 5, 25} {
+		t.Run(fmt.Sprint("unsavedCount=", unsavedCount), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				s := f.createSplit(t, unsavedCount)
+				syncer := f.newLab("main")
+				MustReturn(syncer.Pull(t.Context(), bkv.PullOptions{}))
+				f.Servers[1].IsDown.Store(true)
+				syncer.push(bkv.ErrPartial)
+				f.Servers[1].IsDown.Store(false)
+				syncer.push(nil)
+				merged, laterDate := MustReturn(syncer.Resolve(t.Context(), "HEAD")), f.takeDate()
+				syncer.save(1)
+				f.runSteps()
+				f.expectHealed()
+				if err := s.checkDatesAfterReplacement(); err != nil {
+					t.Error(err)
+				}
+				if head, err := f.resolveDate("main", laterDate); head != merged {
+					t.Errorf("the date after the split gives %.12s and the error %v, expected %.12s", head, err, merged)
+				}
+			})
+		})
+	}
+}
+
+// The merging clone has an unsaved upload of its own side, unlike a third one.
+func TestDateInASplitThatItsAuthorHasMergedDuringAnOutageIsRefusedAfterAServerIsReplaced(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		first := f.newLab("main")
+		first.save(1)
+		second := f.newLab("main")
+		first.pushWithout(1)
+		second.pushWithout(0)
+		s := &split{fixture: f, dates: []time.Time{f.takeDate()}}
+		f.Servers[1].IsDown.Store(true)
+		_, err := second.Sync(t.Context(), bkv.SyncOptions{})
+		expectError(t, "Sync", err, bkv.ErrPartial)
+		f.Servers[1].IsDown.Store(false)
+		second.push(nil)
+		expectError(t, "checkDatesAfterReplacement", s.checkDatesAfterReplacement(), nil)
+	})
+}
+
 func TestDateInAnOutageIsAnsweredAfterAServerIsReplaced(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.newLab("main").save(1)
@@ -118,13 +162,13 @@ func TestKnownIssueSplitThatAnotherBranchHasMergedLeavesNoEvidenceForTheDates(t 
 }
 
 // The push cannot link to the move of the server that is down, and sends its commit again.
-func TestKnownIssueSplitThatAPartialPushHasMergedLeavesNoEvidenceForTheDates(t *testing.T) {
+func TestDateInASplitThatALaterCommitOfAPartialPushContainsIsRefused(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		s := f.createSplit(t, 1)
 		merger := f.newLab("main")
 		MustReturn(merger.Pull(t.Context(), bkv.PullOptions{}))
 		merger.pushWithout(1)
 		merger.save(1)
-		knownissue.ExpectFailure(t, "of a forgotten split", "without the saved push", s.checkDatesAfterReplacement())
+		expectError(t, "checkDatesAfterReplacement", s.checkDatesAfterReplacement(), nil)
 	})
 }

@@ -84,7 +84,7 @@ func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef
 			if !a.sending.plan.HasRef(r.Name) {
 				return nil, a.restart(nil) // a provisional entry with the head has vanished
 			}
-			move, hasSentMove = a.newMove(r, record, peer.record), true
+			move, hasSentMove = a.newMove(ctx, r, record, peer.record), true
 		}
 		isOnPeer := peer.hasEntry && peer.record.GetMove().Head == move.Head
 		return &commitlog.Update{Name: r.Name, IsOnPeer: isOnPeer, IsRepeat: current.relation == containsHead, Moves: []commitlog.Move{move}}, nil
@@ -129,7 +129,7 @@ func (a *attempt) repeatRefusedHeads(ctx context.Context) error {
 }
 
 // newMove returns the move of r that follows record. That is the other server's, if it has one with the same head and slice.
-func (a *attempt) newMove(r *ref, record, peerRecord replica.Record) commitlog.Move {
+func (a *attempt) newMove(ctx context.Context, r *ref, record, peerRecord replica.Record) commitlog.Move {
 	address, move := a.sending.plan.GetSource(r.Name).Link.Address, peerRecord.GetMove()
 	if move.Head == r.Commit && move.Slice == address && move.Sequence > record.GetMove().Sequence {
 		if move.LatestTime == 0 {
@@ -139,6 +139,9 @@ func (a *attempt) newMove(r *ref, record, peerRecord replica.Record) commitlog.M
 	}
 	move = a.session.NewMove(r.Head, r.generation, record, peerRecord)
 	move.Previous, move.Slice = slice.Abbreviate(record.GetMove().Head), address
+	if move.Sequence == record.GetMove().Sequence+1 && a.mergesUnusableSide(ctx, r, record.GetMove()) {
+		move.SkipSequence()
+	}
 	if a.IsRecovery {
 		move.Kind = commitlog.MoveHealing
 	}
@@ -146,6 +149,23 @@ func (a *attempt) newMove(r *ref, record, peerRecord replica.Record) commitlog.M
 	a.uploader.UpdateState(func(state *upload.State) { own = state.FindUpload(address) })
 	move.IsMirrored = own != nil && a.uploader.IsAcknowledged(0, own) && a.uploader.IsAcknowledged(1, own)
 	return move
+}
+
+// mergesUnusableSide reports whether r merges last with the head that the clone has seen on a server which is not usable now. The upload
+// cannot link to that move, so only a skipped sequence shows the split. A failed query counts as false.
+func (a *attempt) mergesUnusableSide(ctx context.Context, r *ref, last commitlog.Move) bool {
+	return slices.ContainsFunc(a.session.Members, func(m *replica.Member) bool {
+		seen := m.GetSeenMove(r.Name)
+		if m.GetError() == nil || seen.Head.IsZero() || seen.Head == r.Commit || last.Head.IsZero() {
+			return false
+		} else if isLocal, _ := a.local.Store.Has(seen.Head); !isLocal {
+			return false
+		} else if isInRecord, err := a.local.Graph.IsAncestor(ctx, seen.Head, last.Head); isInRecord || err != nil {
+			return false
+		}
+		isMerged, _ := a.local.Graph.IsAncestor(ctx, seen.Head, r.Commit)
+		return isMerged
+	})
 }
 
 // sendReceipts bounds the time of each new move that the other server of a pair has not repeated. A failure only widens its date.

@@ -12,6 +12,7 @@ import (
 )
 
 // The push that merges a split links to the last move of each side. That link outlasts the record of a server that is replaced.
+// If the other side's server is down, the push has no such link, and skips a sequence.
 
 // The batches of a search grow from firstSplitMoveCount moves. It ends after maxSplitMoveCount, since no move from a copy, or from
 // before the addition of a second server, is mirrored.
@@ -32,16 +33,22 @@ func (r Reader) hasMergedLostMove(ctx context.Context, found *estimate) (hasMerg
 		start, end := found.next.Sequence, found.next.Sequence+maxSplitMoveCount
 		for count := int64(firstSplitMoveCount); start < end; start, count = start+count, min(4*count, end-start-count) {
 			var roots []slice.Link
+			var later commitlog.Move
 			isLast := start+count > m.GetCachedRecord(ref).GetMove().Sequence
 			for next, err := range m.IterateExpectedMoves(ctx, ref, start+count-1, count+1) {
 				if err != nil {
 					return err
-				} else if next.Sequence < start {
+				}
+				hasMerged = hasMerged || later.Sequence > max(next.Sequence+1, found.next.Sequence) && later.Previous == slice.Abbreviate(next.Head)
+				if later = next; next.Sequence < start {
 					break
 				} else if !isOneSided(next, losses) {
-					roots, isLast = nil, true
+					roots, isLast, hasMerged = nil, true, false
 				}
 				roots, isInRecord[next.Slice] = append(roots, slice.Link{Address: next.Slice, Commit: slice.Abbreviate(next.Head)}), true
+			}
+			if hasMerged {
+				return nil
 			}
 			var err error
 			if hasMerged, err = r.linksToLostMove(ctx, m, ref, roots, isInRecord); err != nil || hasMerged || isLast {

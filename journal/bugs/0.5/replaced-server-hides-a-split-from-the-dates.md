@@ -8,9 +8,13 @@
   That also covers what release 0.5 has written.
 - **Cost.** Only such a date pays: a header and a trailer for each of up to 1,024 moves, in up to five batches.
 - **Still open.** A merge that was pushed to another branch first is behind a link to that branch. A split can also have over 1,024 partial pushes.
-  An independent tester found a third case: a merge that is pushed while the other server is down sends that side's commits again, and has no link to them. It leaves the bytes of a lab that merges its own unpushed commit.
+- **A merge during an outage.** An independent tester found that a merge that is pushed while the other server is down sends that side's commits again, and has no link to them. It leaves the bytes of a lab that merges its own unpushed commit.
+  So such a push now skips a sequence, as one does behind a silent server that is ahead, and the search refuses a skip without a changed previous head.
+  The push asks its graph whether the silent server's seen head is an ancestor of its commit, and not of the last head. A first version looked for that head among the new commits of the upload, and missed the author of that side, who had sent it before.
+  The dates between the last move and the merge are refused also before the split began.
+  The test is `TestDateInASplitThatWasMergedDuringAnOutageIsRefusedAfterAServerIsReplaced`.
 - **Tests.** `TestDateInAMergedSplitIsRefusedAfterAServerIsReplaced`, and `TestDateInAnOutageIsAnsweredAfterAServerIsReplaced` against false refusals.
-  `TestKnownIssueSplitThatAnotherBranchHasMergedLeavesNoEvidenceForTheDates` and `TestKnownIssueSplitThatAPartialPushHasMergedLeavesNoEvidenceForTheDates` are expected to fail.
+  `TestKnownIssueSplitThatAnotherBranchHasMergedLeavesNoEvidenceForTheDates` is expected to fail.
 
 These were judged from the code, and not built:
 
@@ -20,4 +24,3 @@ These were judged from the code, and not built:
 | Refuse at any link to another ref | A fast-forward to another branch's upload is never mirrored, so healthy histories would be refused. |
 | Follow the links to other refs, or have no limit | One date could read a header for each push of the fleet. |
 | The push of the merge writes the `recovered/` branches | It sees the split only if it reads both records, so a partial push would store nothing, and neither would release 0.5. |
-| A push skips a sequence if the head that its clone has seen on the silent server is not in the record | The search could read that from the record alone, and it is the best option left. But each partial push would need a lookup in the record, or the clone a new state from the fetch that saw the split. Without either, ordinary outages would get gaps. |
