@@ -48,3 +48,28 @@ func TestStatusIsNotSavedWhileAnUnreachableServerIsOutOfService(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusOfACloneWithOneURLIsNotSavedWhileTheOtherServerIsOutOfService(t *testing.T) {
+	for index := range 2 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				lab := f.newLab("main")
+				lab.save(1)
+				MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs[1-index]))
+				readLostServers := func() []string {
+					_, _ = lab.Sync(t.Context(), bkv.SyncOptions{}) // A sync with one server of a pair is partial.
+					return MustReturn(lab.GetStatus(t.Context(), "")).LostServers
+				}
+				f.ReplaceDisk(index, "")
+				MustReturn(newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{Admit: true, Start: true}))
+				if lost := readLostServers(); !slices.Equal(lost, []string{"the other server"}) || lab.checkSavedStatus() == nil {
+					t.Errorf("the lost servers are %q after the admission, expected the other server", lost)
+				}
+				f.repair(bkv.RepairOptions{}, nil)
+				if lost := readLostServers(); len(lost) > 0 {
+					t.Errorf("the lost servers are %q after the repair, expected none", lost)
+				}
+			})
+		})
+	}
+}

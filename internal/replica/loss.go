@@ -256,12 +256,14 @@ type lossFile struct {
 	SupersededEpochs []codec.ID
 }
 
-// isStaleByPeer reports whether the other server has answered, and the snapshot has a stale member beside that one. That is m, or
-// the server that has replaced it. It needs the session's mutex.
-func (m *Member) isStaleByPeer() bool {
-	peer := m.GetPeer()
-	return peer != nil && peer.isRefreshed && slices.ContainsFunc(m.session.snapshot.Members, func(member commitlog.Membership) bool {
-		return member.StaleReasons != 0 && member.Directory != peer.directory
+// otherServerName stands in LostURLs for the member of a pair whose URL the clone lacks.
+const otherServerName = "the other server"
+
+// hasStalePeer reports whether m has answered, and the snapshot has a stale member beside it. That is its peer, or the server that has
+// replaced that. It needs the session's mutex.
+func (m *Member) hasStalePeer() bool {
+	return m.isRefreshed && slices.ContainsFunc(m.session.snapshot.Members, func(member commitlog.Membership) bool {
+		return member.StaleReasons != 0 && member.Directory != m.directory
 	})
 }
 
@@ -283,7 +285,7 @@ func (s *Session) saveFindings() {
 	for _, m := range s.Members {
 		isOtherRemote := errors.Is(m.failure, errOtherRemote)
 		if !m.isRefreshed && m.finding == nil && !isOtherRemote {
-			if m.isStaleByPeer() && !slices.Contains(next.LostURLs, m.URL) {
+			if peer := m.GetPeer(); peer != nil && peer.hasStalePeer() && !slices.Contains(next.LostURLs, m.URL) {
 				next.LostURLs = append(next.LostURLs, m.URL)
 			}
 			continue
@@ -298,7 +300,10 @@ func (s *Session) saveFindings() {
 		next.Findings = slices.DeleteFunc(next.Findings, func(f finding) bool {
 			return s.snapshot.FindMember(f.Directory) < 0 || (f.Directory == m.directory && (m.hasEnded(f) || m.finding != nil))
 		})
-		next.LostURLs = slices.DeleteFunc(next.LostURLs, func(url string) bool { return url == m.URL })
+		next.LostURLs = slices.DeleteFunc(next.LostURLs, func(url string) bool { return url == m.URL || url == otherServerName })
+		if len(s.Members) == 1 && m.hasStalePeer() {
+			next.LostURLs = append(next.LostURLs, otherServerName)
+		}
 		if m.finding != nil {
 			next.Findings = append(next.Findings, *m.finding)
 		}

@@ -338,7 +338,7 @@ func ReadSavedState(_ context.Context, config backend.Config) (backend.SavedStat
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
 		saved.SeenHeads = append(saved.SeenHeads, heads[name])
 	}
-	saved.LostServers = slices.DeleteFunc(losses.LostURLs, func(url string) bool { return !slices.Contains(config.URLs, url) })
+	saved.LostServers = slices.DeleteFunc(losses.LostURLs, func(url string) bool { return url != otherServerName && !slices.Contains(config.URLs, url) })
 	saved.HasOnlyCorruption = len(saved.LostServers) == 0 && len(corruptions) > 0
 	for _, corruption := range corruptions {
 		if !slices.Contains(saved.LostServers, corruption.URL) {

@@ -12,3 +12,6 @@ The rule uses the stale reason, and not the age of the silent server's cached sn
 **Cost.** As beside any stale server, `gc --max-size` frees nothing until the lab has reached both again.
 
 **Test.** `TestStatusIsNotSavedWhileAnUnreachableServerIsOutOfService`.
+
+**A clone with one URL.** A second tester showed that a clone without the stale server's URL still said "Saved", since the list held only configured URLs. It now gets the entry `the other server`,
+until its next contact shows no stale member. The test is `TestStatusOfACloneWithOneURLIsNotSavedWhileTheOtherServerIsOutOfService`.
