@@ -14,9 +14,19 @@ import (
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
+// Fewer than minEarlierMoveCount moves are not worth a read of the record, whose first range has up to firstEarlierMoveCount.
+const minEarlierMoveCount, firstEarlierMoveCount, maxEarlierMoveCount = 4, 128, 1 << 16
+
 // IsAncestor reports whether the head of descendant, a move on m, contains ancestor, a commit of the given generation. Unless the
 // clone has that head, it reads the commits of a higher generation from m.
 func IsAncestor(ctx context.Context, session *replica.Session, m *replica.Member, ancestor object.Hash, generation int64, descendant commitlog.Move,
+) (bool, error) {
+	return IsAncestorOnRef(ctx, session, m, commitlog.RefID{}, ancestor, generation, descendant)
+}
+
+// IsAncestorOnRef is IsAncestor for a move of ref. It reads the slices of the earlier moves together, where the links take a round trip for each.
+func IsAncestorOnRef(ctx context.Context, session *replica.Session, m *replica.Member, ref commitlog.RefID, ancestor object.Hash, generation int64,
+	descendant commitlog.Move,
 ) (bool, error) {
 	if descendant.Generation <= generation {
 		return descendant.Head == ancestor, nil
@@ -24,9 +34,13 @@ func IsAncestor(ctx context.Context, session *replica.Session, m *replica.Member
 	if history := session.Config.Local.Graph; history != nil && history.Contains(descendant.Head) && history.Contains(ancestor) {
 		return history.IsAncestor(ctx, ancestor, descendant.Head)
 	}
+	earlier, err := listEarlierLinks(ctx, m, ref, generation, descendant)
+	if err != nil {
+		return false, err
+	}
 	var closure Closure
 	for _, followsEveryLink := range []bool{false, true} {
-		history, err := readParents(ctx, session, m, generation, descendant, followsEveryLink)
+		history, err := readParents(ctx, session, m, generation, descendant, followsEveryLink, earlier...)
 		if err != nil {
 			return false, err
 		}
@@ -57,6 +71,21 @@ func IsAncestor(ctx context.Context, session *replica.Session, m *replica.Member
 	return false, err
 }
 
+// listEarlierLinks returns the slices of the moves of ref on m that precede last, and are above generation.
+func listEarlierLinks(ctx context.Context, m *replica.Member, ref commitlog.RefID, generation int64, last commitlog.Move) (links []slice.Link, _ error) {
+	if ref.Digest.IsZero() || min(last.Generation-generation, last.Sequence) < minEarlierMoveCount {
+		return nil, nil
+	}
+	for move, err := range m.IterateExpectedMoves(ctx, ref, last.Sequence, min(last.Generation-generation+1, firstEarlierMoveCount)) {
+		if err != nil || move.Generation <= generation || len(links) == maxEarlierMoveCount {
+			return links, failure.Ignore(err, failure.ErrCorrupt) // The links lead to the same slices.
+		} else if move.Sequence < last.Sequence {
+			links = append(links, NewLink(ref, move))
+		}
+	}
+	return links, nil
+}
+
 // HasHead reports whether the slices of move, a move on m, hold its commit.
 func HasHead(ctx context.Context, session *replica.Session, m *replica.Member, move commitlog.Move) (bool, error) {
 	history, err := readParents(ctx, session, m, move.Generation-1, move, false)
@@ -73,8 +102,9 @@ type sliceHistory struct {
 }
 
 // readParents returns the parents of the commits above generation in the slices that descendant reaches. Unless followsEveryLink is
-// set, it stops at a slice whose linked commit is not above generation.
+// set, it stops at a slice whose linked commit is not above generation. It reads the slices of earlier at once.
 func readParents(ctx context.Context, session *replica.Session, m *replica.Member, generation int64, descendant commitlog.Move, followsEveryLink bool,
+	earlier ...slice.Link,
 ) (history sliceHistory, err error) {
 	members := []*replica.Member{m}
 	if peer := m.GetPeer(); peer != nil && peer.GetError() == nil && m.GetError() != nil {
@@ -118,7 +148,7 @@ func readParents(ctx context.Context, session *replica.Session, m *replica.Membe
 		}), nil
 	}
 	history.parents = parents
-	history.closure, err = Walk{selectLinks, visit}.Run(ctx, []slice.Link{NewLink(commitlog.RefID{}, descendant)})
+	history.closure, err = Walk{selectLinks, visit}.Run(ctx, append([]slice.Link{NewLink(commitlog.RefID{}, descendant)}, earlier...))
 	return history, err
 }
 

@@ -120,7 +120,7 @@ func (a *attempt) compareHead(ctx context.Context, s *server, r *ref, move commi
 	case a.PrecedesPull && !a.hasSentEntries.Load():
 	case len(r.found) == 0: // no new move can name an ancestor, so checkResent reads r.resent back
 		result = containsHead
-		isRelated, err = catchup.IsAncestor(ctx, a.session, s.Member, r.Commit, r.generation, move)
+		isRelated, err = catchup.IsAncestorOnRef(ctx, a.session, s.Member, commitlog.GetRefID(r.Name), r.Commit, r.generation, move)
 	}
 	if err != nil {
 		return isBehind, err // s fails, and has refused nothing
