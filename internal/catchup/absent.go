@@ -87,8 +87,13 @@ func (a *Absent) Sync(ctx context.Context, m *replica.Member) error {
 }
 
 func appendLines(ctx context.Context, m *replica.Member, data []byte) error {
+	return AppendLines(ctx, m, replica.AbsentPath, data)
+}
+
+// AppendLines durably appends data to the file name in the store directory of m. A retry can repeat any of its lines.
+func AppendLines(ctx context.Context, m *replica.Member, name string, data []byte) error {
 	for retry := m.StartRetry(); len(data) > 0; {
-		request := transport.Request{Operation: transport.OperationAppend, Path: m.Files.GetPath(replica.AbsentPath), Data: data}
+		request := transport.Request{Operation: transport.OperationAppend, Path: m.Files.GetPath(name), Data: data}
 		if _, err := m.Client.RunBatch(ctx, 0, request); err == nil {
 			break
 		} else if errors.Is(err, transport.ErrSyncFailed) { // The lines stay readable, and no later fsync covers them.

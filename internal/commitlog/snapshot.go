@@ -23,7 +23,7 @@ const (
 type Membership struct {
 	// Directory is the name of its store directory, which is its identity.
 	Directory string
-	// Epoch is random, and changes when the member enters service. EpochCount counts those changes, for display.
+	// Epoch is random, and changes when the member enters service. EpochCount counts those changes, but not an admission.
 	Epoch        codec.ID
 	EpochCount   int64
 	StaleReasons StaleReasons

@@ -1,52 +1,97 @@
 package heal
 
 import (
+	"bytes"
 	"context"
+	"io/fs"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
-// lostHeads is the file on a stale member with the heads that may have been saved, and that no repair has restored yet. It lets
-// every clone keep the member out of service for a head that only one clone knows. A new epoch ends it.
+// A stale member lists the heads that may have been saved, and that no repair has restored yet. That lets every clone keep it out of
+// service for a head that only one clone knows.
+
+// lostHeadsFileName is that of the log of lostHeadsChange in the store directory, and of lostHeads among the derived files.
+const lostHeadsFileName = "lost-heads"
+
+// lostHeadsChange is a line of the log. Repairs only append, so one cannot drop what another has listed.
+type lostHeadsChange struct {
+	// EpochCount is that of the member. A return to service changes it, and an admission does not.
+	EpochCount   int64
+	Added, Ended []backend.Head
+}
+
+// lostHeads is the copy of the list, which is all that release 0.5 reads and writes.
 type lostHeads struct {
 	Epoch codec.ID
 	Heads []backend.Head
 }
 
-// lostHeadsFileName is outside the derived files, since nothing can rebuild it. Release 0.5 reads and writes only the copy among them.
-const lostHeadsFileName, lostHeadsCopyName = "../lost-heads", "lost-heads"
-
 // readLostHeads returns the heads of both files.
-func readLostHeads(ctx context.Context, m *replica.Member) (heads []backend.Head, _ error) {
+func readLostHeads(ctx context.Context, m *replica.Member) ([]backend.Head, error) {
 	if !isStale(m) {
 		return nil, nil
 	}
-	for _, name := range []string{lostHeadsFileName, lostHeadsCopyName} {
-		if file, err := readDerivedFile[lostHeads](ctx, m, name); err != nil {
-			return nil, err
-		} else if file.Epoch == m.GetMembership().Epoch {
-			heads = append(heads, file.Heads...)
-		}
+	heads, err := readLostHeadsLog(ctx, m)
+	if err != nil {
+		return nil, err
 	}
-	return slices.Compact(slices.SortedFunc(slices.Values(heads), backend.Head.Compare)), nil
+	file, err := readDerivedFile[lostHeads](ctx, m, lostHeadsFileName)
+	if file.Epoch == m.GetMembership().Epoch {
+		heads = append(heads, file.Heads...)
+	}
+	return slices.Compact(slices.SortedFunc(slices.Values(heads), backend.Head.Compare)), err
 }
 
-// writeLostHeads does nothing unless m is stale. On a full disk it uses the reserve, or else fails.
-func writeLostHeads(ctx context.Context, m *replica.Member, heads []backend.Head) error {
+func readLostHeadsLog(ctx context.Context, m *replica.Member) (heads []backend.Head, _ error) {
+	extent, err := m.Files.ReadExtent(ctx, m.Files.GetPath(lostHeadsFileName), 0, maxDerivedFileSize)
+	for line := range bytes.SplitSeq(extent.Data, []byte("\n")) {
+		if change := decodeChecked[lostHeadsChange](line); change.EpochCount == m.GetMembership().EpochCount {
+			heads = append(subtractHeads(heads, change.Ended), change.Added...)
+		}
+	}
+	return heads, failure.Ignore(err, fs.ErrNotExist)
+}
+
+// subtractHeads returns those of heads that are not in others.
+func subtractHeads(heads, others []backend.Head) []backend.Head {
+	isOther := map[backend.Head]bool{}
+	for _, head := range others {
+		isOther[head] = true
+	}
+	return slices.DeleteFunc(slices.Clone(heads), func(head backend.Head) bool { return isOther[head] })
+}
+
+// writeLostHeads lists heads, and ends the others of examined. It does nothing unless m is stale. On a full disk it uses the reserve, or
+// else fails.
+func writeLostHeads(ctx context.Context, m *replica.Member, heads, examined []backend.Head) error {
 	if !isStale(m) {
 		return nil
 	}
-	file, write := lostHeads{m.GetMembership().Epoch, heads}, writeCheckedFile
-	if len(heads) == 0 { // An older list has only heads that are no longer lost.
-		write = writeDerivedFile
+	logged, err := readLostHeadsLog(ctx, m)
+	if err != nil {
+		return err
 	}
-	return m.Files.UseReserve(ctx, func() error {
-		if err := write(ctx, m, lostHeadsFileName, file); err != nil {
-			return err
+	kept := subtractHeads(logged, subtractHeads(examined, heads))
+	change := lostHeadsChange{m.GetMembership().EpochCount, subtractHeads(heads, logged), subtractHeads(logged, kept)}
+	file := lostHeads{m.GetMembership().Epoch, slices.Concat(kept, change.Added)}
+	err = m.Files.UseReserve(ctx, func() error {
+		if len(change.Added)+len(change.Ended) > 0 {
+			line, _ := encodeChecked(change) // no field can fail
+			if err := catchup.AppendLines(ctx, m, lostHeadsFileName, slices.Concat([]byte("\n"), line, []byte("\n"))); err != nil {
+				return err
+			}
 		}
-		return write(ctx, m, lostHeadsCopyName, file)
+		return writeCheckedFile(ctx, m, lostHeadsFileName, file)
 	})
+	if len(file.Heads) == 0 { // An older list has only heads that are no longer lost.
+		return failure.Ignore(failure.Ignore(err, transport.ErrNoSpace), errTooLarge)
+	}
+	return err
 }

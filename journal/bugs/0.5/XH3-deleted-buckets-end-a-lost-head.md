@@ -14,3 +14,11 @@ scrub has copied them again. The scrub's findings and the reason for a whole has
 **Cost.** One more read for each stale member in each step of a return, and one more write while a head is lost.
 
 **Tests.** `TestLostHeadOutlivesTheDeletionOfEitherFile`, `TestLostHeadIsStoredOnAFullDisk`. `TestLostHeadsThatArriveAfterTheReturnToServiceDoNotBlockHealing` now delays both files.
+
+## Two repairs, and an admission
+
+A second tester paused one repair before it replaced the file. It then overwrote the head that another had listed, with the same effect. An admission of both renamed directories also ended the list, with its epoch.
+
+The file is now a log. A repair appends the heads that it adds, and ends only those that it has read and examined. The lines count for the epoch count, which only a return to service changes while a member is stale.
+That costs one more read before each write. The copy for release 0.5 is still replaced, so its repairs can drop each other's heads.
+The tests are `TestLostHeadOutlivesTheWriteOfAConcurrentRepair` and `TestLostHeadOutlivesTheAdmissionOfRenamedDirectories`.
