@@ -13,12 +13,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cuvela/bkv/internal/value"
 )
 
 // A walk misses an entry that moves from an unlisted directory to a listed one. So a Listing is complete only once no directory has
-// changed since it was last listed.
+// changed since it was last listed. A file can also be copied over an examined one and deleted, so any change repeats the whole walk once.
 
 // maxListingRoundCount bounds the rounds of a Listing whose directories keep changing.
 const maxListingRoundCount = 10
@@ -47,8 +48,8 @@ type listedDirectory struct {
 	// version precedes the last listing. hasMissingFile is set if a file has disappeared since.
 	version        directoryVersion
 	hasMissingFile bool
-	// inodes has the hash of the path of each visited entry, with the inode that StatFile has found there, or 0.
-	inodes map[uint64]uint64
+	// fileVersions has the hash of the path of each visited entry, with that of its result of StatFile, or 0 if it needs no second look.
+	fileVersions map[uint64]uint64
 }
 
 // directoryVersion changes with the entries of a directory. nameSum covers a directory that is too young for its times to show that.
@@ -63,20 +64,25 @@ func (s *Source) NewListing() *Listing {
 	return &Listing{source: s, seed: maphash.MakeSeed(), directories: map[string]*listedDirectory{}}
 }
 
-// VisitRounds passes all files to visit, and then repeatedly those that the changed directories have gained. It reports as skipped each
+// VisitRounds passes all files to visit, and then repeatedly those that are new or have changed. It reports as skipped each
 // subdirectory that still changes in the last round, and fails if the directory of the Source does.
 func (l *Listing) VisitRounds(ctx context.Context, visit func(iter.Seq2[ListedFile, error]) error) error {
-	changed := []string{""}
+	changed, startTime := []string{""}, time.Now()
 	l.directories[""] = &listedDirectory{keyPrefixes: []string{l.source.options.Prefix}}
 	for round := 0; len(changed) > 0 && round < maxListingRoundCount; round++ {
 		if err := visit(l.listDirectories(ctx, changed)); err != nil {
 			return err
 		}
-		changed = slices.DeleteFunc(slices.Sorted(maps.Keys(l.directories)), func(pathPrefix string) bool {
+		all, hasRecentChange := slices.Sorted(maps.Keys(l.directories)), false
+		changed = slices.DeleteFunc(slices.Clone(all), func(pathPrefix string) bool {
 			listed := l.directories[pathPrefix]
 			info, _ := os.Stat(filepath.Join(l.source.directory, pathPrefix))
+			hasRecentChange = hasRecentChange || (info != nil && getAge(info) < time.Since(startTime)+maxTimestampResolution)
 			return !listed.hasMissingFile && l.readVersion(pathPrefix, info, listed.version.isYoung) == listed.version
 		})
+		if round == 0 && (hasRecentChange || len(changed) > 0) {
+			changed = all
+		}
 	}
 	for _, pathPrefix := range changed {
 		if pathPrefix == "" { // no path of an entry covers its files
@@ -137,8 +143,8 @@ func (l *Listing) addDirectory(pathPrefix string, keyPrefixes []string, info fs.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	listed := l.directories[pathPrefix]
-	if listed == nil || listed.inodes == nil || listed.inode != inode {
-		listed = &listedDirectory{keyPrefixes: keyPrefixes, inode: inode, inodes: map[uint64]uint64{}}
+	if listed == nil || listed.fileVersions == nil || listed.inode != inode {
+		listed = &listedDirectory{keyPrefixes: keyPrefixes, inode: inode, fileVersions: map[uint64]uint64{}}
 		l.directories[pathPrefix] = listed
 	}
 	listed.version, listed.hasMissingFile = version, false
@@ -154,15 +160,15 @@ func (l *Listing) addEntry(pathPrefix string, entry fs.DirEntry) (isNew bool) {
 		entryPath += "/"
 	}
 	l.mutex.Lock()
-	inodes, hash := l.directories[pathPrefix].inodes, maphash.String(l.seed, entryPath)
-	inode, isVisited := inodes[hash]
-	inodes[hash] = inode
+	versions, hash := l.directories[pathPrefix].fileVersions, maphash.String(l.seed, entryPath)
+	version, isVisited := versions[hash]
+	versions[hash] = version
 	l.mutex.Unlock()
-	if inode == 0 {
+	if version == 0 {
 		return !isVisited
 	}
-	info, err := entry.Info() // another file may have been renamed to this path
-	return err != nil || getInode(info) != inode
+	info, err := entry.Info() // another file may have replaced it
+	return err != nil || maphash.Comparable(l.seed, getStatDigest(info)) != version
 }
 
 // StatFile returns the current size and StatDigest of file. If that is missing, the next round looks for it again.
@@ -172,14 +178,21 @@ func (l *Listing) StatFile(file ListedFile) (size int64, _ StatDigest, _ error) 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if errors.Is(err, fs.ErrNotExist) {
-		delete(file.directory.inodes, hash)
+		delete(file.directory.fileVersions, hash)
 		file.directory.hasMissingFile = true
 	}
 	if err != nil {
 		return 0, StatDigest{}, err
 	}
-	file.directory.inodes[hash] = getInode(info)
+	file.directory.fileVersions[hash] = maphash.Comparable(l.seed, getStatDigest(info))
 	return info.Size(), getStatDigest(info), nil
+}
+
+// IgnoreChanges keeps later rounds from visiting the path of file again, once the caller has reported it.
+func (l *Listing) IgnoreChanges(file ListedFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file.directory.fileVersions[maphash.String(l.seed, file.Path)] = 0
 }
 
 // HasContent reports whether file has the bytes of expected.

@@ -112,3 +112,25 @@ func TestListingFindsAFileThatIsRenamedOverAListedOne(t *testing.T) {
 		t.Errorf("the listing has %q, expected both files of that path", paths)
 	}
 }
+
+func TestListingFindsAFileThatIsCopiedOverAnExaminedOne(t *testing.T) {
+	directory, names := t.TempDir(), []string{"a", "b"}
+	for _, name := range names {
+		if err := cmp.Or(os.Mkdir(filepath.Join(directory, name), 0o777), os.WriteFile(filepath.Join(directory, name, "result"), nil, 0o666)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if first, _ := listWithChanges(t, directory, func() error { return nil }); first[0] != "a/result" {
+		slices.Reverse(names)
+	}
+	callCount := 0
+	paths, _ := listWithChanges(t, directory, func() error {
+		if callCount++; callCount != 2 {
+			return nil
+		}
+		return cmp.Or(os.WriteFile(filepath.Join(directory, names[0], "result"), []byte("copy"), 0o666), os.Remove(filepath.Join(directory, names[1], "result")))
+	})
+	if expected := names[0] + "/result"; !slices.Equal(paths, []string{expected, expected}) {
+		t.Errorf("the listing has %q, expected both versions of %s", paths, expected)
+	}
+}

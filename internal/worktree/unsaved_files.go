@@ -110,6 +110,7 @@ func (c *fileChecker) checkFiles(ctx context.Context, files []filetree.ListedFil
 		case c.hasContent(ctx, file, size, saved[file.Key]):
 			continue
 		}
+		c.listing.IgnoreChanges(file)
 		report(state)
 	}
 	return nil
