@@ -223,7 +223,6 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     root_marker = ""
     # A cached instance would keep the working directory of its first use.
     cachable = False
-    transaction_type = StagingTransaction
 
     def __init__(self, repository: FilePath = ".", **options: Any) -> None:
         super().__init__(**options)
@@ -241,6 +240,10 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     @_intrans.setter
     def _intrans(self, value: bool) -> None:
         """Only StagingTransaction starts and ends one."""
+
+    @property
+    def transaction(self) -> StagingTransaction:
+        return StagingTransaction(self)
 
     def start_transaction(self) -> StagingTransaction:
         (transaction := StagingTransaction(self)).start()
@@ -496,7 +499,8 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
 
     def _list_pending_writers(self, paths: Iterable[str], recursive: bool = False) -> list[ValueWriter]:
         """Return the files of the current transaction that are at one of `paths`, or if `recursive` is set below one."""
-        if not (writers := [writer for writer in self.transaction.files if not writer.is_discarded]):
+        pending = find_transaction(self)
+        if not (writers := [writer for writer in (pending.list_writers() if pending else []) if not writer.is_discarded]):
             return []
         keys = {key for revision, key in map(self._parse_path, paths) if revision == STAGED}
         prefixes = tuple(key + "/" if key else "" for key in keys if recursive)

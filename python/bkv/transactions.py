@@ -25,27 +25,39 @@ def stage_writers(filesystem: Any, writers: list[Any]) -> None:
 
 
 class PendingFiles:
-    """The files of one outermost `with files.transaction`."""
+    """The files of one block. At its end they join `parent` if that is still active, and are staged otherwise."""
 
-    def __init__(self, filesystem: Any) -> None:
-        self.filesystem = filesystem
+    def __init__(self, filesystem: Any, parent: "PendingFiles | None", is_block: bool) -> None:
+        self.filesystem, self.parent, self.is_block = filesystem, parent, is_block
         self.writers: list[Any] = []
-        # The number of writers at the start of each open block.
-        self.start_counts: list[int] = []
-        self._owner_pid = os.getpid()
+        self._owner_pid: int | None = os.getpid()
 
     @property
     def is_active(self) -> bool:
         """A forked process never completes its parent's transaction, so its writes are no part of it."""
-        return bool(self.start_counts) and self._owner_pid == os.getpid()
+        return self._owner_pid == os.getpid()
+
+    def list_writers(self) -> list[Any]:
+        """Return those of the enclosing blocks too."""
+        return (self.parent.list_writers() if self.parent else []) + self.writers
+
+    def complete(self, commit: bool) -> None:
+        writers, self.writers, self._owner_pid = [writer for writer in self.writers if not writer.is_discarded], [], None
+        if not commit:
+            for writer in writers:
+                writer.discard()
+        elif self.parent is not None and self.parent.is_active:
+            self.parent.writers.extend(writers)
+        elif writers:
+            stage_writers(self.filesystem, writers)
 
 
 _started_transactions: ContextVar[tuple[PendingFiles, ...]] = ContextVar("bkv_transactions", default=())
 
 
 def find_own_transaction(repository_path: str) -> PendingFiles | None:
-    """Return the active transaction that this thread or task has started on the repository."""
-    candidates = (pending for pending in _started_transactions.get() if pending.is_active)
+    """Return the innermost active transaction of this thread or task on the repository."""
+    candidates = (pending for pending in reversed(_started_transactions.get()) if pending.is_active)
     return next((pending for pending in candidates if pending.filesystem.repository.path == repository_path), None)
 
 
@@ -54,6 +66,7 @@ def find_transaction(filesystem: Any) -> PendingFiles | None:
     if (own := find_own_transaction(filesystem.repository.path)) is not None:
         return own
     shared = [pending for pending in list(filesystem.shared_transactions) if pending.is_active]
+    shared = [pending for pending in shared if not any(other.parent is pending for other in shared)]
     if len(shared) > 1:
         raise InvalidError(f"{len(shared)} threads have a transaction on this file system object; create one object for each")
     return shared[0] if shared else None
@@ -75,11 +88,23 @@ def discard_on_failure(filesystem: Any, paths: Any) -> Iterator[None]:
         raise
 
 
+def start_pending_files(filesystem: Any, is_block: bool) -> PendingFiles:
+    """Only a `with` block is nested, since it is sure to end. As in fsspec, `start_transaction` discards one that it has left open."""
+    outer = find_own_transaction(filesystem.repository.path)
+    if outer is not None and not outer.is_block and not is_block and outer.filesystem is filesystem:
+        outer.complete(commit=False)
+    pending = PendingFiles(filesystem, outer if outer is not None and outer.is_block else None, is_block)
+    _started_transactions.set((*(other for other in _started_transactions.get() if other.is_active), pending))
+    filesystem.shared_transactions.add(pending)
+    return pending
+
+
 class StagingTransaction(Transaction):
-    """Refers to the PendingFiles of its caller. The inherited class can fail between two files, and forgets them at a nested block."""
+    """One use of `files.transaction`. The inherited class can fail between two files, and forgets them at a nested block."""
 
     def __init__(self, filesystem: Any) -> None:
         self.fs = filesystem
+        self._started: PendingFiles | None = None
 
     @property
     def files(self) -> list[Any]:
@@ -87,22 +112,16 @@ class StagingTransaction(Transaction):
         return [] if pending is None else pending.writers
 
     def start(self) -> None:
-        if (pending := find_own_transaction(self.fs.repository.path)) is None:
-            pending = PendingFiles(self.fs)
-            _started_transactions.set((*(other for other in _started_transactions.get() if other.is_active), pending))
-        self.fs.shared_transactions.add(pending)
-        pending.start_counts.append(len(pending.writers))
+        self._started = start_pending_files(self.fs, is_block=False)
 
     def complete(self, commit: bool = True) -> None:
-        if (pending := find_transaction(self.fs)) is None:
-            return
-        start_count = pending.start_counts.pop()
-        for writer in [] if commit else pending.writers[start_count:]:
-            writer.discard()
-        if not pending.is_active:
-            writers, pending.writers = [writer for writer in pending.writers if not writer.is_discarded], []
-            if writers:
-                stage_writers(self.fs, writers)
+        if (pending := self._started or find_transaction(self.fs)) is not None and pending.is_active:
+            pending.complete(commit)
+
+    def __enter__(self) -> "StagingTransaction":
+        if self._started is None or not self._started.is_active:
+            self._started = start_pending_files(self.fs, is_block=True)
+        return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
         self.complete(commit=exception_type is None)

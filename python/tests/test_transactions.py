@@ -140,6 +140,35 @@ def test_explicit_start_and_end_stage_together(files: BkvFileSystem) -> None:
     assert read_values(files) == {"a": b"1", "b": b"2"}
 
 
+def test_abandoned_start_and_a_block_on_a_started_transaction_hold_no_later_write(files: BkvFileSystem) -> None:
+    files.start_transaction()
+    files.pipe(":abandoned", b"1")
+    with files.start_transaction():
+        files.pipe(":block", b"2")
+    files.pipe(":plain", b"3")
+    assert read_values(files) == {"block": b"2", "plain": b"3"}
+
+
+def test_tasks_inside_a_block_fail_alone_also_after_its_end(files: BkvFileSystem) -> None:
+    async def write_key(key: str, step_count: int) -> None:
+        with files.transaction:
+            files.pipe(":" + key, b"1")
+            for _ in range(step_count):
+                await asyncio.sleep(0)
+            assert key.startswith("kept")
+
+    async def run_tasks() -> None:
+        with files.transaction:
+            files.pipe(":kept outer", b"1")
+            late_tasks = [asyncio.create_task(write_key(key, 100)) for key in ("kept late", "failed late")]
+            await asyncio.gather(write_key("failed", 1), write_key("kept", 2), return_exceptions=True)
+            assert not read_values(files)
+        await asyncio.gather(*late_tasks, return_exceptions=True)
+
+    asyncio.run(run_tasks())
+    assert set(read_values(files)) == {"kept outer", "kept", "kept late"}
+
+
 @pytest.mark.parametrize("directory", [":/runs", ":runs/today"])
 @pytest.mark.parametrize("option", ["row_groups_per_file 1", "partition_by (site, day)"])
 def test_duckdb_overwrite_deletes_the_earlier_files(files: BkvFileSystem, directory: str, option: str) -> None:

@@ -15,6 +15,7 @@ The calls that DuckDB makes resolve an absent path of that doubled form.
 
 **Tried and undone.** Commit c1daf61c also deferred `rm`, `copy` and `mv` to the block's end. A second tester showed that this loses data: after `rm(directory)`, pyarrow's own threads staged a new dataset at once, and the deferred `rm` then deleted it.
 Any writer outside the transaction has that effect, as another process does, and a rewritten file can have equal bytes. So those calls take effect at once, as they do in fsspec's local file system, and a failed block keeps them.
-That commit also gave overlapping blocks of two threads one stack, so that the failed one discarded the other's file.
+That commit also gave overlapping blocks of two threads one stack, so that the failed one discarded the other's file. A third tester found the same for tasks, which inherit their context, and after a `start_transaction` that never ended.
+So the stack of counts is gone: each block has its own list, and hands it to the enclosing block at its end.
 
 **Tests.** python/tests/test_transactions.py, with a seeded model.
