@@ -2,7 +2,7 @@ package heal
 
 import (
 	"context"
-	"errors"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
@@ -14,11 +14,12 @@ import (
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
-// restoreCompleteAncestors follows a restoreHead that lacked some objects. Lazy clones that have pulled each other's commits each lack
-// some, so it gives m the newest ancestors that it can, under recovered/. The step of another clone can then restore the next ones.
-func (t *task) restoreCompleteAncestors(ctx context.Context, m *replica.Member, head backend.Head) error {
+// restoreCompleteAncestors follows each restoreHead of heads, which lacked some objects. Lazy clones that have pulled each other's commits
+// each lack some, so it gives m the newest ancestors that it can, under recovered/. The step of another clone can then restore the next
+// ones. A step holds the lease, so it skips a head whose commits lead into deferred history other than through a head of m.
+func (t *task) restoreCompleteAncestors(ctx context.Context, m *replica.Member, heads []backend.Head) error {
 	local := t.session.Config.Local
-	if !local.IsLazy || t.readGeneration(ctx, head.Commit) == 0 {
+	if !local.IsLazy || len(heads) == 0 {
 		return nil
 	}
 	records, err := listRecords(ctx, m)
@@ -28,40 +29,39 @@ func (t *task) restoreCompleteAncestors(ctx context.Context, m *replica.Member, 
 	cache := objectcache.NewOverlay(local.Store)
 	defer cache.Close()
 	d := download.NewDownloader(t.session, cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
-	commits, err := listUnreachedCommits(ctx, local, d, records, head.Commit)
-	if err == nil {
-		commits, err = objectwalk.ListNewestComplete(ctx, d, commits, func(commit object.Hash) (bool, error) {
-			err := objectwalk.DownloadWalked(ctx, d, func(ctx context.Context, visit objectwalk.Visitor) error {
+	isComplete := map[object.Hash]bool{}
+	hasObjects := func(commit object.Hash) (_ bool, err error) {
+		if _, isKnown := isComplete[commit]; !isKnown {
+			err = objectwalk.DownloadWalked(ctx, d, func(ctx context.Context, visit objectwalk.Visitor) error {
 				return objectwalk.WalkCommit(ctx, d, commit, visit)
 			})
-			if failure.IsUnavailable(err) {
-				return false, context.Cause(ctx)
+			if isComplete[commit] = err == nil; failure.IsUnavailable(err) {
+				err = context.Cause(ctx)
 			}
-			return err == nil, err
-		})
+		}
+		return isComplete[commit], err
 	}
-	if failure.IsUnavailable(err) {
-		return context.Cause(ctx)
-	}
-	for index := 0; err == nil && index < len(commits); index++ {
-		ancestor := backend.Head{Name: head.Name, Commit: commits[index]}
-		ancestor.Name = backend.GetRecoveredName(ancestor)
-		_, err = t.restoreHead(ctx, m, ancestor)
-	}
-	return err
-}
-
-// listUnreachedCommits returns the ancestors of head, inclusive, that the heads of records lack, parents first. It reads deferred history
-// through d only if the clone's commits do not lead to those heads.
-func listUnreachedCommits(ctx context.Context, local backend.Local, d *download.Downloader, records []replica.Record, head object.Hash) ([]object.Hash, error) {
+	stored := local.Graph.Fork(local.Store)
 	known := sliceutil.Map(records, func(record replica.Record) object.Hash { return record.GetMove().Head })
-	commits, _, err := local.Graph.Fork(local.Store).ListNew(ctx, []object.Hash{head}, known)
-	if !errors.Is(err, object.ErrMissing) {
-		return commits, err
+	for _, head := range heads {
+		commits, _, err := stored.ListNew(ctx, []object.Hash{head.Commit}, known)
+		// Only the clone's own commits can add anything.
+		if failure.IsUnavailable(err) || err == nil && !slices.ContainsFunc(commits, func(commit object.Hash) bool {
+			isStored, _ := objectwalk.HasAddedObjects(ctx, local.Store, commit)
+			return isStored
+		}) {
+			continue
+		} else if err == nil {
+			commits, err = objectwalk.ListNewestComplete(ctx, d, commits, hasObjects)
+		}
+		for index := 0; err == nil && index < len(commits); index++ {
+			ancestor := backend.Head{Name: head.Name, Commit: commits[index]}
+			ancestor.Name, known = backend.GetRecoveredName(ancestor), append(known, ancestor.Commit)
+			_, err = t.restoreHead(ctx, m, ancestor)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	history := d.NewGraph()
-	if err = history.Add(ctx, head); err == nil {
-		commits, _, err = history.ListNew(ctx, []object.Hash{head}, known)
-	}
-	return commits, err
+	return nil
 }

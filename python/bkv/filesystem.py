@@ -223,6 +223,7 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     root_marker = ""
     # A cached instance would keep the working directory of its first use.
     cachable = False
+    transaction_type = StagingTransaction
 
     def __init__(self, repository: FilePath = ".", **options: Any) -> None:
         super().__init__(**options)
@@ -240,10 +241,6 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     @_intrans.setter
     def _intrans(self, value: bool) -> None:
         """Only StagingTransaction starts and ends one."""
-
-    @property
-    def transaction(self) -> StagingTransaction:
-        return StagingTransaction(self)
 
     def start_transaction(self) -> StagingTransaction:
         (transaction := StagingTransaction(self)).start()

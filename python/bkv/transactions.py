@@ -1,6 +1,7 @@
 """fsspec's transactions, which stage their files together."""
 
 import os
+import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -100,27 +101,31 @@ def start_pending_files(filesystem: Any, is_block: bool) -> PendingFiles:
 
 
 class StagingTransaction(Transaction):
-    """One use of `files.transaction`. The inherited class can fail between two files, and forgets them at a nested block."""
+    """The inherited class can fail between two files, forgets them at a nested block, and mixes those of two threads."""
 
     def __init__(self, filesystem: Any) -> None:
         self.fs = filesystem
-        self._started: PendingFiles | None = None
+        self._started: weakref.WeakSet[PendingFiles] = weakref.WeakSet()
 
     @property
     def files(self) -> list[Any]:
         pending = find_transaction(self.fs)
         return [] if pending is None else pending.writers
 
+    def _find_started(self) -> PendingFiles | None:
+        """Return the innermost active transaction that this thread or task has started through this object."""
+        return next((pending for pending in reversed(_started_transactions.get()) if pending.is_active and pending in self._started), None)
+
     def start(self) -> None:
-        self._started = start_pending_files(self.fs, is_block=False)
+        self._started.add(start_pending_files(self.fs, is_block=False))
 
     def complete(self, commit: bool = True) -> None:
-        if (pending := self._started or find_transaction(self.fs)) is not None and pending.is_active:
+        if (pending := self._find_started() or find_transaction(self.fs)) is not None:
             pending.complete(commit)
 
     def __enter__(self) -> "StagingTransaction":
-        if self._started is None or not self._started.is_active:
-            self._started = start_pending_files(self.fs, is_block=True)
+        if (pending := self._find_started()) is None or pending.is_block:
+            self._started.add(start_pending_files(self.fs, is_block=True))
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:

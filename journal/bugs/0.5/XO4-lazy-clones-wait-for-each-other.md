@@ -12,6 +12,7 @@
 - It moved the branch itself to a first-parent ancestor. Readers then got an analyst's draft, which had been pushed only together with its correction. No branch moves now.
 - It followed only a failed push. After anybody's new push, the sync failed earlier, in its merge. It now follows the whole sync.
 - A lost head that a lazy clone knows keeps both servers out of service, where no sync runs. A step now restores the same ancestors (`restoreCompleteAncestors`). My first attempt stopped its walk at a commit that the servers have, but the admission's salvage had stored those commits without their values.
+  The second downloaded the deferred history for each head, under the lease: a third tester measured 123 s against 0.3 s for 200 heads. It now uses only the clone's commits, so a branch that began after the backup, above deferred history, still needs `repair` in each clone.
 
 **Not built.** A search by trial pushes needs no check of objects, but abandons an upload at each failure, and finds no second parent.
 
