@@ -11,8 +11,9 @@ import (
 )
 
 func TestStepOfALazyLabRestoresItsHeadAboveDeferredHistory(t *testing.T) {
-	for _, isBranchInBackup := range []bool{true, false} {
-		t.Run(fmt.Sprint("isBranchInBackup=", isBranchInBackup), func(t *testing.T) {
+	for index := range 4 {
+		isBranchInBackup, hasMainMoved := index&1 != 0, index&2 != 0
+		t.Run(fmt.Sprintf("isBranchInBackup=%t,hasMainMoved=%t", isBranchInBackup, hasMainMoved), func(t *testing.T) {
 			servers := startWithSmallPacks(t, 2)
 			ctx, analyst := t.Context(), servers.CloneFrom()
 			PushLongHistory(t, analyst)
@@ -21,7 +22,13 @@ func TestStepOfALazyLabRestoresItsHeadAboveDeferredHistory(t *testing.T) {
 			if isBranchInBackup {
 				SaveNewCommit(t, lab, "before")
 			}
+			if hasMainMoved {
+				SaveNewCommit(t, analyst, "merged")
+				MustReturn(lab.Fetch(ctx, bkv.FetchOptions{Branches: []string{"main"}, DeferHistory: true}))
+				SaveNewCommit(t, analyst, "unseen")
+			}
 			backups := []string{servers.BackUp(0), servers.BackUp(1)}
+			MustReturn(lab.Merge(ctx, []string{"origin/main"}, bkv.MergeOptions{}))
 			SaveNewCommit(t, lab, "first")
 			head := SaveNewCommit(t, lab, "second")
 			if GetStore(lab).Graph.Contains(head) {

@@ -8,6 +8,10 @@
 
 **Fix.** If the clone's own commits lead to the server's head of that branch, the upload builds on that head (`findDeferredBase`). Otherwise the step reads the history from the stale servers, as a leader's already did, provided that the clone has the objects which the head adds.
 
+A later tester found that a lab which had merged `main` still failed once `main` had moved on: the upload knew only the last move of another ref. A lazy clone now searches the earlier moves of each ref that it tracks.
+
+**Remaining.** A commit that reuses a value which only the servers have is not restored by a step, but by `repair` in that clone.
+
 **Cost.** The second case holds the commit graph in memory, once for each such lab.
 
 **Test.** `TestStepOfALazyLabRestoresItsHeadAboveDeferredHistory`. The tester's script passes.
