@@ -49,6 +49,16 @@ func TestLostSliceIsReportedAfterNewEpochsUntilItIsSettled(t *testing.T) {
 
 // A return beside a member in service hashes only the newest uploads, and the next pass can take weeks to reach the slice.
 func TestLostSliceIsReportedAfterEachServerHasReturnedToService(t *testing.T) {
+	for name, precedeReturns := range map[string]func(*fixture){
+		"after the pass":       func(*fixture) {},
+		"after a full repair":  func(f *fixture) { f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt) },
+		"during the next pass": func(f *fixture) { time.Sleep(8 * 24 * time.Hour); f.runSteps() },
+	} {
+		t.Run(name, func(t *testing.T) { testLostSliceOutlastsReturns(t, precedeReturns) })
+	}
+}
+
+func testLostSliceOutlastsReturns(t *testing.T, precedeReturns func(*fixture)) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		author := f.newLab("main")
 		value := author.getValue(author.save(1))
@@ -60,6 +70,7 @@ func TestLostSliceIsReportedAfterEachServerHasReturnedToService(t *testing.T) {
 		expectError(t, "PerformMaintenance", err, bkv.ErrCorrupt)
 		AdjustEnvironment(&f.Options.Remote, func(environment *backend.Environment) { environment.Sizes.ReturnHash = 1 })
 		MustReturn(author.ConfigureRemote(t.Context(), "", heal.ScrubLimitSetting, "1"))
+		precedeReturns(f)
 		for index := range 2 {
 			size := f.sumSizes(index, "/heads/")
 			lab := f.CloneLazily()

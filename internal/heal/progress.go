@@ -53,7 +53,7 @@ func newProgressWriter(session *replica.Session, m *replica.Member) func(context
 func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result backend.RepairProgress, _ error) {
 	scrub, err := readScrubProgress(ctx, m)
 	result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: cmp.Or(scrub.LastHashServerTime, scrub.LastHashEnd), MissingCommitCount: scrub.LostCount}
-	if scrub.IsHashing {
+	if scrub.IsHashing || scrub.HashStart.IsZero() { // An epoch can begin during a pass.
 		result.MissingCommitCount = max(scrub.LostCount, scrub.LastLostCount)
 	}
 	if err == nil && scrub.LostCount > 0 { // A late write of the file can follow the repair of those slices.

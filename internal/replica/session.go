@@ -231,14 +231,6 @@ func (m *Member) GetIndex() int {
 	return m.session.snapshot.FindMember(m.directory)
 }
 
-// GetLastLoss returns that of the latest return to service of any member, or zero.
-func (m *Member) GetLastLoss() commitlog.Loss {
-	if losses := m.session.GetSnapshot().Losses; len(losses) > 0 {
-		return losses[len(losses)-1]
-	}
-	return commitlog.Loss{}
-}
-
 // GetMembership returns what the snapshot says about m, or zero.
 func (m *Member) GetMembership() commitlog.Membership {
 	defer m.Files.lock()()

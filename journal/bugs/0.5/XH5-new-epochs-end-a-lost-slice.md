@@ -6,12 +6,17 @@
 
 **Cause.** The scrub starts new epochs for such an entry. Its file counted for one epoch, since it took every new epoch for a return to service, which settles what the scrub has found.
 
-**Fix.** The file also has the snapshot's last loss. A new epoch without a new loss starts both passes again, and keeps the lost slices.
+**Fix.** What the scrub or a repair has found on a member in service outlasts every epoch. Only the hash of a stale member, which its return settles, does not. The file says which it is. Both passes still start again.
 
-I first let a return end them, since the other member's file still has them. The tester objected, rightly: both members can return, one after the other, before a new pass has reached the slice. So a return that has not hashed
-the member keeps them too, and the first pass of the epoch reports them from its start. Hashing them again first was not enough: the daily limit can end a step before that, and the report then has a gap.
+Two earlier rules inferred that, and testers broke each:
+
+| rule | why it failed |
+|---|---|
+| A return to service ends the report, since the other member's file still has it | Both members can return, one after the other, before a new pass has reached the slice. |
+| A return keeps the list, unless a repair has written it | The list is empty while the next pass runs, when only the earlier count is reported. A repair in service writes it too. |
+
 Keeping the member out of service instead would stop every saved push for an old loss that is already reported.
 
-**Cost.** A slice that the return itself has restored is reported until `maintain`, a repair or the pass after that one has read it again.
+**Cost.** A slice that a return has restored, or a settled loss in the file of a restored backup, is reported until the next pass or a full repair has ended.
 
 **Tests.** `TestLostSliceIsReportedAfterEachServerHasReturnedToService`, and `TestLostSliceIsReportedAfterNewEpochsUntilItIsSettled`, which also checks that a repair and an accepted loss end the report.
