@@ -26,11 +26,11 @@ func (s *Session) PushCompleteAncestors(ctx context.Context, name string, syncEr
 	if err != nil || len(heads) == 0 {
 		return syncErr // The next sync tries again.
 	}
-	if pushed, _ := s.Push(ctx, backend.PushRequest{Heads: heads, LimitsEachCommit: true}); pushed.Status == backend.Saved {
-		return fmt.Errorf("the commits up to %.12s have been pushed to %s, and a sync in the clones that have made the later ones may restore those: %w",
-			heads[0].Commit, heads[0].Name, syncErr)
+	if _, err := s.Push(ctx, backend.PushRequest{Heads: heads, LimitsEachCommit: true}); err != nil {
+		return fmt.Errorf("%w; the push of the commits up to %.12s, which this clone has, has failed too: %s", syncErr, heads[0].Commit, err.Error())
 	}
-	return syncErr
+	return fmt.Errorf("the commits up to %.12s have been pushed to %s, and a sync in the clones that have made the later ones may restore those: %w",
+		heads[0].Commit, heads[0].Name, syncErr)
 }
 
 // listCompleteAncestors returns the newest commits of head's history that the remote lacks, and that this clone can send. Each has the name

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tracking"
 )
@@ -131,4 +132,36 @@ func TestLazyCloneSyncsItsOwnCommitOnAnotherLocalBranch(t *testing.T) {
 
 	MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
 	ExpectRevision(t, servers.CloneLazily(), "origin/release", commit)
+}
+
+func TestKnownIssueStepsLeaveInterleavedCommitsOfANewBranchAboveDeferredHistory(t *testing.T) {
+	servers := startWithSmallPacks(t, 2)
+	ctx, analyst := t.Context(), servers.CloneFrom()
+	PushLongHistory(t, analyst)
+	labs := []*bkv.Repository{servers.CloneLazily(), servers.CloneLazily()}
+	for _, lab := range labs {
+		MustSucceed(SwitchTo(ctx, lab, "shared", "main"))
+	}
+	SaveNewCommit(t, analyst, "unseen")
+	backups := []string{servers.BackUp(0), servers.BackUp(1)}
+	for index := range 4 {
+		CommitRandomValues(t, labs[index%2], fmt.Sprint("result", index), 2, 10_000)
+		MustReturn(labs[index%2].Sync(ctx, bkv.SyncOptions{}))
+	}
+	for index, backup := range backups {
+		restoreDisk(servers, index, backup)
+	}
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Start: true}, nil)
+	for index := range 10 {
+		MustSucceed(RunMaintenanceStep(ctx, labs[index%2]))
+	}
+	var failure error
+	if servers.GetHealth(0) == bkv.ServerLost {
+		failure = errors.New("the steps have left both servers out of service")
+	}
+	knownissue.ExpectFailure(t, "XO4", "out of service", failure)
+
+	_, _ = labs[0].Repair(ctx, bkv.RepairOptions{}) // It lacks the other lab's values.
+	expectRepair(t, labs[1], bkv.RepairOptions{}, nil)
+	ExpectRevision(t, servers.CloneFrom(), "origin/shared", MustReturn(labs[1].Resolve(ctx, "shared")))
 }
