@@ -30,14 +30,15 @@ func TestBlameOfOneCellDoesNotListEveryCell(t *testing.T) {
 	}
 }
 
-// measureLogBlame returns the bytes that the blame of a log allocates, after versionCount commits that each append 20 lines.
-func measureLogBlame(t *testing.T, versionCount int) uint64 {
+// measureLogBlame returns the bytes that the blame of a log allocates, after versionCount commits that each append 20 lines. Each version lacks its
+// last cutByteCount bytes.
+func measureLogBlame(t *testing.T, versionCount, cutByteCount int) uint64 {
 	const linesPerVersion = 20
 	repository := initRepositoryAt(t, new(int64(1)))
 	var log []byte
 	for line := range versionCount * linesPerVersion {
 		if log = fmt.Appendln(log, "measurement", line, "has ended"); (line+1)%linesPerVersion == 0 {
-			commitKey(t, repository, "run.log", string(log))
+			commitKey(t, repository, "run.log", string(log[:len(log)-cutByteCount]))
 		}
 	}
 	var before, after runtime.MemStats
@@ -51,9 +52,15 @@ func measureLogBlame(t *testing.T, versionCount int) uint64 {
 }
 
 // Four times the versions take four times the bytes if the cost is linear, and 16 times if it is quadratic. The test is not parallel either.
-func TestKnownIssueBlameOfALogHasAQuadraticCost(t *testing.T) {
+func TestBlameOfALogHasALinearCost(t *testing.T) {
+	if short, long := measureLogBlame(t, 50, 0), measureLogBlame(t, 200, 0); long > 8*short {
+		t.Errorf("blame has allocated %d bytes for 50 versions and %d for 200, expected linear growth", short, long)
+	}
+}
+
+func TestKnownIssueBlameOfALogWithPartialLinesHasAQuadraticCost(t *testing.T) {
 	var failure error
-	if short, long := measureLogBlame(t, 50), measureLogBlame(t, 200); long > 8*short {
+	if short, long := measureLogBlame(t, 50, 3), measureLogBlame(t, 200, 3); long > 8*short {
 		failure = fmt.Errorf("blame has allocated %d bytes for 50 versions and %d for 200, expected linear growth", short, long)
 	}
 	knownissue.ExpectFailure(t, "of a long blame", "expected linear growth", failure)

@@ -57,8 +57,11 @@ func (r Reader) NeedsDownload(hash object.Hash) bool {
 	return !found && err == nil
 }
 
+// ErrAcceptedLoss marks a missing object that the remote lists as given up, and of which a search has found no copy.
+var ErrAcceptedLoss = errors.New("its loss has been accepted")
+
 // NewAcceptedLossError returns the error for a read of an object whose loss has been accepted.
 func NewAcceptedLossError(hash object.Hash) error {
-	return failure.Errorf(failure.ErrCorrupt, "%w: its loss has been accepted; `bkv repair` in a clone that has it restores it",
-		object.NewMissingError(hash))
+	return failure.Errorf(failure.ErrCorrupt, "%w: %w; `bkv repair` in a clone that has it restores it",
+		object.NewMissingError(hash), ErrAcceptedLoss)
 }

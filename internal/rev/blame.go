@@ -81,7 +81,8 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, findRule Ru
 	if err != nil {
 		return nil, err
 	}
-	data, err := history.readContent(ctx, history.versions[len(history.versions)-1])
+	newest := history.versions[len(history.versions)-1]
+	data, err := history.readContent(ctx, newest)
 	// elementIndexes has the index of each attribution among all elements.
 	elementIndexes, elementCount := []int(nil), 0
 	if err == nil {
@@ -97,19 +98,29 @@ func (r *Resolver) Blame(ctx context.Context, head Hash, key string, findRule Ru
 	if err != nil {
 		return nil, failure.Errorf(failure.ErrInvalid, "cannot divide key %q into cells, fields or lines (%v); `bkv log --key` lists its changes", key, err)
 	}
-	elementCounts, err := mapContents(ctx, history, func(data []byte) (int, error) {
+	prefixes, err := history.findLinePrefixes(ctx, rule)
+	if err != nil {
+		return nil, err
+	}
+	// The newest value is known to be readable, even if an older tree with it has lost the node of a segment.
+	others := slices.DeleteFunc(slices.Clone(history.distinct), func(v version) bool { return prefixes[v.stored].lineCount > 0 || v.stored == newest.stored })
+	elementCounts, err := mapContents(ctx, history, append(others, newest), func(data []byte) (int, error) {
 		matches, err := rule.MatchElements(nil, data)
 		return len(matches), err
 	})
 	if err != nil {
 		return nil, err
 	}
+	for stored, prefix := range prefixes {
+		elementCounts[stored] = prefix.lineCount
+	}
 	trace := tracer{keyHistory: history, reportChange: func(version) {}}
 	trace.isReadable = func(v version) bool {
 		_, found := elementCounts[v.stored]
 		return found
 	}
-	comparer := versionComparer{keyHistory: history, rule: rule, isReadable: trace.isReadable}
+	comparer := versionComparer{keyHistory: history, rule: rule, isReadable: trace.isReadable, prefixes: prefixes}
+	trace.countAppended = comparer.countAppendedLines
 	trace.matchElements = func(older, current version) ([]rules.ElementMatch, error) {
 		if older.stored == current.stored {
 			matches := make([]rules.ElementMatch, elementCounts[current.stored])
@@ -166,7 +177,7 @@ func (r *Resolver) LogElement(
 		value    *string
 		identity string
 	}
-	cells, err := mapContents(ctx, history, func(data []byte) (found cell, err error) {
+	cells, err := mapContents(ctx, history, history.distinct, func(data []byte) (found cell, err error) {
 		found.value, found.identity, err = rule.FindElement(data, location)
 		return found, err
 	})
@@ -175,7 +186,8 @@ func (r *Resolver) LogElement(
 	}
 	changes, hashes := map[Hash]Attribution{}, []Hash(nil)
 	trace := tracer{
-		keyHistory: history,
+		keyHistory:    history,
+		countAppended: func(_, _ version) int { return 0 },
 		isReadable: func(v version) bool {
 			_, found := cells[v.stored]
 			return found

@@ -148,14 +148,14 @@ func (r *Resolver) Log(ctx context.Context, filter LogFilter, revisions []string
 // errNeedsNextSource ends a source of a log that cannot list the remaining commits, or only at a higher cost than the next one.
 var errNeedsNextSource = errors.New("the log needs another source of commits")
 
-// logRange tries the sources of a lazy clone from the cheapest to the walk that may download the whole history. Each skips the commits that
-// the earlier ones have yielded.
+// logRange tries the sources of a lazy clone from the cheapest to the walk that may download the whole history. Each continues after the last
+// commit of the earlier ones. Their counts can differ, since the key index may know what a lost tree node hides from a walk.
 func (r *Resolver) logRange(ctx context.Context, filter LogFilter, span commitRange) iter.Seq2[repo.Commit, error] {
 	return func(yield func(repo.Commit, error) bool) {
-		yieldedCount := 0
+		var last *repo.Commit
 		// continueLog reports whether the log has ended. An error that isSkipped accepts ends only commits.
 		continueLog := func(commits iter.Seq2[repo.Commit, error], isSkipped func(error) bool) bool {
-			count := 0
+			isNew := last == nil
 			for commit, err := range pipeline.Filter(commits, func(commit repo.Commit) bool { return span.isInSubset(commit.Hash) }) {
 				if err != nil {
 					if isSkipped(err) {
@@ -163,8 +163,8 @@ func (r *Resolver) logRange(ctx context.Context, filter LogFilter, span commitRa
 					}
 					yield(commit, err)
 					break
-				} else if count++; count > yieldedCount {
-					if yieldedCount++; !yield(commit, nil) {
+				} else if isNew = isNew || compareAge(commit, *last) < 0; isNew {
+					if last = &commit; !yield(commit, nil) {
 						return true
 					}
 				}
@@ -244,17 +244,21 @@ func (r *Resolver) selectCommitsChanging(ctx context.Context, commits []repo.Com
 			}
 		}
 	}
-	values, err := tree.GetInTrees(ctx, r.Objects, roots, key)
+	values, err := tree.GetInIncompleteTrees(ctx, r.Objects, roots, key, isAcceptedLoss)
 	if err != nil {
 		return nil, err
 	}
 	for index, commit := range commits {
 		isUnchanged := len(parents[index]) == 0 && values[index] == value.Ref{}
+		hasUnknownValue := isUnknown(values[index])
 		for _, parent := range parents[index] {
 			isUnchanged = isUnchanged || values[rootIndexes[parent]] == values[index]
+			hasUnknownValue = hasUnknownValue || isUnknown(values[rootIndexes[parent]])
 		}
 		if !isUnchanged {
-			selected = append(selected, commit)
+			if selected = append(selected, commit); hasUnknownValue {
+				r.warnOfUnknownChange(commit.Hash)
+			}
 		}
 	}
 	return selected, nil

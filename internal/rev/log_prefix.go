@@ -19,6 +19,11 @@ import (
 // filterByPrefixes applies LogFilter.Prefixes to commits. The commits of a task are compared concurrently, so that the
 // downloads of a lazy clone overlap.
 func (r *Resolver) filterByPrefixes(ctx context.Context, commits iter.Seq2[repo.Commit, error], prefixes []string) iter.Seq2[repo.Commit, error] {
+	return r.selectByPrefixes(ctx, commits, prefixes, r.warnOfUnknownChange)
+}
+
+// selectByPrefixes is filterByPrefixes. reportUnknown receives each commit that only a lost tree node has selected.
+func (r *Resolver) selectByPrefixes(ctx context.Context, commits iter.Seq2[repo.Commit, error], prefixes []string, reportUnknown func(Hash)) iter.Seq2[repo.Commit, error] {
 	tasks := pipeline.Group(commits, CommitsPerTask, pipeline.CountOne)
 	return pipeline.Flatten(pipeline.Map(ctx, tasks, func(ctx context.Context, commits []repo.Commit) (selected []repo.Commit, err error) {
 		var allRoots, allParents []Hash
@@ -45,16 +50,19 @@ func (r *Resolver) filterByPrefixes(ctx context.Context, commits iter.Seq2[repo.
 		}
 		// Most comparisons end on the paths to the first and the last key of a prefix, which are read in batches.
 		for index := 0; r.Objects.IsLazy() && index < 2*len(prefixes); index++ {
-			if _, err := tree.GetInTrees(ctx, r.Objects, allRoots, []byte(prefixes[index/2]+[]string{"\x01", "\U0010ffff"}[index%2])); err != nil {
+			key := []byte(prefixes[index/2] + []string{"\x01", "\U0010ffff"}[index%2])
+			if _, err := tree.GetInIncompleteTrees(ctx, r.Objects, allRoots, key, isAcceptedLoss); err != nil {
 				return nil, err
 			}
 		}
 		var group errgroup.Group
-		isChanged := make([]bool, len(commits))
+		isChanged, hasLostNode := make([]bool, len(commits)), make([]bool, len(commits))
 		for index, commit := range commits {
 			group.Go(func() (err error) {
 				for _, root := range parentRoots[index] {
-					if isChanged[index], err = r.hasChange(ctx, root, commit.Tree, prefixes); err != nil || !isChanged[index] {
+					if isChanged[index], err = r.hasChange(ctx, root, commit.Tree, prefixes); isAcceptedLoss(err) {
+						isChanged[index], hasLostNode[index], err = true, true, nil
+					} else if err != nil || !isChanged[index] {
 						break
 					}
 				}
@@ -64,7 +72,9 @@ func (r *Resolver) filterByPrefixes(ctx context.Context, commits iter.Seq2[repo.
 		err = group.Wait()
 		for index, commit := range commits {
 			if isChanged[index] {
-				selected = append(selected, commit)
+				if selected = append(selected, commit); hasLostNode[index] {
+					reportUnknown(commit.Hash)
+				}
 			}
 		}
 		return selected, err
@@ -148,7 +158,8 @@ func addMerges(
 	return writers, expectations, nil
 }
 
-// checkExpectations removes the expectations for the heads and for the parents of events, and fails with errNeedsNextSource if one is wrong.
+// checkExpectations removes the expectations for the heads and for the parents of events, and fails with errNeedsNextSource if one is wrong,
+// or needs a lost tree node.
 func (r *Resolver) checkExpectations(ctx context.Context, expectations prefixExpectations, events []Hash, prefixes []string) error {
 	if len(expectations) == 0 {
 		return nil
@@ -179,7 +190,7 @@ func (r *Resolver) checkExpectations(ctx context.Context, expectations prefixExp
 			comparisons[len(comparisons)-1].Parents = nil
 		}
 	}
-	_, differs, err := pipeline.FindFirst(r.filterByPrefixes(ctx, pipeline.IterateSlice(comparisons), prefixes))
+	_, differs, err := pipeline.FindFirst(r.selectByPrefixes(ctx, pipeline.IterateSlice(comparisons), prefixes, func(Hash) {}))
 	if err == nil && differs {
 		return errNeedsNextSource
 	}

@@ -39,6 +39,8 @@ type tracer struct {
 	isReadable func(version) bool
 	// matchElements relates the elements of current to those of older, which is the zero version for a commit without parents.
 	matchElements func(older, current version) ([]rules.ElementMatch, error)
+	// countAppended returns the number of elements that current adds after all those of older, or 0 if matchElements has to decide.
+	countAppended func(older, current version) int
 	// reportChange receives each version that changes an element.
 	reportChange func(version)
 	stateCount   int
@@ -88,6 +90,16 @@ func (t *tracer) computeState(index int, parents []*traceState) (_ *traceState, 
 	current, state := t.versions[index], &traceState{versionIndex: index, number: t.stateCount}
 	t.stateCount++
 	state.ancestors.SetBit(&state.ancestors, state.number, 1)
+	if len(parents) == 1 {
+		if count := t.countAppended(t.versions[parents[0].versionIndex], current); count > 0 {
+			state.ancestors.Or(&state.ancestors, &parents[0].ancestors)
+			// Only the first child extends the parent's array.
+			state.changes = append(parents[0].changes, slices.Repeat([]*changeSet{{{state.number, index}}}, count)...)
+			parents[0].changes = slices.Clip(parents[0].changes)
+			t.reportChange(current)
+			return state, nil
+		}
+	}
 	matches := make([][]rules.ElementMatch, max(len(parents), 1))
 	for position := range matches {
 		var older version

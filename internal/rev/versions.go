@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/ancestry"
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
@@ -71,7 +72,9 @@ func (r *Resolver) prefetchValues(ctx context.Context, values []value.Ref) error
 		}
 	}
 	for _, err := range value.ReadRanges(ctx, r.Objects, ranges) {
-		if err != nil {
+		if isAcceptedLoss(err) { // The other values are downloaded when they are read.
+			break
+		} else if err != nil {
 			return err
 		}
 	}
@@ -87,7 +90,7 @@ func (r *Resolver) walkVersions(ctx context.Context, key string, heads []Hash) (
 		return nil, err
 	}
 	slices.Reverse(versions)
-	values, err := tree.GetInTrees(ctx, r.Objects, sliceutil.Map(versions, func(v version) Hash { return v.Tree }), []byte(key))
+	values, err := tree.GetInIncompleteTrees(ctx, r.Objects, sliceutil.Map(versions, func(v version) Hash { return v.Tree }), []byte(key), isAcceptedLoss)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +123,7 @@ func (r *Resolver) walkVersions(ctx context.Context, key string, heads []Hash) (
 		}
 		finder.addCommit(ancestry.RunStart{Ref: getRef(index), Parents: sliceutil.Map(current.parentIndexes, getRef)}, isWriter)
 	}
-	if hasGap {
+	if hasGap || slices.ContainsFunc(values, isUnknown) {
 		return versions, r.prefetchValues(ctx, values)
 	}
 	headRefs := sliceutil.Map(heads, func(head Hash) ancestry.Ref { return getRef(indexes[head]) })
@@ -143,13 +146,22 @@ func (r *Resolver) isForeignMerge(ctx context.Context, hash Hash) (bool, error) 
 // unreadableError says why a version has no cells, fields or lines.
 type unreadableError struct{ error }
 
+// resolveContent returns the Ref of the content of v, which is zero if the key does not exist, and its reader.
+func (h *keyHistory) resolveContent(ctx context.Context, v version) (*segment.Reader, value.Ref, error) {
+	if isUnknown(v.stored) {
+		return nil, value.Ref{}, objectcache.NewAcceptedLossError(v.stored.Hash)
+	}
+	reader := segment.NewReader(h.resolver.Objects, v.Tree)
+	ref, err := reader.Resolve(ctx, tree.Entry{Key: []byte(h.key), Value: v.stored})
+	return reader, ref, err
+}
+
 // readContent returns the value of v, with its segments joined. It is empty if the key does not exist.
 func (h *keyHistory) readContent(ctx context.Context, v version) ([]byte, error) {
 	if v.stored.IsZero() {
 		return nil, nil
 	}
-	reader := segment.NewReader(h.resolver.Objects, v.Tree)
-	ref, err := reader.Resolve(ctx, tree.Entry{Key: []byte(h.key), Value: v.stored})
+	reader, ref, err := h.resolveContent(ctx, v)
 	if err != nil {
 		return nil, err
 	} else if ref.Size > rules.MaxValueSize {
@@ -158,19 +170,20 @@ func (h *keyHistory) readContent(ctx context.Context, v version) ([]byte, error)
 	return reader.ReadAll(ctx, ref, rules.MaxValueSize)
 }
 
-// mapContents returns the result of convert for each distinct value of h that is readable. It warns of the others.
-func mapContents[T any](ctx context.Context, h *keyHistory, convert func([]byte) (T, error)) (map[value.Ref]T, error) {
+// mapContents returns the result of convert for the value of each of versions that is readable. It warns of the others, and takes the lost ones
+// out of the ancestry of h.
+func mapContents[T any](ctx context.Context, h *keyHistory, versions []version, convert func([]byte) (T, error)) (map[value.Ref]T, error) {
 	type conversion struct {
 		version version
 		result  T
 		problem error
 	}
-	results, hasWarned := map[value.Ref]T{}, false
-	for next, err := range pipeline.Map(ctx, pipeline.IterateSlice(h.distinct), func(ctx context.Context, v version) (next conversion, _ error) {
+	results, isLost, hasWarned := map[value.Ref]T{}, map[value.Ref]bool{}, false
+	for next, err := range pipeline.Map(ctx, pipeline.IterateSlice(versions), func(ctx context.Context, v version) (next conversion, _ error) {
 		data, err := h.readContent(ctx, v)
 		if next.version, next.problem = v, err; err == nil {
 			next.result, next.problem = convert(data)
-		} else if !errors.As(err, new(unreadableError)) {
+		} else if !errors.As(err, new(unreadableError)) && !isAcceptedLoss(err) {
 			return next, err
 		}
 		return next, nil
@@ -179,12 +192,31 @@ func mapContents[T any](ctx context.Context, h *keyHistory, convert func([]byte)
 			return nil, err
 		} else if next.problem == nil {
 			results[next.version.stored] = next.result
+		} else if isAcceptedLoss(next.problem) {
+			isLost[next.version.stored] = true
+			h.resolver.Warn(fmt.Sprintf("the version of %q in commit %.12s is lost, so its changes count as those of the next readable version", h.key, next.version.Hash))
 		} else if !hasWarned {
 			hasWarned = true
 			h.resolver.Warn(fmt.Sprintf("skipped the unreadable versions of %q, first in commit %.12s: %v", h.key, next.version.Hash, next.problem))
 		}
 	}
+	h.skipLostParents(isLost)
 	return results, nil
+}
+
+// skipLostParents replaces each parent with a lost value by its own parents, so that a lost merge still joins all of those.
+func (h *keyHistory) skipLostParents(isLost map[value.Ref]bool) {
+	for index := 0; index < len(h.versions) && len(isLost) > 0; index++ {
+		var parentIndexes []int
+		for _, parentIndex := range h.versions[index].parentIndexes {
+			if parent := h.versions[parentIndex]; isLost[parent.stored] {
+				parentIndexes = append(parentIndexes, parent.parentIndexes...)
+			} else {
+				parentIndexes = append(parentIndexes, parentIndex)
+			}
+		}
+		h.versions[index].parentIndexes = sliceutil.RemoveDuplicates(parentIndexes)
+	}
 }
 
 // comparison is the result of rules.Rule.MatchElements for the values of a pair.
@@ -199,6 +231,7 @@ type versionComparer struct {
 	*keyHistory
 	rule       *rules.Rule
 	isReadable func(version) bool
+	prefixes   map[value.Ref]linePrefix
 	// ahead has the comparisons of the next few versions with their parents. nextIndex is that of the first of them.
 	ahead     []comparison
 	nextIndex int
@@ -215,15 +248,15 @@ func (c *versionComparer) compareVersions(ctx context.Context, older, current ve
 	for index := c.nextIndex; index < len(c.versions) && len(pairs) < 4*runtime.GOMAXPROCS(0); index++ {
 		for _, parentIndex := range c.versions[index].parentIndexes {
 			if parent, next := c.versions[parentIndex], c.versions[index]; parent.stored != next.stored && c.isReadable(parent) && c.isReadable(next) &&
-				(index > c.nextIndex || parent.stored != older.stored) {
+				(len(next.parentIndexes) > 1 || c.countAppendedLines(parent, next) == 0) && (index > c.nextIndex || parent.stored != older.stored) {
 				pairs = append(pairs, [2]version{parent, next})
 			}
 		}
 	}
 	c.ahead = nil
 	for next, err := range pipeline.Map(ctx, pipeline.IterateSlice(pairs), func(ctx context.Context, pair [2]version) (next comparison, _ error) {
-		oldData, oldErr := c.readContent(ctx, pair[0])
-		newData, newErr := c.readContent(ctx, pair[1])
+		oldData, oldErr := c.readComparedContent(ctx, pair[0])
+		newData, newErr := c.readComparedContent(ctx, pair[1])
 		next.pair = [2]value.Ref{pair[0].stored, pair[1].stored}
 		next.matches, next.problem = c.rule.MatchElements(oldData, newData)
 		return next, errors.Join(oldErr, newErr)

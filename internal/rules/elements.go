@@ -54,6 +54,23 @@ func (r *Rule) VisitElements(data []byte, visit func(Element)) error {
 	return err
 }
 
+// ListLineEnds returns the offset in data after each line that VisitElements visits under a rule for text. It returns nil if data is
+// unreadable, or is UTF-16.
+func ListLineEnds(data []byte) (ends []int) {
+	text, mark, err := decodeText(data)
+	if err != nil || mark == markUTF16LE || mark == markUTF16BE {
+		return nil
+	}
+	for text != "" {
+		if len(ends) == maxElementCount {
+			return nil
+		}
+		_, _, text = cutLine(text)
+		ends = append(ends, len(data)-len(text))
+	}
+	return ends
+}
+
 func (r *Rule) parseLoneTable(text string) (*table, error) {
 	tables, err := r.parseTables(text)
 	if err != nil {

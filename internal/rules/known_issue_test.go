@@ -75,7 +75,18 @@ func TestKnownIssueUndeclaredLogEntriesOfOneDateConflict(t *testing.T) {
 	knownissue.ExpectFailure(t, "N57", errUndeclared.Error(), err)
 }
 
-// Every declaration gives these two deletions one result, so no second history needs the conflict.
+// The deletions below have other results if the first line starts a record of several lines, or is a heading.
+func TestDeletionsOfDifferentLinesDependOnTheDeclaration(t *testing.T) {
+	base, left, right := []byte("a=1\nb=2\nc=3\nd=4\n"), []byte("b=2\nc=3\nd=4\n"), []byte("a=1\nb=2\nc=3\n")
+	if merged, err := newLogRule("^a").Merge(base, left, right); err == nil {
+		t.Errorf("two edits of one record have merged to %q, expected a conflict", merged)
+	}
+	if merged, err := (&Rule{Strategy: Settings, RecordStart: "^a", Separator: "="}).Merge(base, left, right); err != nil || string(merged) != string(left) {
+		t.Errorf("the deletion of a heading has merged to %q, %v, expected %q", merged, err, left)
+	}
+}
+
+// Every declaration without record_start gives these two deletions one result.
 func TestKnownIssueUndeclaredDeletionsOfDifferentLinesConflict(t *testing.T) {
 	const base, left, right, expected = "a=1\nb=2\nc=3\nd=4\n", "b=2\nc=3\nd=4\n", "a=1\nb=2\nc=3\n", "b=2\nc=3\n"
 	for _, rule := range []*Rule{newLogRule(""), mustParseRule(t, "merge='set'"), mustParseRule(t, "merge='settings'", "separator='='")} {

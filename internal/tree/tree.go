@@ -59,6 +59,14 @@ func Get(ctx context.Context, reader object.Reader, root object.Hash, key []byte
 // descends all trees together, with one Prefetch call a step, and reads a node that several of them
 // share once.
 func GetInTrees(ctx context.Context, reader object.Reader, roots []object.Hash, key []byte) ([]value.Ref, error) {
+	return GetInIncompleteTrees(ctx, reader, roots, key, func(error) bool { return false })
+}
+
+// UnknownSize marks a result of GetInIncompleteTrees that has the hash of a lost node instead of a value. Equal such results stand for equal values.
+const UnknownSize = -1
+
+// GetInIncompleteTrees is GetInTrees, except that a read whose error isLost accepts gives a Ref with UnknownSize.
+func GetInIncompleteTrees(ctx context.Context, reader object.Reader, roots []object.Hash, key []byte, isLost func(error) bool) ([]value.Ref, error) {
 	buffer := acquireBuffer()
 	defer bufferPool.Put(buffer)
 	// cursors holds the item of each tree that may contain key. A finished one is an entry, zero if absent.
@@ -80,7 +88,7 @@ func GetInTrees(ctx context.Context, reader object.Reader, roots []object.Hash, 
 		if len(hashes) == 0 {
 			break
 		}
-		if err := prefetchNodes(ctx, reader, hashes); err != nil {
+		if err := prefetchNodes(ctx, reader, hashes); err != nil && !isLost(err) {
 			return nil, err
 		}
 		for index, parent := range cursors {
@@ -90,11 +98,13 @@ func GetInTrees(ctx context.Context, reader object.Reader, roots []object.Hash, 
 			next := steps[parent.hash]
 			if next == nil || !areEqual(&next.parent, &parent) {
 				children, err := readChildren(ctx, reader, &parent, buffer)
-				if err != nil {
+				if err != nil && !isLost(err) {
 					return nil, err
 				}
 				next = &step{parent, item{level: entryLevel}}
-				if children = selectOverlapping(children, key, key); len(children) > 0 {
+				if err != nil {
+					next.child.hash, next.child.size = parent.hash, UnknownSize
+				} else if children = selectOverlapping(children, key, key); len(children) > 0 {
 					next.child = children[0].cloneKeys()
 				}
 				steps[parent.hash] = next

@@ -17,3 +17,10 @@ so only a conflict is right for both. [Heuristics](../../declared-rules.md) gave
 **N57 stays open.** The argument holds for two entries with one name, and for the exchanged rows. But `mergeUndeclared` merges only an unchanged side, or appends that continue each other, and refuses everything else.
 If the sides delete different lines, `log`, `set` and `settings` give one result, and `union` still conflicts (`TestKnownIssueUndeclaredDeletionsOfDifferentLinesConflict`). Mixed line endings conflict only for the sake of release 0.4.
 The fix to try is to run the merge under each declaration, with each usual separator, and to take a result on which all agree, unless an earlier release has merged that text to other bytes. The remaining conflicts would be a limit.
+
+## The attempt, and why it was not built
+
+The two deletions of that test were merged under `log` and `settings` with 14 values of `record_start`, one for each proper, nonempty subset of its four lines. 26 of the 28 declarations give `b=2 c=3`.
+With `record_start = "^a"`, `log` conflicts, since both sides have edited one record. `settings` gives `b=2 c=3 d=4`: one side has moved three settings out of their section, and the other has deleted one in that section
+(`TestDeletionsOfDifferentLinesDependOnTheDeclaration`). So even this example has no result that every declaration shares. `record_start` is any expression, so agreement among a list of usual declarations would be a guess
+about the text. No merge has changed. Whether N57 is therefore a limit has not had a second reading.
