@@ -114,7 +114,7 @@ func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
 			times[id] = min(unixTime, parseTime(value))
 		} else if id, isReplaced := strings.CutPrefix(name, replacementPrefix); isReplaced {
 			times[id] = unixTime
-		} else if name != sourceSetting && name != AdmissionSetting {
+		} else if name != sourceSetting {
 			settings[name] = value
 		}
 	}

@@ -2,7 +2,7 @@ package heal
 
 import "context"
 
-// admitServers runs the admission of t.request. An explicit one that finds no new directory records no loss, since it may be a repeat.
+// admitServers runs the admission of t.request. An explicit one that finds no new directory changes nothing, since it may be a repeat.
 func (t *task) admitServers(ctx context.Context, isExplicit bool) error {
 	if isExplicit && t.request.IsSingleServer {
 		_, err := t.session.AdmitSingleServer(ctx)
@@ -11,7 +11,7 @@ func (t *task) admitServers(ctx context.Context, isExplicit bool) error {
 	admitted, err := t.session.Admit(ctx, isExplicit)
 	if err != nil || !isExplicit || len(admitted) > 0 || t.request.IsRolledBack {
 		return err
-	} else if err = t.session.ConfirmMembers(ctx); err == nil && t.session.IsEveryServerUsable() {
+	} else if err = t.session.ProbeMembers(ctx); err == nil && t.session.IsEveryServerUsable() {
 		t.session.Config.Environment.OnWarning("every server is admitted already; only if the disks have been rolled back since, " +
 			"under the same directory names, run `bkv repair --rolled-back`")
 	}

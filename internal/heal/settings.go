@@ -40,7 +40,6 @@ func (h *Healer) Configure(ctx context.Context, name, value string) (settings ma
 	}
 	settings = maps.Clone(defaultSettings)
 	maps.Copy(settings, t.session.GetSnapshot().Settings)
-	delete(settings, commitlog.AdmissionSetting)
 	_, err = t.finish(ctx, err, "reached")
 	return settings, err
 }

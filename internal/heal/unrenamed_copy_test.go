@@ -4,17 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
-	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
@@ -36,62 +34,6 @@ func (f *fixture) newOperatorAt(urls ...string) *bkv.Repository {
 	return operator
 }
 
-func TestAdmissionOfAnUnrenamedCopyTakesItsOriginalOutOfService(t *testing.T) {
-	for caseIndex := range 4 {
-		index, isCopyOutdated := caseIndex%2, caseIndex >= 2
-		t.Run(fmt.Sprint("server ", index, ", outdated copy ", isCopyOutdated), func(t *testing.T) {
-			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-				main := f.newLab("main")
-				main.save(1)
-				urls := f.copyServer(index)
-				if isCopyOutdated {
-					main.save(1)
-				}
-				operator := f.newOperatorAt(urls...)
-				f.admit(operator, nil)
-				originalHeads := f.ReadHeads(index)
-				for range 2 {
-					main.commit(1, 10)
-					ExpectPush(t, main.Repository, bkv.PushPartial, bkv.ErrPartial)
-					// None of these may return the original to service.
-					_ = RunMaintenanceStep(t.Context(), main.Repository)
-					_, _ = main.Repair(t.Context(), bkv.RepairOptions{})
-					_, _ = main.ConfigureRemote(t.Context(), bkv.DefaultRemote, "max-push-size", "50G")
-				}
-				if heads := f.ReadHeads(index); !maps.Equal(heads, originalHeads) {
-					t.Errorf("the original has the heads %v, expected %v", heads, originalHeads)
-				}
-				MustReturn(operator.Repair(t.Context(), bkv.RepairOptions{}))
-
-				f.admit(main.Repository, nil) // This undoes the replacement.
-				main.save(1)
-				f.expectHealed()
-				_, err := operator.Repair(t.Context(), bkv.RepairOptions{})
-				expectError(t, "the repair with the superseded copy", err, bkv.ErrPartial)
-			})
-		})
-	}
-}
-
-func TestAdmittedUnrenamedCopiesPassNoPushToARealServer(t *testing.T) {
-	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		main, spare := f.newLab("main"), f.newDestination(2)
-		main.save(1)
-		f.Options.Remote = getJointOptions(f.Remote, spare.Remote)
-		for index := range spare.Servers {
-			spare.ReplaceDisk(index, f.BackUp(index))
-		}
-		spare.admit(newOperator(spare.Remote), nil)
-		spare.newLab("test").save(1)
-		_, err := f.newOperatorAt(f.URLs[0], spare.URLs[1]).Repair(t.Context(), bkv.RepairOptions{})
-		if expectError(t, "the repair of the combination", err, bkv.ErrPartial); len(f.ReadHeads(0)) > 1 {
-			t.Error("the real server has the branch of the spare")
-		}
-		main.save(1)
-		f.verify(false, nil)
-	})
-}
-
 func TestRepeatedAdmissionLeavesALaterRollbackToHealing(t *testing.T) {
 	for index := range 2 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
@@ -109,6 +51,23 @@ func TestRepeatedAdmissionLeavesALaterRollbackToHealing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// After the rollback, the labs see the same files as with the original of an unrenamed copy that has been admitted.
+func TestRollbackAcrossAnAdmissionAtAnotherURLIsHealed(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.save(1)
+		backup, alias := f.BackUp(1), f.newDestination(1)
+		f.Options.Remote = getJointOptions(f.Remote, alias.Remote)
+		MustSucceed(errors.Join(os.RemoveAll(alias.Roots[0]), os.Symlink(f.Roots[1], alias.Roots[0])))
+		f.admit(f.newOperatorAt(f.URLs[0], alias.URLs[0]), nil)
+		main.save(1)
+		f.ReplaceDisk(1, backup)
+		f.runSteps()
+		main.save(1)
+		f.expectHealed()
+	})
 }
 
 func TestRollbackAcrossAnAdmissionIsHealedAtTheURLsOfThatAdmission(t *testing.T) {
@@ -129,49 +88,18 @@ func TestRollbackAcrossAnAdmissionIsHealedAtTheURLsOfThatAdmission(t *testing.T)
 	}
 }
 
-func TestAdmissionOfCurrentMembersCanBeRepeatedAfterAKill(t *testing.T) {
-	for caseIndex := range 4 {
-		index, appendLimit := caseIndex%2, int64(caseIndex/2)
-		t.Run(fmt.Sprint("server ", index, " after ", appendLimit, " appends"), func(t *testing.T) {
-			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-				main := f.newLab("main")
-				main.save(1)
-				ctx, kill := context.WithCancel(t.Context())
-				defer kill()
-				var appendCount atomic.Int64
-				killed := f.WithRequestHook(index, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
-					if request.Operation == transport.OperationAppend && strings.HasSuffix(request.Path, replica.StatePath) && appendCount.Add(1) > appendLimit {
-						kill()
-						return transport.ErrNoConnection
-					}
-					return send(request)
-				})
-				_, err := newOperator(killed).Repair(ctx, bkv.RepairOptions{Admit: true})
-				expectError(t, "the killed admission", err, context.Canceled)
-				main.commit(1, 10)
-				if _, err := main.Push(t.Context(), bkv.PushOptions{}); err != nil && !errors.Is(err, bkv.ErrPartial) {
-					t.Fatal(err)
-				}
-				f.admit(newOperator(f.Remote), nil)
-				main.save(1)
-				f.expectHealed()
-			})
-		})
-	}
-}
-
-// Nobody has admitted the copy, so its files and replies are those of the original under a second URL.
+// The copy has kept the name of its store directory, against the manual, and the admitting clone has never had the original's URL.
 func TestKnownIssueOriginalOfAnUnrenamedCopyStillSavesPushes(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		main := f.newLab("main")
 		main.save(1)
-		_, _ = f.newOperatorAt(f.copyServer(1)...).Repair(t.Context(), bkv.RepairOptions{})
+		f.admit(f.newOperatorAt(f.copyServer(1)...), nil)
 		main.commit(1, 10)
 		var failure error
 		if _, err := main.Push(t.Context(), bkv.PushOptions{}); err == nil {
-			failure = errors.New("the push is saved without the copy")
+			failure = errors.New("the push is saved without the admitted server")
 		}
-		knownissue.ExpectFailure(t, "N24", "without the copy", failure)
+		knownissue.ExpectFailure(t, "N24", "without the admitted server", failure)
 	})
 }
 

@@ -207,7 +207,7 @@ func (s *Session) ForbidFlags() (allow func()) {
 func (s *Session) flagFindings(ctx context.Context) {
 	isUnflagged := func(m *Member) bool {
 		defer m.Files.lock()()
-		if m.finding == nil || m.finding.Epoch != m.getMembership().Epoch || errors.Is(m.staleness, errSuperseded) {
+		if m.finding == nil || m.finding.Epoch != m.getMembership().Epoch {
 			return false
 		}
 		return m.getMembership().StaleReasons&(m.finding.Reason|commitlog.StaleSyncFailure) == 0 &&

@@ -19,25 +19,8 @@ func (s *Session) Admit(ctx context.Context, isExplicit bool) (admitted []*Membe
 	return s.admit(ctx, isExplicit, false)
 }
 
-// ConfirmMembers follows an explicit Admit that has found no new directory. A URL of the pair may lead to a copy that has kept the name
-// of its original. So unless the last admission had these URLs, a directory that lacks the new snapshot is no member any more.
-// It first probes each member, whose directory may have moved to another file system.
-func (s *Session) ConfirmMembers(ctx context.Context) error {
-	if err := prepareStorage(ctx, s.Members); err != nil {
-		return err
-	}
-	next, urlDigest := s.GetSnapshot().NewVersion(s.GenerateID()), commitlog.ComputeURLDigest(s.Config.URLs)
-	if _, lastDigest := next.GetAdmission(); len(s.Members) == 1 || lastDigest == urlDigest {
-		return nil
-	}
-	next.Generation++
-	next.SetAdmission(next.Generation, urlDigest)
-	s.markStaleSurvivors(&next, nil)
-	if err := s.publishSnapshot(ctx, next, nil); err != nil {
-		return err
-	}
-	return s.requireAllWritten(ctx)
-}
+// ProbeMembers follows an explicit Admit that has found no new directory, since one may have moved to another file system.
+func (s *Session) ProbeMembers(ctx context.Context) error { return prepareStorage(ctx, s.Members) }
 
 // prepareStorage probes each of members, whatever has passed at its URL before, and gives an empty one a store directory.
 func prepareStorage(ctx context.Context, members []*Member) error {
@@ -53,16 +36,6 @@ func prepareStorage(ctx context.Context, members []*Member) error {
 		}
 	}
 	return nil
-}
-
-// markStaleSurvivors gives a stale reason in next to each member that is out of service, except for admitted. An older snapshot is the
-// only record of a restore until a reason replaces it, so that member could not get next otherwise.
-func (s *Session) markStaleSurvivors(next *commitlog.Snapshot, admitted []*Member) {
-	for _, m := range s.Members {
-		if index := next.FindMember(m.Files.GetDirectory()); index >= 0 && m.GetError() != nil && !slices.Contains(admitted, m) {
-			m.markStale(&next.Members[index], commitlog.StaleLoss)
-		}
-	}
 }
 
 // AdmitSingleServer is an explicit Admit for which the operator has stated that the remote has one server. Only a snapshot
@@ -199,12 +172,12 @@ func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (a
 	if len(s.Members) == 2 && s.Members[0].Files.GetDirectory() == s.Members[1].Files.GetDirectory() {
 		return nil, failure.Errorf(failure.ErrInvalid, "both servers have the store directory %q; rename one", s.Members[0].Files.GetDirectory())
 	}
-	s.markStaleSurvivors(&next, admitted)
-	minGeneration, _ := next.GetAdmission()
-	if slices.ContainsFunc(admitted, func(m *Member) bool { return errors.Is(m.GetError(), errSuperseded) }) {
-		minGeneration = next.Generation // The directory that has superseded it has the same name.
+	for _, m := range s.Members {
+		// An older snapshot is the only record of a restore until a reason replaces it, so the survivor could not get the new one otherwise.
+		if index := next.FindMember(m.Files.GetDirectory()); index >= 0 && m.GetError() != nil && !slices.Contains(admitted, m) {
+			m.markStale(&next.Members[index], commitlog.StaleLoss)
+		}
 	}
-	next.SetAdmission(minGeneration, commitlog.ComputeURLDigest(s.Config.URLs))
 	for _, m := range admitted {
 		index := next.FindMember(m.Files.GetDirectory()) // The snapshot of a renamed directory can name one that has lost its own.
 		isNamed := index >= 0

@@ -24,7 +24,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -222,14 +221,8 @@ func (m *Member) GetPeer() *Member {
 	return nil
 }
 
-// GetIndex returns the position of m in commit order, or -1 if the snapshot does not name it, or names a copy of it.
-func (m *Member) GetIndex() int {
-	defer m.Files.lock()()
-	if errors.Is(m.staleness, errSuperseded) {
-		return -1
-	}
-	return m.session.snapshot.FindMember(m.directory)
-}
+// GetIndex returns the position of m in commit order, or -1 if the snapshot does not name it.
+func (m *Member) GetIndex() int { return m.session.GetSnapshot().FindMember(m.Files.GetDirectory()) }
 
 // GetMembership returns what the snapshot says about m, or zero.
 func (m *Member) GetMembership() commitlog.Membership {

@@ -8,3 +8,4 @@
   Machines that spell the URLs differently still exit 5 until a clone with those of the admission has run maintenance, or another admission follows.
 - **Not built.** Storing a digest in `remote init`. It has the same cost, and would not help the remotes of release 0.5, or an admission with other URLs.
 - **Test.** `TestRollbackAcrossAnAdmissionIsHealedAtTheURLsOfThatAdmission`.
+- **Later.** Another tester showed the same fault through other spellings of the URLs, so the [whole mechanism was undone](N24-N25-unrenamed-copies.md#a-fix-that-was-undone).
