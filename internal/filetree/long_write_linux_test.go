@@ -3,6 +3,8 @@ package filetree
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,7 +54,27 @@ func TestFileWithoutAVisibleWriterMayBeInAWriteThatItsSizeAllows(t *testing.T) {
 	}
 	defer file.Close()
 	reader := &fileReader{sourceFile: sourceFile{path: "scan.bin"}, source: &Source{}, file: file}
-	if isEarly, isLate := reader.mayBeInWrite(256<<20, time.Minute), reader.mayBeInWrite(256<<20, 5*time.Minute); !isEarly || isLate {
-		t.Errorf("mayBeInWrite of 256 MiB is %v after 1 minute and %v after 5, expected true and false", isEarly, isLate)
+	digest := StatDigest{1}
+	if early, late := reader.allowForWrite(digest, 256<<20, time.Minute), reader.allowForWrite(digest, 256<<20, 5*time.Minute); early != digest.getProvisional() || early == digest || late != digest {
+		t.Errorf("the digest of 256 MiB is %x after 1 minute and %x after 5, expected a provisional one and then %x", early, late, digest)
+	}
+}
+
+func TestProvisionalDigestSparesOnlyTheScansWithinTheWriteDuration(t *testing.T) {
+	directory := t.TempDir()
+	for size, expectedCount := range map[int64]int{1 << 30: 0, 0: 1} {
+		path := filepath.Join(directory, "scan.bin")
+		err := cmp.Or(os.WriteFile(path, nil, 0o666), os.Truncate(path, size))
+		info, statErr := os.Lstat(path)
+		if err := cmp.Or(err, statErr); err != nil {
+			t.Fatal(err)
+		}
+		source := &Source{directory: directory, options: ReadOptions{SelectUnchanged: func(_ context.Context, digests map[string]StatDigest) error {
+			maps.DeleteFunc(digests, func(_ string, digest StatDigest) bool { return digest != getStatDigest(info).getProvisional() })
+			return nil
+		}}}
+		if files, err := source.omitUnchangedFiles(t.Context(), []sourceFile{{path: "scan.bin", key: "scan.bin"}}); err != nil || len(files) != expectedCount {
+			t.Errorf("with %d bytes, the scan reads %d files, expected %d: %v", size, len(files), expectedCount, err)
+		}
 	}
 }

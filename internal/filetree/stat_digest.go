@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,33 +43,52 @@ func (r *fileReader) getReliableStatDigest(info fs.FileInfo) StatDigest {
 			age = time.Since(previous.digestSince)
 		}
 	}
-	if age < maxTimestampResolution || r.mayBeInWrite(info.Size(), age) {
+	if age < maxTimestampResolution {
+		return StatDigest{}
+	}
+	return r.allowForWrite(digest, info.Size(), age)
+}
+
+// allowForWrite returns digest unless the write that has set the times of the file, age ago, may still be running. waitForWrites does not
+// wait for direct I/O, or on every file system.
+func (r *fileReader) allowForWrite(digest StatDigest, size int64, age time.Duration) StatDigest {
+	if age >= maxWriteDuration || r.isAppendOnly() {
+		return digest
+	}
+	hasWriter, isKnown := queryWriter(r.file)
+	if !isKnown && isWithinWriteDuration(size, age) { // the list of writers lacks those of other users and of other machines
+		return digest.getProvisional()
+	} else if hasWriter || (!isKnown && r.source.writers.hasWriter(r.file, "")) {
 		return StatDigest{}
 	}
 	return digest
 }
 
-// mayBeInWrite reports whether the write that has set the times of the file, age ago, may still be running. waitForWrites does not wait
-// for direct I/O, or on every file system.
-func (r *fileReader) mayBeInWrite(size int64, age time.Duration) bool {
-	if age >= maxWriteDuration || r.isAppendOnly() {
-		return false
-	} else if hasWriter, isKnown := queryWriter(r.file); isKnown {
-		return hasWriter
-	}
-	// The list of writers lacks those of other users and of other machines.
-	return age.Seconds() < float64(size)/minWriteBytesPerSecond || r.source.writers.hasWriter(r.file, "")
+func isWithinWriteDuration(size int64, age time.Duration) bool {
+	return age >= 0 && age < maxWriteDuration && age.Seconds() < float64(size)/minWriteBytesPerSecond
+}
+
+// getProvisional returns a digest that only a scan matches, while isWithinWriteDuration is true. The file is then read once more.
+func (d StatDigest) getProvisional() StatDigest {
+	d[7] |= 0x80 // no size has this bit
+	return d
 }
 
 // omitUnchangedFiles returns those of files that must be read.
 func (s *Source) omitUnchangedFiles(ctx context.Context, files []sourceFile) ([]sourceFile, error) {
-	digests := make(map[string]StatDigest, len(files))
+	digests, provisional := make(map[string]StatDigest, len(files)), map[string]StatDigest{}
 	for _, file := range files {
 		if info, err := os.Lstat(filepath.Join(s.directory, file.path)); err == nil { // the read reports an error
-			digests[file.key] = getStatDigest(info)
+			if digests[file.key] = getStatDigest(info); isWithinWriteDuration(info.Size(), getAge(info)) {
+				provisional[file.key] = digests[file.key].getProvisional()
+			}
 		}
 	}
 	err := s.options.SelectUnchanged(ctx, digests)
+	if err == nil && len(provisional) > 0 { // a key has one entry, so at most one of its digests matches
+		err = s.options.SelectUnchanged(ctx, provisional)
+		maps.Copy(digests, provisional)
+	}
 	return slices.DeleteFunc(files, func(file sourceFile) bool {
 		_, isUnchanged := digests[file.key]
 		return isUnchanged
