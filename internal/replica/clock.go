@@ -201,7 +201,8 @@ func (s *Session) boundTime(previous commitlog.Move) (earliest, latest int64) {
 }
 
 // SettleClocks tries to refute the lower clock of a wide dispute that previous, which may be zero, leaves open. A slow client is
-// refuted by the newest saved push to any ref, and a server by file times that never advance. A failure only leaves the bounds wide.
+// refuted by the newest saved push to any ref unless other labs confirm its clock, and a server by file times that never advance.
+// A failure only leaves the bounds wide.
 func (m *Member) SettleClocks(ctx context.Context, previous commitlog.Move) {
 	s := m.session
 	if earliest, latest := s.boundTime(previous); time.Duration(latest-earliest)*time.Second < minSettledDispute {
@@ -216,7 +217,13 @@ func (m *Member) SettleClocks(ctx context.Context, previous commitlog.Move) {
 	case own.low > 0 && check != nil && check.waitForRead(ctx) == nil && check.witness != nil:
 		// If that push's own clock was refuted, its time is only a server's, which cannot confirm itself.
 		if record, err := m.ReadRecord(ctx, check.witness.Ref); err == nil && record.GetMove().ClockLead >= -MaxClockSkew {
-			s.pastTime.Store(getExactTime(record.GetMove()))
+			pastTime, ownMove := getExactTime(record.GetMove()), commitlog.Move{Author: s.Config.Environment.Author}
+			if pastTime > s.now().Unix()+MaxClockSkew {
+				if isConfirmed, err := m.isLeadConfirmed(ctx, ownMove, -int64(own.high/time.Second)); isConfirmed || err != nil {
+					return
+				}
+			}
+			s.pastTime.Store(pastTime)
 		}
 	case own.low < 0 && reading.modTime.Equal(stateTime) && reliable.Sleep(ctx, clockTick) == nil:
 		if modTime, err := m.readClock(ctx); err == nil && modTime.Equal(stateTime) {
@@ -226,16 +233,26 @@ func (m *Member) SettleClocks(ctx context.Context, previous commitlog.Move) {
 }
 
 // GetArrivalTime returns an upper bound of the time of move, whose entry has been read. Unless isOwnMove is set, the bound needs two
-// agreeing clocks, and is otherwise commitlog.UnknownTime: all clocks of a later command may be below the author's.
+// agreeing clocks that do not precede the author's, and is otherwise commitlog.UnknownTime: they may be equally slow.
 func (s *Session) GetArrivalTime(move commitlog.Move, isOwnMove bool) int64 {
+	if !isOwnMove && s.precedesAuthor(move) {
+		return commitlog.UnknownTime
+	}
+	return s.boundArrival(move, isOwnMove)
+}
+
+// precedesAuthor reports whether the current time precedes the clock reading of the author of move.
+func (s *Session) precedesAuthor(move commitlog.Move) bool {
+	_, latest := s.GetTimeBounds()
+	return latest+MaxClockSkew < move.EarliestTime+move.ClockLead
+}
+
+// boundArrival is GetArrivalTime, except that its result may refute the author's clock.
+func (s *Session) boundArrival(move commitlog.Move, isOwnMove bool) int64 {
 	if !isOwnMove && !s.isTimeConfirmed() {
 		return commitlog.UnknownTime
 	}
 	_, latest := s.GetTimeBounds()
-	// The two clocks may be equally slow, and a short dispute costs only the dates within it.
-	if !isOwnMove && latest+MaxClockSkew < move.EarliestTime+move.ClockLead && time.Duration(move.ClockLead)*time.Second < minSettledDispute {
-		return commitlog.UnknownTime
-	}
 	// A clock that agrees can still be slow, and a date's tolerance is used up by the rounding of times to seconds.
 	var serverTime int64
 	for _, clock := range s.listServerClocks() {
@@ -249,7 +266,7 @@ func (s *Session) GetArrivalTime(move commitlog.Move, isOwnMove bool) int64 {
 }
 
 // FindLatestTime returns the latest time of the last move of record, or 0 if that is unknown. The current time narrows that of a killed
-// push, and of a client whose clock is ahead. That needs a reading of the server's clock, and so write access.
+// push, and of a client whose clock is ahead, unless other labs confirm it. That needs a reading of the server's clock, and so write access.
 //
 // The record's file time is no bound: a disk can hang between it and the data, and a server's clock can be slow for a while.
 func (m *Member) FindLatestTime(ctx context.Context, record Record) (_ int64, err error) {
@@ -261,7 +278,17 @@ func (m *Member) FindLatestTime(ctx context.Context, record Record) (_ int64, er
 	if !m.session.isTimeConfirmed() {
 		err = m.MeasureClock(ctx)
 	}
-	move.BoundTime(m.session.GetArrivalTime(move, false))
+	if err == nil && m.session.isTimeConfirmed() && m.session.precedesAuthor(move) {
+		// The two clocks may be equally slow, and a short dispute costs only the dates within it.
+		if move.ClockLead < int64(minSettledDispute/time.Second) {
+			return move.LatestTime, nil
+		} else if isConfirmed, err := m.isLeadConfirmed(ctx, move, move.ClockLead); isConfirmed || err != nil {
+			return move.LatestTime, err
+		}
+	}
+	if err == nil {
+		move.BoundTime(m.session.boundArrival(move, false))
+	}
 	return move.LatestTime, err
 }
 

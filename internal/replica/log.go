@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"iter"
 	"slices"
 	"strings"
@@ -111,6 +112,17 @@ func (m *ServerFiles) ReadExtent(ctx context.Context, path string, offset, lengt
 		return commitlog.Extent{}, err
 	}
 	return commitlog.Extent{Offset: offset, Data: replies[0].Data, UnreadableEnd: replies[0].UnreadableEnd}, nil
+}
+
+// ReadTail returns the last length bytes of an append-only file.
+func (m *ServerFiles) ReadTail(ctx context.Context, path string, length int64) (commitlog.Extent, error) {
+	info, err := m.Client.Stat(ctx, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return commitlog.Extent{}, nil
+	} else if err != nil {
+		return commitlog.Extent{}, err
+	}
+	return m.ReadExtent(ctx, path, max(0, info.Size-length), min(info.Size, length))
 }
 
 // readToEnd returns a file from offset to its end, which is about size, in one reply.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -30,22 +29,11 @@ const (
 // errNeedsListing means that the witnesses and notes do not delimit the recent moves, as on a remote with few pushes or refs.
 var errNeedsListing = errors.New("the records must be listed")
 
-// readTail returns the last length bytes of an append-only file.
-func readTail(ctx context.Context, m *replica.Member, path string, length int64) (commitlog.Extent, error) {
-	info, err := m.Client.Stat(ctx, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return commitlog.Extent{}, nil
-	} else if err != nil {
-		return commitlog.Extent{}, err
-	}
-	return m.Files.ReadExtent(ctx, path, max(0, info.Size-length), min(info.Size, length))
-}
-
 // readWitnesses returns the ends of the last recentCount saved pushes on m, and for enough older ones that each feed has one, the last
 // end by ref.
 func readWitnesses(ctx context.Context, m *replica.Member, recentCount int) (recent []entryEnd, olderEnds map[commitlog.RefID]int64, _ error) {
 	stride := m.Files.GetWitnessStride()
-	extent, err := readTail(ctx, m, m.Files.GetWitnessPath(), int64(recentCount+2*witnessStepCount)*stride)
+	extent, err := m.Files.ReadTail(ctx, m.Files.GetWitnessPath(), int64(recentCount+2*witnessStepCount)*stride)
 	for err == nil {
 		recent, olderEnds = nil, map[commitlog.RefID]int64{}
 		for _, witness := range commitlog.IterateWitnesses(extent.Data) {
@@ -102,7 +90,7 @@ const maxReceiptSize = commitlog.WindowSize
 // first such note of those that it has read.
 func readRecentNotes(ctx context.Context, m *replica.Member, feed int, olderEnds map[commitlog.RefID]int64) (notes []commitlog.Note, _ error) {
 	for count := int64(firstNoteCount); count <= maxNoteCount; count *= 4 {
-		extent, err := readTail(ctx, m, m.Files.GetFeedPath(feed), count*commitlog.NoteSize)
+		extent, err := m.Files.ReadTail(ctx, m.Files.GetFeedPath(feed), count*commitlog.NoteSize)
 		hasOlder := false
 		for _, note := range commitlog.IterateNotes(extent.Data) {
 			if note.BaseOffset < olderEnds[note.Ref] {

@@ -26,7 +26,7 @@ type entryEnd struct {
 func (r Reader) markWitnessed(ctx context.Context, servers map[*replica.Member]refMoves) error {
 	members := r.session.GetSnapshot().Members
 	return r.session.RunAll(ctx, func(ctx context.Context, m *replica.Member) error {
-		extent, err := readTail(ctx, m, m.Files.GetWitnessPath(), maxWitnessReadCount*m.Files.GetWitnessStride())
+		extent, err := m.Files.ReadTail(ctx, m.Files.GetWitnessPath(), maxWitnessReadCount*m.Files.GetWitnessStride())
 		if err != nil {
 			return err
 		}

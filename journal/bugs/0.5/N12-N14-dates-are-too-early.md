@@ -10,7 +10,7 @@
 - **Cost.** Over SFTP, the interval of a push can end a second later, so one more second of dates is refused after a push that took over a second. Entries of release 0.5 keep their error.
 - **Tests.** `TestRoundingGivesNoHeadOverTwoSecondsEarly`. The simulation's checker now allows 2 s instead of 3 s, and found no wrong date in 1,500 schedules from seed 9800111000000.
 
-## N14, open
+## N14, partly fixed
 
 A right author, a server that is 5 minutes slow and a later command that is as slow leave the same bytes as a fast author, a right server and a right later command, 5 minutes earlier.
 Once the wrong clocks are corrected, a reader sees no difference. So the only fix refuses both.
@@ -26,8 +26,44 @@ make every date of a shared branch ambiguous, since each of its pushes would spa
 ## Second reading of the argument
 
 **It stays open.** The argument holds where the files know only three clocks: the author's, the server's and the later command's. The test has only that case, on one server.
-In a fleet they know more. The date is also wrong if five or ten labs with right clocks push just before or after the author, or if one runs `maintain` then (`TestKnownIssueTwoSlowClocksRefuteTheRightClocksOfManyLabs`).
+In a fleet they know more. The date is also wrong if five or ten labs with right clocks push just before or after the author, or if one runs `maintain` then (now `TestTwoSlowClocksDoNotRefuteTheRightClocksOfManyLabs`).
 The other history would need eleven clocks with one error, and refusing both of those prevents no ordinary use.
 
 The fix to try: before a command refutes an author, it reads the moves of a few other labs from the same time, which the feeds name. If their clocks had the same lead over the server, it stores no bound, and those dates are refused.
 A single wrong lab is still refuted, which the four tests above need. The remainder, in which no other lab has pushed, would then be a limit.
+
+## Other labs confirm a clock
+
+**Fix.** Before a reader, maintenance or a slow client's push refutes a clock, it reads the newest moves of up to four other labs, which the last 32 witnesses name. If two had the same lead over the server, the interval stays wide, and its dates are refused.
+A repeat and a catch-up no longer refute a clock at all, so that the rule is in `FindLatestTime` and `SettleClocks` alone. No format changes.
+
+| choice | why |
+|---|---|
+| witnesses, not feeds | one file orders the pushes of all refs, and feeds have no common order |
+| two of four, not any one | three clocks then stand against two. Two labs with one error, as from a wrong time zone, keep their dates |
+| a lab is a host and a pack | several users or clones of one wrong machine must not confirm each other. Labs whose `BKV_AUTHOR` has one mail domain count as one, and gain nothing |
+
+Two first versions failed the new tests:
+
+- It read as many entries of a record as that had witnesses. A killed push and its repeat used them up, on a shared branch. It now reads back to the oldest witnessed position.
+- It compared only leads. After a server's clock is set back, a lab that pushes often refutes it by its own previous move, and stores no lead. Such labs counted against the author, whose clock they have. An exact time that is still to come now confirms it.
+
+**Cost,** in read requests on a pair with 40 other labs, before and after:
+
+| command | right clock | an hour ahead | an hour behind |
+|---|---|---|---|
+| the lab's push, a day after its last | 40, 40 | 42, 42 | 44, 52 |
+| a date a minute after its next push, before maintenance | 14, 14 | 15, 35 | 14, 14 |
+
+The added reads follow each other. Maintenance makes them too, for each move that it refutes. If three labs have one error, and two of them were among the last four to push, the dates within that error are refused.
+
+**Tests.** `confirmed_clock_test.go` in `reflog` has a reader, maintenance, a repeat and a fast push, on one server and on two, with shared and separate branches: 16 cases that fail without the fix.
+In 16 more, a wrong lab that nobody confirms leaves every date of a shared branch usable.
+With one wrong clock, 600 schedules from seed 9800222000000 refuse 3,348 dates before and after the change, and answer about 11,840 rightly.
+
+**What remains.**
+
+- Fewer than two other labs confirm the clock. With none, that is the twin above.
+- The wrong lab pushes to the same branch, so that its move refutes the author (`TestKnownIssueNextPushOfASlowLabRefutesAClockThatOtherLabsConfirm`). A reader may come years later, and no index leads from a move to the witnesses of its time.
+  That lab's own push is misdated too, as it always is when a lab and a server agree. To notice that, every push would have to read other labs' records.
+- Maintenance of release 0.5 still refutes without asking.

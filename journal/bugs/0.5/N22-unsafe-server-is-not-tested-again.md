@@ -35,3 +35,33 @@ That an append never overwrites is therefore a [requirement](../../../docs/guara
 **It stays open.** The twin covers only a move while an append is in transit. After a move between two commands, `statvfs` gives another reply, and the objection above is its cost.
 The fix to try is to send it once for each connection, with the first reads, to compare the ID of the file system with that of the clone's last probe, and to probe again if they differ. That would end the expected failure's kind of storage after a real move.
 Storage that passes every probe and fails beside a second host is outside the requirements, and would remain.
+
+## Comparing the ID of the file system: tried, and not kept
+
+Three prototypes compared the identity of the storage with that of the clone's last probe, which they kept in memory. Each ran against OpenSSH's SFTP server behind a filter, which delayed replies by 0.5 s to count round trips.
+For the move, the filter changed `f_fsid` and cleared the append flag. The clone then pushed once, on a new connection or on the one that it had.
+
+| `statvfs` is sent | round trips of a warm push, in four runs | move, new connection | move, kept connection |
+|---|---|---|---|
+| never, as today | 4 | packs, records and feeds are overwritten | the run timed out |
+| before each command's first write | 5 | refused, nothing overwritten | refused, nothing overwritten |
+| beside the first write | 4 | refused, but both packs are overwritten | the same |
+| in the handshake | 4 | refused, nothing overwritten | packs, records and feeds are overwritten |
+
+A small push appends to its pack in its first round trip, so a check that protects it costs a round trip, or is as old as the connection. No handle outlives a batch, so a kept connection does not prevent an unmount, and survives it.
+One lab with such a connection is enough to overwrite a shared record.
+
+The handshake's version is also not small. Connections are pooled by host, and would need the directory in their key. The agent's protocol needs a new version, and the clone's state a new field, which release 0.5 could not read.
+And all three only start the probe, which the storage in [the experiment above](#no-test-ends-the-rest) passes. The expected failure, whose filter keeps the ID, is beyond them too.
+
+A storm of probes was no obstacle by the sources, though no reboot was tried:
+
+| file system | Linux derives `f_fsid` from | after a reboot or remount |
+|---|---|---|
+| ext4 | the UUID | the same |
+| btrfs | the UUID and the subvolume | the same |
+| ZFS | the dataset's `fsid_guid`; in 2012, the device number (openzfs/zfs issue 888) | the same |
+| XFS | the device number | differs if the devices are renumbered |
+| NFS | nothing, by [an earlier note](../../sftp-requests.md#first-pushes); not confirmed again | 0 |
+
+After a renumbering, the first probe updates `buckets/probed-storage`, so only the labs that write before that would probe. XFS on another disk can also get the old device number.
