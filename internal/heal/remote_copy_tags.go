@@ -15,7 +15,15 @@ import (
 // settleDivergedTag handles a tag that has another value on m than in record, which is that of the source of copier.
 func (c *remoteCopy) settleDivergedTag(ctx context.Context, m *replica.Member, record replica.Record, copier *catchup.Copier) error {
 	move, ownMove := record.GetMove(), m.GetCachedRecord(record.Ref).GetMove()
-	mayBeLost := c.source.GetSnapshot().HasUnhealedLoss() && !m.GetCachedRecord(record.Ref).IsConfirmed // Only a push to m confirms an entry.
+	// Only a push to the destination confirms an entry, and a member that was healed since has lost that confirmation.
+	mayBeLost := c.source.GetSnapshot().HasUnhealedLoss()
+	for _, member := range c.session.ListUsable() {
+		stored, err := member.ReadRecord(ctx, record.Ref)
+		if err != nil {
+			return err
+		}
+		mayBeLost = mayBeLost && !stored.IsConfirmed
+	}
 	if c.isDestinationInUse() || !mayBeLost || !c.source.IsEveryServerUsable() || !c.session.IsEveryServerUsable() {
 		c.refuse(record.Ref)
 		return nil

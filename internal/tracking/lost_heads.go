@@ -2,10 +2,11 @@ package tracking
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/store"
 )
@@ -37,19 +38,28 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	})
 }
 
-// queueIncompleteHeads moves those of incompleteHeads from keptHeads to pendingHeads whose objects the remote may have again: each tag,
-// and each branch head for which isRetried holds. A failed attempt searches the remote, and an analyst has a lost head of every lab.
+// queueIncompleteHeads moves those of incompleteHeads from keptHeads to pendingHeads that this clone may now be able to push: each tag,
+// each head that a fetched branch contains, and each head of a local branch, whose last commits may be this clone's own. A failed attempt
+// searches the remote, and an analyst has a lost head of every lab.
 func (s *Session) queueIncompleteHeads(ctx context.Context) error {
 	state, err := s.Store.Local.GetState()
 	if err != nil || !s.Remote.IsEveryServerUsable() {
 		return err
 	}
+	heads := slices.DeleteFunc(incompleteHeads.listHeads(state, s.RemoteName), func(head backend.Head) bool {
+		return !keptHeads.containsHead(state, s.RemoteName, head) || s.Store.Graph.GetLosses().IsDiscarded(head.Name, head.Commit)
+	})
+	if len(heads) == 0 {
+		return nil
+	}
+	isFetched := s.findStoredAncestors(ctx, ListTrackingHeads(state, s.RemoteName), heads)
 	var updates []store.RefUpdate
-	for _, head := range incompleteHeads.listHeads(state, s.RemoteName) {
-		if !keptHeads.containsHead(state, s.RemoteName, head) || s.Store.Graph.GetLosses().IsDiscarded(head.Name, head.Commit) {
-			continue
+	for _, head := range heads {
+		isQueued := backend.IsTag(head.Name) || isFetched[head.Commit]
+		if commit, found := state.GetRef(head.Name); found && !isQueued {
+			isQueued = s.findStoredAncestors(ctx, []backend.Head{{Commit: commit}}, []backend.Head{head})[head.Commit]
 		}
-		if backend.IsTag(head.Name) || s.isRetried(ctx, state, head) {
+		if isQueued {
 			updates = append(updates, keptHeads.deleteHead(s.RemoteName, head), pendingHeads.addHead(s.RemoteName, head))
 		}
 	}
@@ -59,17 +69,22 @@ func (s *Session) queueIncompleteHeads(ctx context.Context) error {
 	return s.Store.Local.UpdateRefs(updates)
 }
 
-// isRetried reports whether the clone's commits show head.Commit in the local branch of that name, whose last commits may be this clone's
-// own, or in the remote's branch of that name or of any local one.
-func (s *Session) isRetried(ctx context.Context, state store.State, head backend.Head) bool {
-	names := sliceutil.Map(append(state.ListRefs(backend.BranchPrefix), store.Ref{Name: head.Name}), func(ref store.Ref) string {
-		trackingName, _ := s.getTrackingName(ref.Name)
-		return trackingName
-	})
-	return slices.ContainsFunc(append(names, head.Name), func(name string) (isAncestor bool) {
-		if commit, found := state.GetRef(name); found {
-			isAncestor, _ = s.Store.Graph.IsAncestor(lazy.WithoutDownloads(ctx), head.Commit, commit) // Deferred history shows nothing.
+// findStoredAncestors returns the commits that descendants reach through the clone's own commits, down to the oldest of targets.
+func (s *Session) findStoredAncestors(ctx context.Context, descendants, targets []backend.Head) map[object.Hash]bool {
+	minGeneration, isReached := int64(math.MaxInt64), map[object.Hash]bool{}
+	for _, target := range targets {
+		if commit, err := object.ReadCommit(ctx, s.Store.Local, target.Commit); err == nil {
+			minGeneration = min(minGeneration, commit.Generation)
 		}
-		return isAncestor
-	})
+	}
+	for queue := sliceutil.Map(descendants, func(head backend.Head) object.Hash { return head.Commit }); len(queue) > 0; queue = queue[1:] {
+		if !isReached[queue[0]] {
+			isReached[queue[0]] = true
+			// Deferred history shows nothing.
+			if commit, err := object.ReadCommit(ctx, s.Store.Local, queue[0]); err == nil && commit.Generation > minGeneration {
+				queue = append(queue, commit.Parents...)
+			}
+		}
+	}
+	return isReached
 }

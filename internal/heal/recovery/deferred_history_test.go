@@ -58,9 +58,10 @@ func TestLazyCloneSyncsALostBranchOnceItsValuesAreBack(t *testing.T) {
 		ctx, writer := t.Context(), servers.CloneFrom()
 		first := SaveNewCommit(t, writer, "first")
 		restoreBackups := servers.TakeBackups()
+		MustSucceed(SwitchTo(ctx, writer, "lab", "main"))
 		commit := pushVersions(t, writer, "result")["result"]
 		analyst := servers.CloneLazily()
-		MustReturn(analyst.Push(ctx, bkv.PushOptions{Branches: []string{"main:approved"}}))
+		MustReturn(analyst.Push(ctx, bkv.PushOptions{Branches: []string{"origin/lab:approved"}}))
 		MustSucceed(SwitchTo(ctx, analyst, "other", first.String()))
 		restoreBackups()
 		expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
@@ -164,4 +165,27 @@ func TestKnownIssueStepsLeaveInterleavedCommitsOfANewBranchAboveDeferredHistory(
 	_, _ = labs[0].Repair(ctx, bkv.RepairOptions{}) // It lacks the other lab's values.
 	expectRepair(t, labs[1], bkv.RepairOptions{}, nil)
 	ExpectRevision(t, servers.CloneFrom(), "origin/shared", MustReturn(labs[1].Resolve(ctx, "shared")))
+}
+
+func TestKnownIssueNewBranchResendsTheHistoryOfAHeadThatWasPushedBack(t *testing.T) {
+	ctx, servers := t.Context(), startRemote(t, 2)
+	analyst := servers.CloneFrom()
+	CommitRandomValues(t, analyst, "old", 20, 50_000)
+	ExpectPush(t, analyst, bkv.PushSaved, nil)
+	restoreBackups := servers.TakeBackups()
+	SaveNewCommit(t, analyst, "seen")
+	lab := servers.CloneLazily()
+	MustSucceed(SwitchTo(ctx, lab, "lab", "main"))
+	SaveNewCommit(t, analyst, "unseen")
+	restoreBackups()
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
+	analyst, lab = reopenClone(servers, analyst), reopenClone(servers, lab)
+	MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
+
+	CommitKey(t, lab, "result", "1")
+	var failure error
+	if result := MustReturn(lab.Sync(ctx, bkv.SyncOptions{})); result.DataBytes > 500_000 {
+		failure = fmt.Errorf("the sync of one key has transferred %d bytes", result.DataBytes)
+	}
+	knownissue.ExpectFailure(t, "XO12", "has transferred", failure)
 }
