@@ -30,3 +30,19 @@ The standard pushes are no slower. The small ones may be: both runs of the new c
 the independent check of 9dcd9345 measured 1.39, 1.48 and 1.71 s, and 25 to 33 ms of CPU, with the same command on another machine. If the difference is real, the two local fsyncs are the
 first thing to measure, since 1,000 clients share one file system here, and the user's labs do not.
 [A later measurement](fleet-after-0.5.md#on-one-machine) has confirmed the difference, but not its cause.
+
+## After the testers' finds
+
+An otherwise idle machine of 32 cores ran release 0.5 and 56196b35 in turn, three times each, with the command above and `--no-floor`. The small pushes had no limit on the rate. No push failed.
+
+| p99, s | 9dcd9345 | 56196b35 |
+|---|---|---|
+| 300 standard pushes with faults | 1.27, 1.08, 1.15 | 1.15, 1.17, 1.24 |
+| their first pushes, without faults | 1.66, 1.54, 1.68 | 1.23, 1.10, 1.10 |
+| 1,000 small pushes with faults | 1.78, 1.17, 1.11 | 1.63, 1.57, 1.22 |
+| the faults that those met | 18, 7, 3 | 11, 37, 27 |
+| the clients' CPU time for each, ms | 35.0, 23.7, 22.3 | 32.2, 29.5, 23.9 |
+| their first pushes, without faults | 4.80, 4.12, 4.15 | 2.82, 2.27, 2.18 |
+
+The ranges of the small pushes now overlap, but the new code was slower in two of the three pairs. Its median was also higher in all three, so that regression is not shown to have ended.
+The comparison is uneven: a fault is timed by the preceding phase, whose first pushes take twice as long in release 0.5, so more of its faults probably came after the push had ended.

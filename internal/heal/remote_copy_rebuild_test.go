@@ -181,9 +181,13 @@ func TestTagThatIsCreatedAgainAfterARestoreBlocksNoCopy(t *testing.T) {
 	}
 }
 
-func TestCopyMovesNoTagUnlessItsSourceHasLostData(t *testing.T) {
+func TestCopyMovesNoTagUnlessItsSourceHasLostData(t *testing.T) { expectUnmovedTagOfCopy(t, 1) }
+
+func TestCopyMovesNoTagOfAPairWhoseFirstServerWasReplaced(t *testing.T) { expectUnmovedTagOfCopy(t, 2) }
+
+func expectUnmovedTagOfCopy(t *testing.T, serverCount int) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		main, offsite := f.newLab("main"), f.newDestination(1)
+		main, offsite := f.newLab("main"), f.newDestination(serverCount)
 		main.save(2)
 		f.restoreBackups(f.BackUp(0), f.BackUp(1)) // This loss precedes both tags.
 		f.admit(newOperator(f.Remote), nil)
@@ -193,6 +197,10 @@ func TestCopyMovesNoTagUnlessItsSourceHasLostData(t *testing.T) {
 			MustReturn(repository.Push(t.Context(), bkv.PushOptions{Tags: true}))
 		}
 		expected := offsite.ReadHeads(0)["tags/v1"]
+		if serverCount == 2 {
+			offsite.ReplaceDisk(0, "")
+			offsite.admit(newOperator(offsite.Remote), nil)
+		}
 		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushRefused, bkv.ErrRefused)
 		if actual := offsite.ReadHeads(0)["tags/v1"]; actual != expected {
 			t.Errorf("the tag of the copy is at %.12s, expected %.12s", actual, expected)
