@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -210,5 +212,29 @@ func TestExportWritesTheKeysBesideALostValue(t *testing.T) {
 		l.runExport(ExportConfig{Directory: l.directory, Branch: "approved"}, `skipped key "b"`)
 		l.expectFile("a", "1")
 		l.expectFile("c", "3")
+	})
+}
+
+func TestExportKeepsAnEditThatIsCommittedWhileItRuns(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		ctx, l := t.Context(), newTestLab(t, newTestRemote(t, 1), "")
+		analyst := l.remote.OpenClone(false)
+		approveValue(t, analyst, "approved", testPrefix+"first", "1")
+		approveValue(t, analyst, "approved", testPrefix+"gain", "1.00")
+		l.runExport(ExportConfig{Directory: l.directory, Branch: "approved", Prefix: testPrefix}, "")
+		MustReturn(l.repository.Merge(ctx, []string{"origin/approved"}, bkv.MergeOptions{}))
+		l.writeFile("gain", "1.05 edited")
+		time.Sleep(time.Minute)
+		MustReturn(l.repository.ImportDirectory(ctx, l.directory, bkv.ImportOptions{Prefix: testPrefix}))
+
+		// The export has read its record when it finds the file "first" unchanged.
+		commitEdit := sync.OnceFunc(func() { MustReturn(l.repository.Commit(ctx, "edit")) })
+		result, _ := MustReturn(l.repository.OpenSnapshot(ctx, "origin/approved")).ExportDirectory(ctx, l.directory, bkv.ExportOptions{
+			Prefix: testPrefix, StripPrefix: true, DeleteMissing: true, KeepUnrecorded: true, AddProgress: func(int64) { commitEdit() },
+		})
+		l.expectFile("gain", "1.05 edited")
+		if result.SkippedCount != 1 {
+			t.Errorf("the result is %+v, expected one kept file", result)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package worktree
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 
@@ -71,6 +72,10 @@ func (x *exportRecorder) getFollowedReplaceable(ctx context.Context, key string)
 		return version, err
 	} else if previous.Size > own.Size {
 		return value.Ref{}, errOtherExport
+	}
+	// A version that the record has as staged was committed during this export, so the record lacks its origin.
+	if staged, err := x.worktree.getRecorded(ctx, x.record.Staged, key); err != nil || !staged.IsZero() {
+		return value.Ref{}, cmp.Or(err, errUnmergedImport)
 	}
 	origins, err := x.record.GetOrigins(ctx, x.worktree.Store, []string{key})
 	if origin := origins[key]; err == nil && !origin.PreviousFiles.IsZero() { // only an import has that tree
