@@ -8,4 +8,4 @@
 
 **Fix.** A job keeps each file whose version its record has as staged. The next run knows the origin.
 
-**Test.** `TestExportKeepsAnEditThatIsCommittedWhileItRuns`, which commits from the export's progress callback.
+**Test.** `TestExportKeepsAnEditThatIsCommittedWhileItRuns`, which commits from the export's progress callback. With 16 copies of the first test at once, 3 runs failed before the fix, and none of 64 afterwards.
