@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -176,7 +177,8 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 func (c *client) classifyServers(operation *history.Operation, stderr string) {
 	for _, server := range operation.Servers {
 		warning := c.urls[server] + ": not used: "
-		isStale := strings.Contains(stderr, warning+"the server has lost data") || strings.Contains(stderr, warning+"it has been admitted")
+		isStale := slices.ContainsFunc([]string{"the server has lost data", "it has been admitted", "its return to service has reached only"},
+			func(reason string) bool { return strings.Contains(stderr, warning+reason) })
 		if isStale {
 			operation.StaleServers = append(operation.StaleServers, server)
 		}
