@@ -104,7 +104,7 @@ func (c *checker) checkExitCodes() {
 			"exit code %d (expected one of %v), problems %q: %s", operation.ExitCode, codes, operation.Problems, operation.Diagnostics)
 		if operation.isRead() && !operation.acceptsPartialRead() && operation.hasExited(exitOK) {
 			c.require(PromisePair, len(operation.listReadServers()) == c.serverCount, operation,
-				"exit code 0 although it read only servers %v", operation.listReadServers())
+				"exit code 0 although it read only servers %v: %s", operation.listReadServers(), operation.Diagnostics)
 		}
 		if statuses, found := pushStatuses[operation.ExitCode]; found && operation.Kind == KindPush {
 			c.require(PromiseExitCode, slices.Contains(statuses, operation.Status), operation, "status %q with exit code %d", operation.Status, operation.ExitCode)

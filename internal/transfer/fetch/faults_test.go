@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -21,6 +22,7 @@ import (
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transfer/download"
+	"github.com/cuvela/bkv/internal/transfer/fetch"
 	"github.com/cuvela/bkv/internal/transfer/indexer"
 	"github.com/cuvela/bkv/internal/transport"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
@@ -223,6 +225,42 @@ func TestServerThatDiesDuringAReadIsReplacedByTheOther(t *testing.T) {
 					t.Errorf("%s read with both servers down after %d requests: %v", name, count, err)
 				}
 			}
+		}
+	})
+}
+
+func TestOutageDuringAListingShowsNoMergedRecoveredBranch(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		head := f.commit(newValues("recovered", 1, 100), f.pushValues(mainName, 1, 100))
+		f.push(backend.GetRecoveredName(backend.Head{Name: mainName, Commit: head}), head)
+		f.pushValues(mainName, 1, 100, head)
+		for range 4 {
+			f.pushValues(mainName, 1, 100)
+		}
+		var failureCount, successCount int
+		for count := range int64(16) {
+			for _, indexes := range [][]int{{0}, {1}, {0, 1}} {
+				f.restartServers()
+				f.failAfterReads(count, indexes...)
+				var refs []backend.Ref
+				err := f.newClone(true).run(func(ctx context.Context, client fetch.Client) (err error) {
+					refs, err = client.ListRefs(ctx, allRefs)
+					return err
+				})
+				switch {
+				case len(indexes) == 2 && errors.Is(err, failure.ErrUnreachable):
+					failureCount++
+				case err == nil && len(refs) == 1:
+					successCount++
+				default:
+					t.Errorf("with servers %v down after %d reads, listed %v with the error %v", indexes, count, refs, err)
+				}
+			}
+		}
+		if failureCount == 0 || successCount == 0 {
+			t.Errorf("%d listings have failed and %d have succeeded, expected some of each", failureCount, successCount)
 		}
 	})
 }

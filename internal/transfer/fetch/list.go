@@ -2,11 +2,14 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/transfer/download"
 )
 
@@ -25,15 +28,15 @@ func (c Client) ListRefs(ctx context.Context, patterns backend.Patterns) (refs [
 				m.Files.Warnf("%q no longer has commit %s; run `bkv fetch` to push it back", head.Name, head.Commit)
 			}
 		}
-		refs = r.omitMergedRecoveredRefs(ctx, compared.refs)
-		return nil
+		refs, err = r.omitMergedRecoveredRefs(ctx, compared.refs)
+		return err
 	})
 	return refs, err
 }
 
 // omitMergedRecoveredRefs returns listing without each branch recovered/BRANCH-HASH that BRANCH contains, unless the patterns name it.
-// A branch stays if the history that shows this is unreadable or too long.
-func (r *reading) omitMergedRecoveredRefs(ctx context.Context, listing []backend.Ref) []backend.Ref {
+// A branch stays if the history that shows this is corrupt or too long. An outage is an error, since it must not change the listing.
+func (r *reading) omitMergedRecoveredRefs(ctx context.Context, listing []backend.Ref) ([]backend.Ref, error) {
 	originals, all := map[string]backend.Ref{}, backend.FetchResult{Refs: listing}
 	var names []string
 	var minGeneration int64
@@ -48,19 +51,26 @@ func (r *reading) omitMergedRecoveredRefs(ctx context.Context, listing []backend
 		}
 	}
 	if len(originals) == 0 {
-		return listing
+		return listing, nil
 	}
 	d := download.NewDownloader(r.Session, r.history.overlay, download.Options{IsQuiet: true})
+	var readErr error
+	recordError := func(err error) {
+		if readErr == nil && !errors.Is(err, failure.ErrCorrupt) && !errors.Is(err, object.ErrMissing) {
+			readErr = err
+		}
+	}
 	fetchCommits := func(passesCached bool) bool {
 		limits := download.CommitLimits{MinGeneration: minGeneration, Size: maxListingHistorySize, PassesCached: passesCached}
-		isWithinLimit, _ := d.FetchCommits(ctx, r.listHeads(r.ListUsable(), names), limits)
+		isWithinLimit, err := d.FetchCommits(ctx, r.listHeads(r.ListUsable(), names), limits)
+		recordError(err)
 		return isWithinLimit
 	}
 	// The first walk ends at a cached commit, which can lack its parents. After the second, only parents below minGeneration are missing.
 	isWithinLimit := fetchCommits(false)
 	hasRecentHistory := sync.OnceValue(func() bool { return isWithinLimit && fetchCommits(true) })
 	local, remote := r.history.getGraphs()
-	return slices.DeleteFunc(listing, func(ref backend.Ref) bool {
+	listing = slices.DeleteFunc(listing, func(ref backend.Ref) bool {
 		original, isRecovered := originals[ref.Name]
 		if !isRecovered {
 			return false
@@ -68,7 +78,12 @@ func (r *reading) omitMergedRecoveredRefs(ctx context.Context, listing []backend
 		isAncestor, err := local.IsAncestor(ctx, ref.Head, original.Head)
 		if err != nil && hasRecentHistory() {
 			isAncestor, err = remote.IsAncestor(ctx, ref.Head, original.Head)
+			recordError(err)
 		}
 		return err == nil && isAncestor
 	})
+	if readErr != nil {
+		return nil, readErr
+	}
+	return listing, nil
 }
