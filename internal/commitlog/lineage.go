@@ -42,6 +42,17 @@ func (s Snapshot) GetCopyTime() (unixTime int64, isCopy bool) {
 	return unixTime, isCopy
 }
 
+// hasCompleteCopy reports whether s is that of a copy with a complete run. A return of lost data marks a remote in use as a copy too, but
+// with the time 0.
+func (s Snapshot) hasCompleteCopy() bool {
+	for name, value := range s.Settings {
+		if strings.HasPrefix(name, copyPrefix) && parseTime(value) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Replaces reports whether s is that of a successor of repository.
 func (s Snapshot) Replaces(repository codec.ID) bool {
 	return s.Settings[replacementPrefix+repository.String()] != ""
@@ -53,6 +64,8 @@ func (s Snapshot) Replaces(repository codec.ID) bool {
 func (s Snapshot) Succeeds(known Snapshot) bool {
 	if s.Replaces(known.Repository) {
 		return true
+	} else if s.hasCompleteCopy() {
+		return false // An offsite copy inherits every loss, and can have an admission of its own.
 	}
 	hasRestoreBetween := func(startTime, endTime int64) bool { // The loss of a replacement has a StartTime.
 		return slices.ContainsFunc(s.Losses, func(loss Loss) bool {
@@ -62,7 +75,7 @@ func (s Snapshot) Succeeds(known Snapshot) bool {
 	for name, value := range known.SelectReplacementSettings() {
 		if name == replacementPrefix+s.Repository.String() {
 			isAdmitted := !slices.ContainsFunc(s.Members, func(m Membership) bool { return m.StaleReasons&StaleAdmission == 0 })
-			// Each restore is admitted, which raises the generation. An offsite copy only inherits the loss.
+			// Each restore is admitted, which raises the generation. A copy only inherits the loss.
 			if s.Generation > 1 && (isAdmitted || hasRestoreBetween(parseTime(value), math.MaxInt64)) {
 				return true
 			}

@@ -43,6 +43,8 @@ func TestCloneAcceptsOnlyTheRemotesThatContinueItsOwn(t *testing.T) {
 		"a restored rebuild from an older copy":       {moved, restore(replace(newRemote(3), offsite, 300, false), 400), false},
 		"the copy after a return":                     {returned, copyFrom(offsite, returned, 200), false},
 		"the copy after a return and a later restore": {returned, copyFrom(offsite, restore(returned, 200), 300), false},
+		"a restored copy after a return":              {returned, restore(offsite, 200), false},
+		"an admitted copy after a later restore":      {returned, copyFrom(restore(offsite, 70), restore(returned, 200), 300), false},
 	} {
 		if actual := test.candidate.Succeeds(test.known); actual != test.expected {
 			t.Errorf("Succeeds for %s is %t, expected %t", name, actual, test.expected)

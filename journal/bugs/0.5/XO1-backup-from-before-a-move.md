@@ -13,5 +13,6 @@ A second tester found a regression and a rest, both in `TestCloneAcceptsOnlyTheR
 
 | case | cause | fix |
 |---|---|---|
-| After a return from the offsite copy, each clone accepted that copy as its remote | the pair replaces it, and it inherits the pair's losses | only a remote that has had an admission counts as restored. Refusing every copy was a second regression, found by a third tester: a return marks the live pair as one while it runs. An offsite copy that has had an admission of its own is still accepted after a return, a later restore and an explicit `set-url` |
+| After a return from the offsite copy, each clone accepted that copy as its remote | the pair replaces it, and it inherits the pair's losses | only a remote that has had an admission counts as restored. Refusing every copy was a second regression, found by a third tester: a return marks the live pair as one while it runs. |
+| An offsite copy that had had an admission of its own was still accepted after a return and a `set-url`. A sync to it exited 0, and the routine copy then exited 3 | it had the generation and the loss of a restored predecessor | a remote with a complete plain copy run is no restored predecessor. `copy-of-ID` already stores that fact: a return marks the live pair with the time 0, and a complete one removes the mark in the same snapshot. Rejected: a new setting on the pair that says "this predecessor was a copy", which earlier returns lack |
 | A lab that was off from before the restore until after another move refused the last pair | that pair replaces only the restored repository | it counts too, if the restore lies between the two replacements |
