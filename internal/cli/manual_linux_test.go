@@ -208,17 +208,19 @@ func TestManualBackupIsCompleteAndIsNeverOverwritten(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBackupOfAServerThatIsBeingFilledSucceeds(t *testing.T) {
+func TestManualBackupFailsWhileTheServerIsOutOfService(t *testing.T) {
 	s := newSandbox(t)
 	s.startPairWithLab()
+	script := s.readProcedure("backups.md", "Back up a server", "store2")[0].script
 	s.runOn("store2", `rm -r /srv/bkv/results/*`)
 	s.runOn("workstation", "bkv -C operator repair origin --admit --start")
-	_, _, err := s.pasteScript("store2", s.readProcedure("backups.md", "Back up a server", "store2")[0].script, s.environment...)
-	var failure error
-	if err == nil && s.runOn("store2", "find backup -name '*.data' -o -path '*/heads/*' -type f") == "" {
-		failure = errors.New("the backup has succeeded without the saved push")
+	if _, stderr, err := s.pasteScript("store2", script, s.environment...); err == nil || !strings.Contains(stderr, "out of service") {
+		s.Errorf("the backup during the fill has ended with %v: %s", err, stderr)
 	}
-	knownissue.ExpectFailure(t, "XO10", "without the saved push", failure)
+	s.runOn("store2", "test ! -e backup")
+	s.runOn("store1", script)
+	s.runOn("workstation", "bkv -C operator repair origin --quick")
+	s.runOn("store2", script+"find backup/store/heads -type f | grep .")
 }
 
 func TestManualRestoresBothServers(t *testing.T) {
