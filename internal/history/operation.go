@@ -146,7 +146,7 @@ const (
 )
 
 // OldReleases are all values of Operation.OldRelease.
-var OldReleases = []string{FirstRelease, SecondRelease, "0.3", "0.4"}
+var OldReleases = []string{FirstRelease, SecondRelease, "0.3", "0.4", "0.5"}
 
 // Values of Operation.Fault. A pause lasts longer than the lock timeout.
 const (

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -148,6 +150,38 @@ func TestPushSavesACommitOfAnUploadWithADeltaWhoseBranchIsFreed(t *testing.T) {
 			MustReturn(lab.Switch(t.Context(), "main"))
 			MustReturn(lab.DeleteBranch(t.Context(), "trial", true))
 			lab = collectAndReopen(t, servers, lab)
+			ExpectPush(t, lab, bkv.PushSaved, nil)
+			for index := range 2 {
+				expectEqual(t, "the remote head", servers.ReadHeads(index)[mainRef], head)
+			}
+		})
+	}
+}
+
+// The refused upload has a commit of main, and a later one that is corrupt in the clone, where no ref needs it.
+func TestPushSavesACommitOfAnUploadWhoseOtherCommitIsCorruptInTheClone(t *testing.T) {
+	for _, isLazy := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLazy=", isLazy), func(t *testing.T) {
+			servers := StartLocal(t, 2)
+			servers.Options = WithFileSystem(servers.Options, nil)
+			other, table := servers.CloneFrom(), make([]byte, 100_000)
+			MustReturn(rand.NewChaCha8([32]byte{}).Read(table))
+			CommitKey(t, other, "table", string(table))
+			ExpectPush(t, other, bkv.PushSaved, nil)
+			lab := servers.OpenClone(isLazy)
+			MustReturn(other.SwitchToNewBranch(t.Context(), "trial", "main"))
+			SaveNewCommit(t, other, "other")
+			MustReturn(lab.Get(t.Context(), "HEAD", "table"))
+			head := CommitKey(t, lab, "table", string(table)+"1")
+			MustReturn(lab.SwitchToNewBranch(t.Context(), "trial", "main"))
+			CommitKey(t, lab, "mistake", "1")
+			ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
+			MustReturn(lab.Switch(t.Context(), "main"))
+			MustReturn(lab.DeleteBranch(t.Context(), "trial", true))
+			path := slices.Max(MustReturn(filepath.Glob(filepath.Join(lab.Directory(), ".bkv", "packs", "[0-9]*[0-9]"))))
+			MustSucceed(os.Truncate(path, MustReturn(os.Stat(path)).Size()-1)) // the last record is the deleted branch's commit
+			lab = MustReturn(bkv.Open(lab.Directory(), servers.Options))
+			defer lab.Close()
 			ExpectPush(t, lab, bkv.PushSaved, nil)
 			for index := range 2 {
 				expectEqual(t, "the remote head", servers.ReadHeads(index)[mainRef], head)

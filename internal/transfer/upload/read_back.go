@@ -40,8 +40,9 @@ func (u *Uploader) Complete(ctx context.Context, index int, upload *Upload, need
 	}
 	err := group.Wait()
 	if err == nil && upload.HasDependents && !u.isVerified(getObjectsDigest([]object.Hash{upload.Head}), index) {
-		// The clone may have dropped and freed a commit of upload. A new upload needs only those that are pushed.
-		if err = u.checkDependents(ctx, u.targets[index], upload); errors.Is(err, object.ErrMissing) {
+		// A commit of upload that the clone has dropped may be freed or corrupt. A new upload needs only those that are pushed.
+		err = u.checkDependents(ctx, u.targets[index], upload)
+		if errors.Is(err, object.ErrMissing) || failure.IsUnavailable(err) && !errors.Is(err, ErrIncomplete) {
 			err = failure.Errorf(ErrIncomplete, "%v: %v", ErrIncomplete, err)
 		}
 	}
