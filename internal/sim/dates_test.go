@@ -181,7 +181,9 @@ func checkReflog(p *process, r *bkv.Repository) error {
 			wasSaved := w.history.isSavingMove(move) && move.sender.lastProcessAtExit < p.number && slices.Contains(w.history.saved, move.getHead())
 			// A server that already had a descendant gets no such move.
 			isOnIntactServer := !move.server.hasEverLostData || len(w.servers) == 1
-			w.require(!wasSaved || !isOnIntactServer || isListed[move.getHead()] || hasGap[move.name],
+			// A failed fsync takes an intact server out of service. The other one's move, if it has any, is still required.
+			isOutOfService := move.server.hasHadFailedSync && p.hasReportedUnused(move.server)
+			w.require(!wasSaved || !isOnIntactServer || isOutOfService || isListed[move.getHead()] || hasGap[move.name],
 				"reflog: %s read neither a gap nor the move of %s to %.8s, which %s has saved", p.name, move.name, move.Head, move.sender.name)
 		}
 	})
