@@ -55,13 +55,12 @@ These parts need no inference, and remain:
 - **`open` checks its text options first,** so an unknown encoding leaves no file unclosed.
 - **A failed `COPY` keeps its key.** DuckDB removes its output by the same `rm` as a program does. Returning without the deletion is a wrong answer for the program, and deleting loses the value for DuckDB.
   So `rm` of an open file whose key has an earlier value discards the file and raises, and DuckDB ignores that error. The cost is that a program which means to delete the key calls `rm` twice, or closes first.
+- **Only a stream counts as complete.** A program that failed between two precompressed members had staged the first (RA6). DuckDB writes the gzip header by itself, and a zstd frame without its size, so only those starts are checked now.
+  The cost is that an unclosed `write(gzip.compress(...))` is an error, like any other unclosed file.
 
 ## Not solved
 
 | case | evidence |
 |---|---|
-| RA6 | A successful and a failed partitioned, compressed `COPY` make the same sequence of `isdir`, `mkdir`, `open`, `write` and finalizers, and both end their streams. The exception follows the last of them. Only the rejected delay, or an undo of a staged value, could use it. |
-| PY1 | The file system of bkv gets no call of `open` or `put` at all. A second reading leaves it open: the process does differ, by an unclosed `LocalTempFile` whose file system wraps bkv's. fsspec should close that with its compressor. Until then, a finalizer on that class could report it as a discarded write, at the price of patching another library. |
-| OU3, a cache | It calls nothing at `open`, and uploads by an ordinary `put`, also after a failure. Refusing `put` during any exception would also refuse a handler's own report. |
+| RA6 | A successful and a failed partitioned, compressed `COPY` make the same sequence of `isdir`, `mkdir`, `open`, `write` and finalizers, and both end their streams. The exception follows the last of them. Only the rejected delay, or an undo of a staged value, could use it. A refusal would break the successful `COPY`, which the manual promises. |
 | OU3, pyarrow's compressor | Its destructor calls `close` after the handler, exactly as a program does that keeps its file. |
-| A pool's task | The pool discards its workers' exit statuses. |

@@ -11,6 +11,10 @@ from typing import IO
 _READ_SIZE = 1 << 20
 _ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 _ZSTD_RUN_LENGTH_BLOCK = 1
+# The flags of a frame whose size was known at its start. Among streams, only an empty one has them.
+_ZSTD_SIZE_FLAGS = 0xE0
+_EMPTY_ZSTD_FRAME = _ZSTD_MAGIC + b"\x20\x00\x01\x00\x00"
+_GZIP_HEADER_SIZE = 10
 # DuckDB's EXPORT DATABASE writes each of these scripts by one call.
 _EXPORT_SCRIPT_PATTERN = re.compile(r"[:/](schema|load)\.sql$")
 
@@ -44,16 +48,15 @@ def _is_complete_zstd(content: IO[bytes]) -> bool:
     return False
 
 
-_CHECKS_BY_MAGIC: dict[bytes, Callable[[IO[bytes]], bool]] = {
-    b"\x1f\x8b": _is_complete_gzip,
-    _ZSTD_MAGIC: _is_complete_zstd,
-    b"PK\x03\x04": zipfile.is_zipfile,
-}
-
-
 def find_completeness_check(path: str, first_write: memoryview) -> Callable[[IO[bytes]], bool] | None:
     """Return the function that tells whether the file `path` that starts with `first_write` is complete, if its end is known."""
     if _EXPORT_SCRIPT_PATTERN.search(path):
         size = len(first_write)
         return lambda content: content.seek(0, io.SEEK_END) == size
-    return next((check for magic, check in _CHECKS_BY_MAGIC.items() if first_write[: len(magic)] == magic), None)
+    start = bytes(first_write[: _GZIP_HEADER_SIZE + 1])
+    # DuckDB writes one stream. Members or frames that were compressed beforehand do not show that no further one was to follow.
+    if start[:2] == b"\x1f\x8b" and len(start) == _GZIP_HEADER_SIZE:
+        return _is_complete_gzip
+    if start[:4] == _ZSTD_MAGIC and (len(start) > 4 and not start[4] & _ZSTD_SIZE_FLAGS or start == _EMPTY_ZSTD_FRAME):
+        return _is_complete_zstd
+    return zipfile.is_zipfile if start[:4] == b"PK\x03\x04" else None

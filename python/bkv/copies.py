@@ -8,7 +8,7 @@ from typing import Any
 
 from fsspec.implementations.local import LocalFileSystem, trailing_sep
 from fsspec.spec import AbstractFileSystem
-from fsspec.utils import other_paths
+from fsspec.utils import glob_translate, other_paths
 
 from .errors import Error, InvalidError
 from .repository import Repository
@@ -39,6 +39,14 @@ def is_pattern(filesystem: AbstractFileSystem, path: str) -> bool:
     return has_magic(path) and ("*" in path or "?" in path or not filesystem.exists(path))
 
 
+def compile_glob(pattern: str, has_final_slash: bool, maxdepth: int | None) -> Callable[[str, bool], bool]:
+    """Return the function that tells whether `pattern` matches a key, or a directory if its second argument is set."""
+    is_match = re.compile(glob_translate(pattern + ("/" if has_final_slash else ""))).match
+    max_slash_count = pattern.partition("**")[0].count("/") + maxdepth - 1 if maxdepth and "**" in pattern else float("inf")
+    suffix = "/" if has_final_slash or pattern.endswith("/**") else ""
+    return lambda key, is_directory: bool(is_match(key + (suffix if is_directory else ""))) and key.count("/") <= max_slash_count
+
+
 def get_literal_directory(pattern: str) -> str:
     """Return the directory that contains all matches of the local glob `pattern`."""
     return os.path.dirname(re.split(r"[*?\[]", pattern, maxsplit=1)[0])
@@ -61,6 +69,22 @@ def expand_argument(filesystem: AbstractFileSystem, path: str, recursive: bool, 
         for directory in directories:
             paths.update(filesystem.find(directory, maxdepth=maxdepth, withdirs=True))
     return paths
+
+
+def select_keys(keys: list[str], argument: str, is_glob: bool, recursive: bool, maxdepth: int | None) -> set[str]:
+    """Return those of `keys`, which no listing has, that `expand_argument` would select for the key or glob `argument`."""
+    depth_limit = (maxdepth or float("inf")) if recursive else 0
+    prefix = argument + "/" if argument else ""
+    named_keys = [key for key in keys if key == argument or key.startswith(prefix)]
+    if not is_glob or named_keys and "*" not in argument and "?" not in argument:
+        return {key for key in named_keys if key == argument or key.count("/", len(prefix)) < depth_limit}
+    is_match = compile_glob(argument, False, maxdepth)
+
+    def is_selected(components: list[str]) -> bool:
+        depths = (depth for depth in range(len(components)) if depth == 0 or depth < depth_limit)
+        return any(is_match("/".join(components[: len(components) - depth]), depth > 0) for depth in depths)
+
+    return {key for key in keys if is_selected(key.split("/"))}
 
 
 def plan_copies(

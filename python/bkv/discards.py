@@ -1,6 +1,6 @@
 """Reports the writes that were discarded where no exception reaches the program, such as in a finalizer.
 
-The next request to the repository raises DiscardedWriteError. If there is none, the process exits with status 1.
+The next request to the repository raises DiscardedWriteError. If there is none, a pool's task fails, or the exit status is 1.
 """
 
 import atexit
@@ -12,6 +12,7 @@ import sys
 import traceback
 import weakref
 from collections.abc import Callable
+from types import FrameType
 from typing import Any, NoReturn
 
 from .errors import DiscardedWriteError
@@ -41,12 +42,37 @@ def count_finalizers() -> int:
 
 def record_discard(directory: str, message: str) -> None:
     _messages_by_directory.setdefault(os.path.realpath(directory), []).append(message)
+    if (reduction := sys.modules.get("multiprocessing.reduction")) is not None:
+        _wrap_result_encoder(reduction.ForkingPickler)
 
 
 def raise_recorded_discards(directory: str) -> None:
     """Raise the messages of the repository in `directory`, once. A finalizer would ignore the exception, so it leaves them."""
     if _messages_by_directory and not count_finalizers() and (messages := _messages_by_directory.pop(os.path.realpath(directory), None)):
         raise DiscardedWriteError("; ".join(messages))
+
+
+def _is_result_of_successful_task(sender: FrameType, message: Any) -> bool:
+    """Return whether the function of `sender` is a pool's worker that sends `message` for a task without an exception."""
+    function = (sender.f_globals.get("__name__"), sender.f_code.co_name)
+    if function == ("multiprocessing.pool", "worker"):
+        return bool(message[2][0])
+    return function == ("concurrent.futures.process", "_sendback_result") and message.exception is None
+
+
+@functools.cache
+def _wrap_result_encoder(pickler: Any) -> None:
+    """A pool ignores the exit status of its workers, but fails a task whose result cannot be pickled."""
+    encode = pickler.dumps
+
+    def encode_after_check(message: Any, *arguments: Any, **options: Any) -> Any:
+        sender = sys._getframe(1).f_back  # The caller is the method `put` of a queue.
+        if sender is not None and _is_result_of_successful_task(sender, message):
+            for directory in list(_messages_by_directory):
+                raise_recorded_discards(directory)
+        return encode(message, *arguments, **options)
+
+    pickler.dumps = staticmethod(encode_after_check)
 
 
 def _set_exit_status(status: int) -> None:

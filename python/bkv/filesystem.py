@@ -5,7 +5,9 @@ import functools
 import io
 import os
 import re
+import sys
 import threading
+import traceback
 import warnings
 import weakref
 from collections import defaultdict
@@ -17,11 +19,13 @@ from typing import IO, Any
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.local import LocalFileSystem, trailing_sep
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
-from fsspec.utils import glob_translate, isfilelike, tokenize
+from fsspec.utils import isfilelike, tokenize
 
 from . import copies
+from .caches import guard_cached_writes
 from .errors import DiscardedWriteError, Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
 from .transactions import PendingFiles, StagingTransaction, discard_on_failure, find_own_transaction, find_transaction
@@ -38,6 +42,8 @@ _MAX_PREFETCHED_VALUE_SIZE = 4 << 20
 _INITIAL_PREFETCH_SIZE = 1 << 20
 _MAX_PREFETCH_SIZE = 64 << 20
 _GROWTH_FACTOR = 8
+# The hash of a file is not known before its transaction ends.
+_PENDING_HASH = "pending"
 
 
 @functools.lru_cache(maxsize=16)
@@ -56,10 +62,21 @@ def _join_path(revision: str, key: str, has_slash: bool = False) -> str:
     return f"{revision}:/{key}" if key.startswith("/") or key and has_slash else f"{revision}:{key}"
 
 
+class _SlashedRoot(str):
+    """The root "REV:" of a DirFileSystem, which expects the names below it to start with "REV:/"."""
+
+
+def _is_in_pyarrow_deletion() -> bool:
+    return any(
+        frame.f_code.co_name == "_delete_dir_contents" and frame.f_globals.get("__name__") == "pyarrow.fs"
+        for frame, _ in traceback.walk_stack(sys._getframe())
+    )
+
+
 def _describe_entry(argument: str, entry: Entry) -> Info:
     """Spell the name as REV:KEY or REV:/KEY like `argument`, because fsspec and pyarrow expect a name to start with its directory."""
-    revision, _ = _split_path(argument := os.fspath(argument).removeprefix("bkv://"))
-    has_slash = argument.startswith(revision + ":/")
+    revision, _ = _split_path(name := os.fspath(argument).removeprefix("bkv://"))
+    has_slash = isinstance(argument, _SlashedRoot) or name.startswith(revision + ":/")
     if entry.hash:
         return {"name": _join_path(revision, entry.key, has_slash), "size": entry.size, "type": "file", "hash": entry.hash}
     return {"name": _join_path(revision, entry.key.removesuffix("/"), has_slash), "size": 0, "type": "directory"}
@@ -250,6 +267,14 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self.transaction.complete()
 
     @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        if isinstance(path, _SlashedRoot):
+            return path
+        path = super()._strip_protocol(path)
+        is_directory_root = sys._getframe(1).f_code is DirFileSystem.__init__.__code__ and path.endswith(":") and not _split_path(path)[1]
+        return _SlashedRoot(path) if is_directory_root else path
+
+    @classmethod
     def _parent(cls, path: str) -> str:
         revision, key = _split_path(cls._strip_protocol(path))
         return _join_path(revision, key.rpartition("/")[0])
@@ -302,14 +327,33 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
 
     def isfile(self, path: str) -> bool:
         # After a failed COPY, DuckDB removes its open file if this is true.
-        return self._find_open_writer(path) is not None or self._get_type(self._resolve_joined_path(path)) == "file"
+        if self._find_open_writer(path) is not None:
+            return True
+        resolved = self._resolve_joined_path(path)
+        is_deletion = resolved != path or _is_in_pyarrow_deletion()
+        return is_deletion and bool(self._list_pending_writers([resolved])) or self._get_type(resolved) == "file"
 
     def _find_open_writer(self, path: str) -> ValueWriter | None:
         writer = self._writers.get(self._parse_path(path))
         return None if writer is None or writer.closed else writer
 
     def isdir(self, path: str) -> bool:
-        return self._get_type(self._resolve_joined_path(path)) == "directory"
+        return self._get_type(self._resolve_joined_path(path)) == "directory" or bool(self._list_pending_children(path))
+
+    def _list_pending_children(self, path: str) -> list[Entry]:
+        """Return the level below `path` of the transaction's files, if the caller may be overwriting that directory.
+
+        DuckDB, which passes a URL, and pyarrow delete what they list. Other callers do not see those files.
+        """
+        if not (str(path).startswith("bkv://") or _is_in_pyarrow_deletion()):
+            return []
+        directory = self._parse_path(path := self._resolve_joined_path(path))[1]
+        prefix, children = directory + "/" if directory else "", {}
+        for writer in self._list_pending_writers([path], recursive=True):
+            if (key := self._parse_path(writer.path)[1]) != directory:
+                name, slash, _ = key[len(prefix) :].partition("/")
+                children[name + slash] = Entry(prefix + name + slash, 0 if slash else writer.loc, "" if slash else _PENDING_HASH)
+        return list(children.values())
 
     def _get_type(self, path: str) -> str | None:
         try:
@@ -318,9 +362,12 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             return None
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Info] | list[str]:
+        pending_entries = self._list_pending_children(path)
         revision, key = self._parse_path(path := self._resolve_joined_path(path))
         entries = self.repository.list_level(key + "/" if key else "", at=revision)
         self._announce_entries(entries)
+        if pending_entries:
+            entries = list({entry.key: entry for entry in pending_entries + entries}.values())
         infos = [_describe_entry(path, entry) for entry in entries] if entries or not key else [self.info(path)]
         return infos if detail else [info["name"] for info in infos]
 
@@ -410,14 +457,8 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         prefix = re.split(r"[*?\[]", pattern, maxsplit=1)[0]
         superset = re.sub(r"\[.*", "*", re.sub(r"/?\*\*/?|[{}\\,]", "*", pattern), flags=re.DOTALL) + "*"
         files, directories = self._list_tree(revision, prefix, [superset])
-        is_match = re.compile(glob_translate(pattern + ("/" if str(path).endswith("/") else ""))).match
-        max_slash_count = pattern.partition("**")[0].count("/") + maxdepth - 1 if maxdepth and "**" in pattern else float("inf")
-        directory_suffix = "/" if str(path).endswith(("/", "/**")) else ""
-        entries = [
-            entry
-            for entry in files + directories
-            if is_match(entry.key + ("" if entry.hash else directory_suffix)) and entry.key.count("/") <= max_slash_count
-        ]
+        is_match = copies.compile_glob(pattern, str(path).endswith("/"), maxdepth)
+        entries = [entry for entry in files + directories if is_match(entry.key, not entry.hash)]
         return self._format_listing(path, entries, detail)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
@@ -463,7 +504,11 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             # The inherited method returns a compressor whose `close` leaves the file to the garbage collector.
             name = get_compression(os.fspath(path), compression)
             compression, options["compressor"] = None, compr[name] if name else None
-        return super().open(path, mode, block_size=block_size, cache_options=cache_options, compression=compression, **options)
+        file = super().open(path, mode, block_size=block_size, cache_options=cache_options, compression=compression, **options)
+        if isinstance(file, ValueWriter) and not file.autocommit and "autocommit" not in options:
+            # Another thread may have ended its transaction before the inherited method has added the file.
+            file.autocommit = not any(other is file for other in reversed(self.transaction.files))
+        return file
 
     def _open(self, path: str, mode: str = "rb", block_size: int | None = None, autocommit: bool = True, **options: Any) -> Any:
         if mode == "rb":
@@ -503,9 +548,25 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         prefixes = tuple(key + "/" if key else "" for key in keys if recursive)
         return [writer for writer in writers if (key := self._parse_path(writer.path)[1]) in keys or key.startswith(prefixes)]
 
-    def _discard_pending_writers(self, paths: Iterable[str], recursive: bool = False) -> None:
+    def _select_pending_writers(self, paths: Any, recursive: bool, maxdepth: int | None) -> list[ValueWriter]:
+        """Return the files of the current transaction that `expand_path` would select if they were staged."""
+        writers = self._list_pending_writers([_join_path(STAGED, "")], recursive=True)
+        if not (keys := [self._parse_path(writer.path)[1] for writer in writers]):
+            return []
+        arguments, selected_keys = copies.convert_paths(paths), set[str]()
+        for argument in [arguments] if isinstance(arguments, str) else arguments:
+            revision, name = self._parse_path(argument)
+            if revision == STAGED:
+                selected_keys |= copies.select_keys(keys, name, copies.is_pattern(self, argument), recursive, maxdepth)
+        return [writer for writer, key in zip(writers, keys, strict=True) if key in selected_keys]
+
+    def _refuse_pending_sources(self, paths: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        if pending := self._select_pending_writers(paths, recursive, maxdepth):
+            raise InvalidError(f"{pending[0].path} cannot be copied or moved before the end of the transaction that has written it")
+
+    def _discard_pending_writers(self, paths: Iterable[str]) -> None:
         """Follow a change of `paths`, which the earlier files of the transaction must not override."""
-        for writer in self._list_pending_writers(paths, recursive):
+        for writer in self._list_pending_writers(paths):
             writer.is_discarded = True  # An open one still accepts writes.
 
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
@@ -597,9 +658,6 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
     def _stage_copies(self, plan: list[tuple[str, str]], deletes_sources: bool, ignores_missing: bool = False) -> int:
         """Stage all of the copies or none, and return their number."""
         entries = self._find_entries(source for source, _ in plan)
-        pending = self._list_pending_writers(entries) or self._list_pending_writers((path for path, _ in plan if path not in entries), True)
-        if pending:
-            raise InvalidError(f"{pending[0].path} cannot be copied or moved before the end of the transaction that has written it")
         for source, _ in plan:
             if source not in entries and not ignores_missing and not self.isdir(source):
                 raise _create_absence_error(source)
@@ -622,16 +680,19 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         return len(sources_by_key)
 
     def cp_file(self, source: str, destination: str, **options: Any) -> None:
+        self._refuse_pending_sources(source)
         self._stage_copies([(source, destination)], deletes_sources=False)
 
     def copy(
         self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, on_error: str | None = None, **options: Any
     ) -> None:
+        self._refuse_pending_sources(path1, recursive, maxdepth)
         plan = self._plan_copies(path1, copies.convert_paths(path2), recursive, maxdepth, self.isdir)
         self._stage_copies(plan, deletes_sources=False, ignores_missing=on_error != "raise" if on_error else recursive)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         """Move all of the keys or none. The inherited method expands `path1` again after the copy, and so can delete the copies."""
+        self._refuse_pending_sources(path1, recursive, maxdepth)
         plan = self._plan_copies(path1, copies.convert_paths(path2), recursive, maxdepth, self.isdir)
         if not self._stage_copies(plan, deletes_sources=True):
             raise IsADirectoryError(errno.EISDIR, "Only directories are selected; pass recursive=True", path1)
@@ -640,16 +701,23 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         if isinstance(path, str) and self._find_open_writer(path := self._resolve_joined_path(path)) is not None:
             self.rm_file(path)
             return
-        paths = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
-        entries = self._find_entries(paths)
-        if not recursive and (other_paths := [name for name in paths if name not in entries]):
+        writers = self._select_pending_writers(path, recursive, maxdepth)
+        try:
+            paths = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
+        except FileNotFoundError:
+            if not writers:
+                raise
+            paths = []
+        entries, pending_paths = self._find_entries(paths), {self._parse_path(writer.path) for writer in writers}
+        if not recursive and (
+            other_paths := [name for name in paths if name not in entries and self._parse_path(name) not in pending_paths]
+        ):
             raise IsADirectoryError(other_paths[0]) if self.isdir(other_paths[0]) else _create_absence_error(other_paths[0])
         self.stage_changes((name, None) for name in entries)
-        self._discard_pending_writers(entries)
-        self._discard_pending_writers((name for name in paths if name not in entries), maxdepth is None)
+        self._discard_pending_writers([*entries, *(writer.path for writer in writers)])
 
     def rm_file(self, path: str) -> None:
-        if not self.isfile(path := self._resolve_joined_path(path)):
+        if not self.isfile(path := self._resolve_joined_path(path)) and not self._list_pending_writers([path]):
             raise _create_absence_error(path)
         if (writer := self._find_open_writer(path)) is not None and not writer.is_discarded:
             writer.is_discarded = True  # As on a disk, it still accepts writes.
@@ -658,3 +726,6 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
                 raise OSError(errno.EBUSY, "The open file is discarded, but the key keeps its earlier value; call rm again", path)
         self.stage_changes([(path, None)])
         self._discard_pending_writers([path])
+
+
+guard_cached_writes(BkvFileSystem)

@@ -4,6 +4,7 @@ import io
 import os
 import shutil
 import tempfile
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -84,39 +85,43 @@ def _list_strings(name: str, values: Iterable[str]) -> list[str]:
 
 
 class Transaction:
-    """Collects changes that take effect together. `commit` is set once they are committed."""
+    """Collects changes that take effect together. `commit` is set once they are committed. It is safe for threads."""
 
     def __init__(self, values: IO[bytes]) -> None:
         self.commit: str | None = None
         self._values = values
         self._edits: list[dict[str, Any]] = []
+        self._lock = threading.Lock()  # An edit has only the size of its value, so both must have the same order.
 
     def put(self, key: str, value: bytes | str | IO[bytes]) -> None:
         """Set `key` to bytes, to text in UTF-8, or to the rest of a binary file."""
         _list_strings("the keys", [key])
-        start = self._values.tell()
-        try:
-            if isinstance(value, str | bytes | bytearray | memoryview):
-                self._values.write(value.encode() if isinstance(value, str) else value)
-            else:
-                shutil.copyfileobj(value, self._values, _COPY_SIZE)
-        except BaseException:
-            self._values.truncate(self._values.seek(start))
-            raise
-        self._edits.append({"key": key, "size": self._values.tell() - start})
+        with self._lock:
+            start = self._values.tell()
+            try:
+                if isinstance(value, str | bytes | bytearray | memoryview):
+                    self._values.write(value.encode() if isinstance(value, str) else value)
+                else:
+                    shutil.copyfileobj(value, self._values, _COPY_SIZE)
+            except BaseException:
+                self._values.truncate(self._values.seek(start))
+                raise
+            self._edits.append({"key": key, "size": self._values.tell() - start})
 
     def delete(self, key: str) -> None:
         """Delete `key`, if it exists."""
         _list_strings("the keys", [key])
-        if self._values.closed:
-            raise ValueError("the transaction has ended")
-        self._edits.append({"key": key})
+        with self._lock:
+            if self._values.closed:
+                raise ValueError("the transaction has ended")
+            self._edits.append({"key": key})
 
     def _apply_edits(self, connection: Connection, message: str | None) -> None:
-        payload_size = self._values.tell()
-        self._values.seek(0)
-        payload = iter(lambda: self._values.read(_COPY_SIZE), b"")
-        reply = connection.send_request("update", payload, payload_size=payload_size, edits=self._edits, message=message)
+        with self._lock, self._values:  # A waiting thread finds the transaction ended.
+            payload_size = self._values.tell()
+            self._values.seek(0)
+            payload = iter(lambda: self._values.read(_COPY_SIZE), b"")
+            reply = connection.send_request("update", payload, payload_size=payload_size, edits=self._edits, message=message)
         self.commit = reply.items[0] if reply.items else None
 
 

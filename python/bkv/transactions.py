@@ -42,8 +42,11 @@ class PendingFiles:
         """Return those of the enclosing blocks too."""
         return (self.parent.list_writers() if self.parent else []) + self.writers
 
-    def complete(self, commit: bool) -> None:
-        writers, self.writers, self._owner_pid = [writer for writer in self.writers if not writer.is_discarded], [], None
+    def complete(self, commit: bool, stays_active: bool = False) -> None:
+        writers, self.writers = self.writers, []
+        writers = [writer for writer in writers if not writer.is_discarded]
+        if not stays_active:
+            self._owner_pid = None
         if not commit:
             for writer in writers:
                 writer.discard()
@@ -90,11 +93,16 @@ def discard_on_failure(filesystem: Any, paths: Any) -> Iterator[None]:
 
 
 def start_pending_files(filesystem: Any, is_block: bool) -> PendingFiles:
-    """Only a `with` block is nested, since it is sure to end. As in fsspec, `start_transaction` discards one that it has left open."""
+    """Only `with` blocks are nested, since they are sure to end. As in fsspec, `start_transaction` discards one that it has left open."""
     outer = find_own_transaction(filesystem.repository.path)
     if outer is not None and not outer.is_block and not is_block and outer.filesystem is filesystem:
         outer.complete(commit=False)
-    pending = PendingFiles(filesystem, outer if outer is not None and outer.is_block else None, is_block)
+        outer = None
+    elif outer is not None and not outer.is_block:
+        raise InvalidError("start_transaction has begun a transaction; first call end_transaction() or transaction.complete(commit=False)")
+    elif outer is not None and not is_block:
+        raise InvalidError("start_transaction cannot be nested in a transaction; use `with files.transaction`")
+    pending = PendingFiles(filesystem, outer, is_block)
     _started_transactions.set((*(other for other in _started_transactions.get() if other.is_active), pending))
     filesystem.shared_transactions.add(pending)
     return pending
@@ -119,14 +127,22 @@ class StagingTransaction(Transaction):
     def start(self) -> None:
         self._started.add(start_pending_files(self.fs, is_block=False))
 
+    def _find_current(self) -> PendingFiles | None:
+        return self._find_started() or find_transaction(self.fs)
+
     def complete(self, commit: bool = True) -> None:
-        if (pending := self._find_started() or find_transaction(self.fs)) is not None:
-            pending.complete(commit)
+        """A block goes on, so that its exit does not end the enclosing one."""
+        if (pending := self._find_current()) is not None:
+            pending.complete(commit, stays_active=pending.is_block)
 
     def __enter__(self) -> "StagingTransaction":
-        if (pending := self._find_started()) is None or pending.is_block:
+        """Only `with files.start_transaction()` continues a transaction. The object `files.transaction` also serves other callers."""
+        if (pending := self._find_started()) is None or pending.is_block or self is self.fs._transaction:
             self._started.add(start_pending_files(self.fs, is_block=True))
+        else:
+            pending.is_block = True
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        self.complete(commit=exception_type is None)
+        if (pending := self._find_current()) is not None:
+            pending.complete(commit=exception_type is None)

@@ -29,7 +29,7 @@ DISCARDING_PROGRAMS = {
     "closed generator": GENERATOR + "generator.close()",
     "collected generator": GENERATOR + "del generator",
     "exit callback": "atexit.register(lambda: files.open(':a', 'wb').write(b'x'))",
-    "failed finalizer": "files.open(':' + 'k' * 100_000, 'wb').write(gzip.compress(b'x'))",
+    "failed finalizer": "files.open(':' + 'k' * 100_000 + '/load.sql', 'wb').write(b'x')",
     "commit": "files.open(':a', 'w').write('x')\nwith bkv.Repository().transaction('Add b') as transaction: transaction.put('b', 'x')",
 }
 
@@ -77,10 +77,28 @@ def test_immediate_exit_keeps_a_status_that_reports_a_failure(repository: bkv.Re
     assert run_program(repository, PRELUDE + "file = files.open(':a', 'w'); os._exit(3)").returncode == 3
 
 
-@pytest.mark.xfail(strict=True, reason="a pool ignores the exit status of its workers")
-def test_pool_task_with_a_discarded_file_fails(repository: bkv.Repository) -> None:
-    code = "def save(): files.open(':a', 'w').write('x')\nwith multiprocessing.get_context('fork').Pool(1) as pool: pool.apply(save)"
-    assert run_program(repository, PRELUDE + code).returncode == 1
+POOL_PROGRAM = """
+import concurrent.futures, fsspec, multiprocessing
+def run_task(action):
+    file = fsspec.filesystem("bkv").open(":" + action, "w") if action != "idle" else None
+    if action == "closed": file.close()
+    if action == "failed": del file; raise EOFError("own failure")
+if __name__ == "__main__":
+    context = multiprocessing.get_context("{method}")
+    with {pool} as pool:
+        for action in ("unclosed", "idle", "closed", "failed"):
+            try: list(pool.map(run_task, [action]))
+            except Exception as error: print(action, ":unclosed is not staged" in str(error), "own failure" == str(error))
+"""
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+@pytest.mark.parametrize("pool", ["context.Pool(1)", "concurrent.futures.ProcessPoolExecutor(1, context)"])
+def test_pool_task_with_a_discarded_file_fails(repository: bkv.Repository, method: str, pool: str) -> None:
+    Path(repository.path, "program.py").write_text(POOL_PROGRAM.format(method=method, pool=pool))
+    result = run_program(repository, "import runpy; runpy.run_path('program.py', run_name='__main__')")
+    assert result.stdout.splitlines() == ["unclosed True False", "failed False True"], result.stderr
+    assert [entry.key for entry in repository.list_entries()] == ["closed"]
 
 
 @pytest.mark.xfail(strict=True, reason="the failed call leaves its file to the garbage collector, as a program that omits close does")

@@ -3,11 +3,12 @@ import gc
 import gzip
 import io
 import os
+import pickle
 import random
 import tempfile
 import threading
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from pathlib import Path
 from typing import Any, Literal
 
@@ -223,14 +224,19 @@ def test_failed_write_of_several_keys_stages_none(files: BkvFileSystem, tmp_path
 
 @pytest.mark.parametrize("codec", ["gzip", "zstd"])
 def test_unclosed_compressed_file_is_staged_only_if_it_is_complete(files: BkvFileSystem, codec: str) -> None:
+    def write_stream(content: bytes) -> None:
+        files.open(":b", "wb").writelines([content[:10], content[10:]])
+
     generator = random.Random(1)
     for size in (0, 100, 1000, 300_000):
-        content = pyarrow.compress(generator.randbytes(size) + bytes(size), codec, asbytes=True)
+        with pyarrow.CompressedOutputStream(output := pyarrow.BufferOutputStream(), codec) as stream:
+            stream.write(generator.randbytes(size) + bytes(size))
+        content = output.getvalue().to_pybytes()
         for length in {4, 5, len(content) - 1, *(generator.randrange(len(content)) for _ in range(20))}:
-            files.open(":b", "wb").write(content[:length])
+            write_stream(content[:length])
         expect_reported_discard(files, ":b")
         expect_nothing_staged(files)
-        files.open(":b", "wb").write(content)
+        write_stream(content)
         assert files.cat(":b") == content
         files.rm(":b")
 
@@ -363,9 +369,6 @@ def test_exception_handler_writes_through_a_cache(files: BkvFileSystem) -> None:
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the cache's call of put is the same as for a file that a handler has written"
-)
 def test_failed_write_through_a_cache_without_a_block_is_not_staged(files: BkvFileSystem) -> None:
     with (
         pytest.raises(ZeroDivisionError),
@@ -382,13 +385,21 @@ def test_unclosed_pyarrow_compressor_is_not_staged(files: BkvFileSystem) -> None
     expect_nothing_staged(files)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="whole members are a complete file, like those that DuckDB leaves unclosed")
-def test_failure_between_whole_members_is_not_staged(files: BkvFileSystem) -> None:
+@pytest.mark.parametrize("codec", ["gzip", "zstd"])
+def test_failure_between_whole_members_is_not_staged(files: BkvFileSystem, codec: str) -> None:
     with contextlib.suppress(ZeroDivisionError):
-        files.open(":a", "wb").writelines(gzip.compress(bytes(1 // divisor)) for divisor in (1, 0))
-    with contextlib.suppress(bkv.DiscardedWriteError):
-        files.exists(":a")
+        files.open(":a", "wb").writelines(pyarrow.compress(bytes(1 // divisor), codec, asbytes=True) for divisor in (1, 0))
+    expect_reported_discard(files, ":a")
     expect_nothing_staged(files)
+
+
+@pytest.mark.parametrize("compression", ["gzip", "zstd"])
+@pytest.mark.parametrize("row_count", [0, 1])
+def test_small_compressed_duckdb_copy_is_staged(files: BkvFileSystem, compression: str, row_count: int) -> None:
+    database = duckdb.connect()
+    database.register_filesystem(files)
+    database.execute(f"copy (from range({row_count})) to 'bkv://:d/b' (format csv, header false, compression {compression})")
+    assert pyarrow.CompressedInputStream(pyarrow.BufferReader(files.cat(":d/b")), compression).read() == b"0\n" * row_count
 
 
 def test_failed_duckdb_copy_without_a_temporary_file_keeps_the_key(files: BkvFileSystem) -> None:
@@ -419,13 +430,84 @@ def test_removed_open_file_stays_absent(files: BkvFileSystem, tmp_path: Path, pr
     assert not filesystem.exists(path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec never closes the cache's file below the compressor")
-@pytest.mark.parametrize("protocol", ["file", "bkv"])
-def test_compressed_write_through_a_cache_is_stored(files: BkvFileSystem, tmp_path: Path, protocol: str) -> None:
-    filesystem, path = (files, ":b") if protocol == "bkv" else (fsspec.filesystem("file"), str(tmp_path / "b"))
-    cache = fsspec.filesystem("simplecache", fs=filesystem, cache_storage=str(tmp_path / "cache"))
-    with cache.open(path, "wb", compression="gzip") as file:
-        file.write(b"new")
+@pytest.fixture(params=["simplecache", "filecache"])
+def cache(files: BkvFileSystem, tmp_path: Path, request: pytest.FixtureRequest) -> Any:
+    return fsspec.filesystem(request.param, fs=files, cache_storage=str(tmp_path / "cache"))
+
+
+@each_mode
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz"])
+def test_file_that_a_cache_leaves_unclosed_is_reported(files: BkvFileSystem, cache: Any, mode: str, compression: str) -> None:
+    with cache.open(":a", mode, compression=compression) as file:
+        file.write(b"new" if mode == "wb" else "new")
     del file
+    expect_reported_discard(files, ":a")
+    expect_nothing_staged(files)
+    assert cache.cat(":a") == b"complete"
+
+
+def test_text_of_a_cache_is_staged_only_if_it_is_closed_without_a_failure(files: BkvFileSystem, cache: Any) -> None:
+    with pytest.raises(ZeroDivisionError), cache.open(":a", "w") as file:
+        file.write("part")
+        raise ZeroDivisionError
+    cache.open(":a", "w").write("unclosed")
+    expect_reported_discard(files, ":a")
+    expect_nothing_staged(files)
+    with cache.open(":a", "w") as file:
+        file.write("new")
+    assert files.cat(":a") == b"new"
+
+
+def test_failed_parquet_write_through_a_cache_is_not_staged(files: BkvFileSystem, cache: Any) -> None:
+    table = pyarrow.table({"gain": [1]})
+    with pytest.raises(ZeroDivisionError), pyarrow.parquet.ParquetWriter(":a", table.schema, filesystem=cache) as writer:
+        writer.write_table(table)
+        raise ZeroDivisionError
+    expect_nothing_staged(files)
+    table.to_pandas().to_parquet("simplecache::bkv://:a", storage_options={"bkv": files.storage_options})
+    assert pyarrow.parquet.read_table(":a", filesystem=files) == table
+
+
+@pytest.mark.parametrize("wrap_file", [io.TextIOWrapper, lambda file: pyarrow.PythonFile(file, "w")], ids=["text", "pyarrow"])
+def test_file_of_a_cache_that_an_inner_layer_closes_after_a_failure_is_not_staged(files: BkvFileSystem, wrap_file: Any) -> None:
+    with pytest.raises(ZeroDivisionError), fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file, wrap_file(file):
+        file.write(b"part")
+        raise ZeroDivisionError
+    expect_nothing_staged(files)
+
+
+def test_file_of_a_cache_in_an_abandoned_generator_is_not_staged(files: BkvFileSystem) -> None:
+    def write_value() -> Generator[int, None, None]:
+        with fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file:
+            yield file.write(b"part")
+
+    next(generator := write_value())
+    pytest.raises(bkv.DiscardedWriteError, generator.close)
+    expect_reported_discard(files, ":a")
+    expect_nothing_staged(files)
+
+
+def test_cache_keeps_its_appends_pickled_files_and_transactions(files: BkvFileSystem) -> None:
+    cache = fsspec.filesystem("simplecache", fs=files)
+    with cache.open(":a", "ab") as file:
+        file.write(b"ly")
+    with pickle.loads(pickle.dumps(cache.open(":b", "wb"))) as file:
+        file.write(b"pickled")
+    with cache.transaction:
+        cache.pipe(":c", b"kept")
+        with contextlib.suppress(ZeroDivisionError), cache.open(":f", "wb") as file:
+            file.write(b"part")
+            raise ZeroDivisionError
+    with pytest.raises(ZeroDivisionError), cache.transaction:
+        cache.pipe(":e", b"failed")
+        raise ZeroDivisionError
     gc.collect()
-    assert filesystem.exists(path)
+    assert files.cat(":?") == {":a": b"completely", ":b": b"pickled", ":c": b"kept"}
+
+
+def test_cache_of_another_file_system_is_not_guarded(tmp_path: Path) -> None:
+    cache = fsspec.filesystem("simplecache", target_protocol="file")
+    with pytest.raises(ZeroDivisionError), cache.open(str(tmp_path / "a"), "w") as file:
+        file.write("part")
+        raise ZeroDivisionError
+    assert (tmp_path / "a").read_text() == "part"

@@ -3,6 +3,7 @@ import pickle
 from pathlib import Path
 
 import bkv
+import duckdb
 import fsspec
 import pandas
 import pytest
@@ -130,7 +131,33 @@ def test_open_file_is_pickled_and_block_cached(repository: bkv.Repository, tmp_p
         assert file.read(2) + pickle.loads(pickle.dumps(file)).read() == b"1.07"
 
 
-@pytest.mark.xfail(strict=True, reason='DirFileSystem expects the names below "main:" to start with "main:/"')
-def test_directory_file_system_lists_the_root(repository: bkv.Repository) -> None:
+@pytest.mark.parametrize("root", ["main:", "main:/", "bkv://main:", ":"])
+def test_directory_file_system_lists_the_root(repository: bkv.Repository, root: str) -> None:
+    commit_values(repository, {"gain": b"1", "runs/a": b"2"})
+    directory = DirFileSystem(root, BkvFileSystem(repository.path))
+    for files in (directory, pickle.loads(pickle.dumps(directory))):
+        assert files.ls("", detail=False) == files.ls("/", detail=False) == files.glob("*") == ["gain", "runs"]
+        assert files.find("") == ["gain", "runs/a"]
+        assert list(files.walk("")) == [("", ["runs"], ["gain"]), ("runs", [], ["a"])]
+        assert files.cat("", recursive=True) == {"gain": b"1", "runs/a": b"2"}
+    assert directory.fs.ls(root, detail=False)[0].endswith(":/gain" if root.endswith("/") else ":gain")
+
+
+@pytest.mark.parametrize(
+    ("path", "options"),
+    [
+        (":/gain", "format csv"),
+        (":gain", "use_tmp_file false"),
+        pytest.param(
+            ":gain",
+            "format csv",
+            marks=pytest.mark.xfail(strict=True, raises=duckdb.IOException, reason="DuckDB opens the local path bkv:/tmp_:gain"),
+        ),
+    ],
+)
+def test_duckdb_overwrites_a_top_level_key(repository: bkv.Repository, path: str, options: str) -> None:
     commit_values(repository, {"gain": b"1"})
-    assert DirFileSystem("main:", BkvFileSystem(repository.path)).ls("", detail=False) == ["gain"]
+    database = duckdb.connect()
+    database.register_filesystem(BkvFileSystem(repository.path))
+    database.sql(f"copy (select 2 as gain) to 'bkv://{path}' ({options})")
+    assert repository.read("gain") == b"gain\n2\n"

@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import subprocess
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -114,3 +115,19 @@ def test_threads_and_processes_get_their_own_answers(repository: bkv.Repository)
         assert processes.map(repository.read, values) == list(values.values())
     with ThreadPoolExecutor(8) as threads:
         assert list(threads.map(repository.read, values)) == list(values.values())
+
+
+def test_threads_that_share_a_transaction_keep_their_own_values(repository: bkv.Repository) -> None:
+    class InterruptedSource(io.BytesIO):
+        def read(self, size: int | None = -1) -> bytes:
+            if self.tell() == 1:
+                other.start()
+                other.join(0.5)  # It ends only if it does not wait for this value.
+            return super().read(1)
+
+    with repository.transaction("Add values") as transaction:
+        other = threading.Thread(target=transaction.put, args=("other", b"other"))
+        transaction.put("first", InterruptedSource(b"12"))
+        other.join()
+    assert repository.read_many(["first", "other"]) == {"first": b"12", "other": b"other"}
+    pytest.raises(ValueError, transaction.put, "late", b"1")

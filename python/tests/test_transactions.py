@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import os
 import random
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import bkv
 import duckdb
 import fsspec
 import pandas
+import pyarrow.dataset
 import pytest
 from bkv.filesystem import BkvFileSystem
 
@@ -117,6 +120,18 @@ def test_failed_transaction_discards_the_writes_of_pandas_and_of_its_workers(fil
     assert read_values(files) == {"independent": b"2", "child": b"3"}
 
 
+def test_file_of_a_worker_is_staged_if_the_transaction_ends_during_open(files: BkvFileSystem, monkeypatch: pytest.MonkeyPatch) -> None:
+    def open_after_transaction(*arguments: Any, **options: Any) -> Any:
+        owner.submit(files.end_transaction).result()
+        return BkvFileSystem._open(files, *arguments, **options)
+
+    with ThreadPoolExecutor(1) as owner, monkeypatch.context() as patch:
+        owner.submit(files.start_transaction).result()
+        patch.setattr(files, "_open", open_after_transaction)
+        files.pipe(":a", b"1")
+    assert read_values(files) == {"a": b"1"}
+
+
 def test_tasks_have_separate_transactions(files: BkvFileSystem) -> None:
     async def write_key(key: str) -> None:
         with (own := BkvFileSystem()).transaction:
@@ -147,6 +162,36 @@ def test_abandoned_start_and_a_block_on_a_started_transaction_hold_no_later_writ
         files.pipe(":block", b"2")
     files.pipe(":plain", b"3")
     assert read_values(files) == {"block": b"2", "plain": b"3"}
+
+
+def test_explicit_start_is_not_nested(files: BkvFileSystem) -> None:
+    for create_block in (lambda: files.transaction, files.start_transaction):
+        with pytest.raises(ZeroDivisionError), create_block():
+            files.pipe(":outer", b"1")
+            pytest.raises(bkv.InvalidError, files.start_transaction)
+            with files.transaction:
+                files.pipe(":inner", b"1")
+            raise ZeroDivisionError
+    for start in (files.start_transaction, files.transaction.start):
+        start()
+        pytest.raises(bkv.InvalidError, files.transaction.__enter__)
+        pytest.raises(bkv.InvalidError, BkvFileSystem().start_transaction)
+        files.pipe(":discarded", b"1")
+        files.transaction.complete(commit=False)
+    files.pipe(":plain", b"1")
+    assert read_values(files) == {"plain": b"1"}
+
+
+@pytest.mark.parametrize("commit", [False, True])
+def test_explicit_end_in_a_nested_block_leaves_the_outer_block_open(files: BkvFileSystem, commit: bool) -> None:
+    with files.transaction:
+        files.pipe(":outer", b"1")
+        with files.transaction:
+            files.pipe(":inner", b"1")
+            files.transaction.complete(commit)
+        files.pipe(":last", b"1")
+        assert not read_values(files)
+    assert set(read_values(files)) == {"outer", "last"} | ({"inner"} if commit else set())
 
 
 def test_tasks_inside_a_block_fail_alone_also_after_its_end(files: BkvFileSystem) -> None:
@@ -184,3 +229,83 @@ def test_key_that_looks_like_a_joined_path_is_itself(files: BkvFileSystem) -> No
     files.pipe({":runs/a": b"1", ":runs/:runs/a": b"2"})
     files.rm(":runs/:runs/a")
     assert read_values(files) == {"runs/a": b"1"}
+
+
+@pytest.mark.parametrize("failing_thread", [0, 1])
+def test_threads_share_one_transaction_object(files: BkvFileSystem, failing_thread: int) -> None:
+    transaction = files.transaction
+    with ThreadPoolExecutor(1) as first, ThreadPoolExecutor(1) as second:
+        for index, thread in enumerate((first, second)):
+            thread.submit(transaction.__enter__).result()
+            thread.submit(files.pipe, f":{index}", b"1").result()
+        for index, thread in enumerate((first, second)):
+            thread.submit(transaction.__exit__, ZeroDivisionError if index == failing_thread else None).result()
+    assert read_values(files) == {str(1 - failing_thread): b"1"}
+
+
+SELECTED_KEYS = ["a.csv", "d/a.csv", "d/b.txt", "d/c[1].csv", "d/c1.csv", "d/e/a.csv", "d/e/f/a.csv"]
+
+
+@pytest.mark.parametrize("path", [":d/*.csv", ":/d/?.*", ":**/a.csv", ":d/**", ":d/c[1].csv", ":d/[ab].csv", ":d", ":*", ":d/a.csv", ":"])
+@pytest.mark.parametrize("maxdepth", [None, 1, 2])
+def test_rm_selects_the_files_of_a_transaction_like_staged_keys(files: BkvFileSystem, path: str, maxdepth: int | None) -> None:
+    values = {":" + key: b"1" for key in SELECTED_KEYS}
+    files.pipe(values)
+    files.rm(path, recursive=True, maxdepth=maxdepth)
+    expected = read_values(files)
+    for staged_keys in ([], SELECTED_KEYS[1::2]):
+        files.stage_changes((":" + key, b"0" if key in staged_keys else None) for key in SELECTED_KEYS)
+        with files.transaction:
+            files.pipe(values)
+            files.rm(path, recursive=True, maxdepth=maxdepth)
+        assert read_values(files) == expected
+
+
+def test_glob_removes_the_files_of_a_transaction_and_cannot_copy_them(files: BkvFileSystem) -> None:
+    files.pipe(":d/old.csv", b"0")
+    with files.transaction:
+        files.pipe({":d/new.csv": b"1", ":d/new.txt": b"1", ":d/e/new.csv": b"1", ":f": b"1"})
+        pytest.raises(bkv.InvalidError, files.copy, ":d/*.csv", ":e/")
+        pytest.raises(bkv.InvalidError, files.mv, ":d/*.csv", ":e/")
+        pytest.raises(bkv.InvalidError, files.mv, ":d", ":e", recursive=True)
+        files.rm(":d/*.csv")
+        files.rm_file(":f")
+        pytest.raises(FileNotFoundError, files.rm, ":d/*.csv")
+    assert set(read_values(files)) == {"d/new.txt", "d/e/new.csv"}
+
+
+def create_duckdb_writer(files: BkvFileSystem, option: str) -> Callable[[int], Any]:
+    database = duckdb.connect()
+    database.register_filesystem(files)
+    query = "copy (select {0} as site, 1 as day, {0} as gain) to 'bkv://:runs' (format parquet, partition_by (site, day), {1})"
+    return lambda gain: database.sql(query.format(gain, option))
+
+
+def create_pyarrow_writer(files: BkvFileSystem, option: str) -> Callable[[int], Any]:
+    options = {"filesystem": files, "format": "parquet", "partitioning": ["site"], "existing_data_behavior": option}
+    return lambda gain: pyarrow.dataset.write_dataset(
+        pyarrow.table({"site": [1], "gain": [gain]}), ":runs", basename_template=f"{gain}-{{i}}.parquet", **options
+    )
+
+
+@pytest.mark.parametrize("is_first_staged", [False, True])
+@pytest.mark.parametrize(
+    ("create_writer", "option", "expected"),
+    [
+        (create_duckdb_writer, "overwrite", [3]),
+        (create_duckdb_writer, "append", [1, 2, 3]),
+        (create_pyarrow_writer, "delete_matching", [3]),
+        (create_pyarrow_writer, "overwrite_or_ignore", [1, 2, 3]),
+    ],
+)
+def test_repeated_write_of_a_dataset_in_a_transaction(
+    files: BkvFileSystem, create_writer: Any, option: str, expected: list[int], is_first_staged: bool
+) -> None:
+    write_dataset = create_writer(files, option)
+    if is_first_staged:
+        write_dataset(1)
+    with files.transaction:
+        for gain in range(1 + is_first_staged, 4):
+            write_dataset(gain)
+        assert is_first_staged or not (files.isdir(":runs") or files.ls(":"))
+    assert sorted(pandas.read_parquet(files.open(path))["gain"][0] for path in files.find(":")) == expected

@@ -17,3 +17,14 @@ Making `REV:/KEY` the only spelling would also fix `DirFileSystem` at the root, 
 
 **The rest stays open.** No two histories are claimed. `DirFileSystem` has the fix that is named above, whose cost is the changed names of the results.
 A narrower one to try is to keep the slash of `REV:/` in `_strip_protocol`, so that only a caller of that spelling gets other names. The case of DuckDB's `:KEY` has no recorded argument or test.
+
+## `DirFileSystem`, fixed
+
+Keeping the slash of `REV:/` cannot work: `DirFileSystem` joins its root and a name with another slash, and `REV://KEY` names the key `/KEY`.
+Instead, `_strip_protocol` returns a subclass of `str` to the constructor of `DirFileSystem`, and the names below that object have the slash. No other caller gets other names.
+The test is `test_directory_file_system_lists_the_root`.
+
+## DuckDB's `:KEY`, tried and open
+
+I mapped the temporary name `bkv://tmp_:KEY` to the key `tmp_KEY`. It never arrived: DuckDB 1.5.1 builds `bkv:/tmp_:KEY`, with one slash, and opens that on the local disk.
+The package could only deny that the key exists, which is a wrong answer to every other caller of `isfile`. `test_duckdb_overwrites_a_top_level_key` has the expected failure, and the two spellings that work.

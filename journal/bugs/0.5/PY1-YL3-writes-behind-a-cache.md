@@ -1,0 +1,9 @@
+# PY1, YL3 and the rest of OU3: writes behind an fsspec cache
+
+- **Found by** the review of the fix of OU3 (PY1), and the test of ba0f5f7b (YL3).
+- **How it showed.** `simplecache`'s `open(..., compression=...)` stored nothing, and the program exited 0. A failed write was staged if a text wrapper or pyarrow closed the file, in a cache's transaction, or in an abandoned generator.
+- **Cause.** A cache calls its target only to upload. The package looked for a failing `__exit__` on that stack, which most ways of closing a file lack. It got no call at all for a file that was never closed.
+- **Fix.** The package replaces fsspec's `LocalTempFile` by a subclass. Above a bkv file system, each such file has an empty `ValueWriter` that is opened and closed with it, and whose discard prevents the upload. So one set of rules covers both kinds of file.
+  Writing to the `ValueWriter` itself would have been shorter, but programs use a cache for its seeks and appends. The check of the stack remains for `open_files`, which uploads before it closes.
+- **Cost.** It patches another library, although without effect on other file systems. PY1's program now fails, and still stores nothing.
+- **Tests.** Those with `cache` in their names, in python/tests/test_failed_writes.py.
