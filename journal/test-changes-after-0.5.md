@@ -149,3 +149,24 @@ No Python test has changed, and no restored check has shown a new bug.
 Other changes only follow a signature or add cases: in `labservice`, `merge`, `protocol` and `push`.
 
 `TestSyncsOfLazyClonesRestoreTheirInterleavedCommits` (7927783a) has a third procedure, and so gives seven of its eight seeds other workloads. It is as strict: each combination remains with the same limit of rounds, and the eight earlier cases pass with the new program.
+
+## Changes from 7927783a to 0ae622d0
+
+No restored check has shown a bug.
+
+| check | change | verdict |
+|---|---|---|
+| `TestLazyCloneSyncsALostBranchOnceItsValuesAreBack` (aeb751ce) | The writer's branch is no longer `main`, for which the analyst has a local branch. The commit does not say so. | **Weaker:** it replaced a case. Both run now. |
+| Three tests of the admission of an unrenamed copy (82e1dd32) | Removed with that mechanism | Right for two: N24's expected failure has the admission, and the admission whose kill was tested writes no snapshot now. **Weaker** for N25, whose admitted copies had no test. They have an expected failure again. |
+| The history recorder (0ae622d0) | A returning server counts as stale, and so as read. | Right. That reason has the class of the other two, and `checkStaleServers` still requires a loss on that server. |
+| `TestStepOfALazyLabRestoresItsHeadAboveDeferredHistory` | It merges `origin/main`, and has two more cases. | Stricter. In the earlier cases that merge changes nothing. |
+| `TestCloneAcceptsOnlyTheRemotesThatContinueItsOwn` | A restore raises the generation. | Right. An admission does so, and no expected result has changed. |
+| `TestFileWithoutAVisibleWriterMayBeInAWriteThatItsSizeAllows` | It expects a provisional digest in place of a flag. | As strict, with the same size and times. |
+| The expected failures of N14, of a split that a partial push has merged, of `blame` and of fsspec's caches | Ordinary tests now | Stricter. Each keeps its scenario, and what remains of N14, `blame` and the caches has an expected failure. |
+
+The other changes add cases, or extract a helper. Two fixes had no test:
+
+| fix | test | without the fix |
+|---|---|---|
+| A step downloads no deferred history for a lost head (432dfa59) | `TestStepDownloadsNoDeferredHistoryForEachLostHead` | 12,590 reads for 8 heads, against 836 |
+| A sync names the failure of its push of ancestors (56196b35) | `TestSyncNamesTheFailureOfItsPushOfCompleteAncestors` | The error has only the missing object. |

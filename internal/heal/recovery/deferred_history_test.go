@@ -54,14 +54,20 @@ func TestStepOfALazyLabRestoresItsHeadAboveDeferredHistory(t *testing.T) {
 
 func TestLazyCloneSyncsALostBranchOnceItsValuesAreBack(t *testing.T) {
 	t.Parallel()
+	for _, writerBranch := range []string{"main", "lab"} { // The analyst has a local branch only for the first.
+		t.Run(writerBranch, func(t *testing.T) { testSyncOfALostBranch(t, writerBranch) })
+	}
+}
+
+func testSyncOfALostBranch(t *testing.T, writerBranch string) {
 	forEachServerCount(t, func(t *testing.T, servers *Remote) {
 		ctx, writer := t.Context(), servers.CloneFrom()
 		first := SaveNewCommit(t, writer, "first")
 		restoreBackups := servers.TakeBackups()
-		MustSucceed(SwitchTo(ctx, writer, "lab", "main"))
+		MustSucceed(SwitchTo(ctx, writer, writerBranch, "main"))
 		commit := pushVersions(t, writer, "result")["result"]
 		analyst := servers.CloneLazily()
-		MustReturn(analyst.Push(ctx, bkv.PushOptions{Branches: []string{"origin/lab:approved"}}))
+		MustReturn(analyst.Push(ctx, bkv.PushOptions{Branches: []string{"origin/" + writerBranch + ":approved"}}))
 		MustSucceed(SwitchTo(ctx, analyst, "other", first.String()))
 		restoreBackups()
 		expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
