@@ -170,3 +170,8 @@ The other changes add cases, or extract a helper. Two fixes had no test:
 |---|---|---|
 | A step downloads no deferred history for a lost head (432dfa59) | `TestStepDownloadsNoDeferredHistoryForEachLostHead` | 12,590 reads for 8 heads, against 836 |
 | A sync names the failure of its push of ancestors (56196b35) | `TestSyncNamesTheFailureOfItsPushOfCompleteAncestors` | The error has only the missing object. |
+
+## The reflog beside a server with a failed fsync
+
+The exemption of 703ec5c5 is justified. In [its seed](bugs/0.5/seed-6000200000125-reflog-of-one-server.md), only the server that is out of service has accepted that move, and `reflog` warns that it has not used it.
+It was **wider than needed:** a failed fsync and a warning during the later date queries of the same process counted too. Both must now precede the end of the read of the reflog.

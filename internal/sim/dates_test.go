@@ -154,6 +154,8 @@ func checkReflog(p *process, r *bkv.Repository) error {
 		return err
 	}
 	isPartial := p.partialURL != ""
+	// A warning of a later step of p excuses nothing.
+	unusedServers := slices.DeleteFunc(slices.Clone(p.world.servers), func(s *server) bool { return !s.hasHadFailedSync || !p.hasReportedUnused(s) })
 	p.addCheck(func() {
 		w, isListed, hasGap := p.world, map[savedHead]bool{}, map[string]bool{}
 		w.countEvent("command: reflog")
@@ -182,7 +184,7 @@ func checkReflog(p *process, r *bkv.Repository) error {
 			// A server that already had a descendant gets no such move.
 			isOnIntactServer := !move.server.hasEverLostData || len(w.servers) == 1
 			// A failed fsync takes an intact server out of service. The other one's move, if it has any, is still required.
-			isOutOfService := move.server.hasHadFailedSync && p.hasReportedUnused(move.server)
+			isOutOfService := slices.Contains(unusedServers, move.server)
 			w.require(!wasSaved || !isOnIntactServer || isOutOfService || isListed[move.getHead()] || hasGap[move.name],
 				"reflog: %s read neither a gap nor the move of %s to %.8s, which %s has saved", p.name, move.name, move.Head, move.sender.name)
 		}
