@@ -63,6 +63,11 @@ class GuardedCacheFile(cached.LocalTempFile):
     def close(self) -> None:
         self._close_after(_CacheGuard.close)
 
+    def flush(self) -> None:
+        self.fh.flush()
+        if self._guard is not None and self._guard.is_flushed_by_closed_archive():
+            self.close()
+
     def __exit__(self, *details: Any) -> None:
         self._close_after(lambda guard: guard.__exit__(*details))
 

@@ -9,7 +9,7 @@ import threading
 import warnings
 import weakref
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import IO, Any, cast
 
@@ -107,9 +107,19 @@ class Connection:
         self._directory = directory
         self._child: _Child | None = None
         self._locks_by_pid: dict[int, threading.Lock] = {}  # A fork can copy a lock while another thread holds it.
+        self._thread_state = threading.local()
 
-    def _get_lock(self) -> threading.Lock:
-        return self._locks_by_pid.setdefault(os.getpid(), threading.Lock())
+    @contextlib.contextmanager
+    def _hold_lock(self) -> Iterator[None]:
+        """A finalizer, a signal handler or a callback that interrupts a request would wait for its own thread."""
+        if getattr(self._thread_state, "requesting_pid", None) == os.getpid():
+            raise Error("the repository cannot be used by code that interrupts a call to it, such as a finalizer")
+        try:
+            self._thread_state.requesting_pid = os.getpid()
+            with self._locks_by_pid.setdefault(os.getpid(), threading.Lock()):
+                yield
+        finally:
+            self._thread_state.requesting_pid = None
 
     def send_request(self, operation: str, payload: Iterable[bytes] = (), *, raises_error: bool = True, **fields: Any) -> Reply:
         """Return the whole reply. `payload` must have `fields["payload_size"]` bytes."""
@@ -118,7 +128,7 @@ class Connection:
             request_line = (json.dumps({"operation": operation, **fields}, ensure_ascii=False) + "\n").encode()
         except UnicodeEncodeError as error:
             raise InvalidError(f"an argument is not valid Unicode: {error}") from error
-        with self._get_lock():
+        with self._hold_lock():
             if self._child is None or self._child.owner_pid != os.getpid() or self._child.process.poll() is not None:
                 self._child = _Child(self._directory)
             try:
@@ -137,7 +147,7 @@ class Connection:
 
     def close(self) -> None:
         """End the program. A later request starts it again."""
-        with self._get_lock():
+        with self._hold_lock():
             if self._child is not None:
                 self._child.stop()
                 self._child = None

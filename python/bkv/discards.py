@@ -15,6 +15,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any, NoReturn
 
+from .clones import find_clone_root
 from .errors import DiscardedWriteError
 
 _EXIT_STATUS = 1
@@ -41,14 +42,18 @@ def count_finalizers() -> int:
 
 
 def record_discard(directory: str, message: str) -> None:
-    _messages_by_directory.setdefault(os.path.realpath(directory), []).append(message)
+    _messages_by_directory.setdefault(str(find_clone_root(directory)), []).append(message)
     if (reduction := sys.modules.get("multiprocessing.reduction")) is not None:
         _wrap_result_encoder(reduction.ForkingPickler)
 
 
 def raise_recorded_discards(directory: str) -> None:
     """Raise the messages of the repository in `directory`, once. A finalizer would ignore the exception, so it leaves them."""
-    if _messages_by_directory and not count_finalizers() and (messages := _messages_by_directory.pop(os.path.realpath(directory), None)):
+    if (
+        _messages_by_directory
+        and not count_finalizers()
+        and (messages := _messages_by_directory.pop(str(find_clone_root(directory)), None))
+    ):
         raise DiscardedWriteError("; ".join(messages))
 
 

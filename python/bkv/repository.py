@@ -2,7 +2,6 @@
 
 import io
 import os
-import shutil
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -84,6 +83,10 @@ def _list_strings(name: str, values: Iterable[str]) -> list[str]:
     return strings
 
 
+class _FileGrewError(Exception):
+    """A file is longer than the request has announced."""
+
+
 class Transaction:
     """Collects changes that take effect together. `commit` is set once they are committed. It is safe for threads."""
 
@@ -92,6 +95,17 @@ class Transaction:
         self._values = values
         self._edits: list[dict[str, Any]] = []
         self._lock = threading.Lock()  # An edit has only the size of its value, so both must have the same order.
+        self._buffer_error: BaseException | None = None
+
+    def _change_buffer(self, change: Callable[[Any], int], argument: object) -> int:
+        """A failed write can also lose earlier values, which were buffered or were being moved to a file."""
+        try:
+            return change(argument)
+        except TypeError:
+            raise
+        except BaseException as error:
+            self._buffer_error = error
+            raise
 
     def put(self, key: str, value: bytes | str | IO[bytes]) -> None:
         """Set `key` to bytes, to text in UTF-8, or to the rest of a binary file."""
@@ -100,11 +114,12 @@ class Transaction:
             start = self._values.tell()
             try:
                 if isinstance(value, str | bytes | bytearray | memoryview):
-                    self._values.write(value.encode() if isinstance(value, str) else value)
+                    self._change_buffer(self._values.write, value.encode() if isinstance(value, str) else value)
                 else:
-                    shutil.copyfileobj(value, self._values, _COPY_SIZE)
+                    while data := value.read(_COPY_SIZE):
+                        self._change_buffer(self._values.write, data)
             except BaseException:
-                self._values.truncate(self._values.seek(start))
+                self._change_buffer(self._values.truncate, self._change_buffer(self._values.seek, start))
                 raise
             self._edits.append({"key": key, "size": self._values.tell() - start})
 
@@ -118,6 +133,8 @@ class Transaction:
 
     def _apply_edits(self, connection: Connection, message: str | None) -> None:
         with self._lock, self._values:  # A waiting thread finds the transaction ended.
+            if self._buffer_error:
+                raise OSError("nothing is changed, because a write to the transaction's temporary file has failed") from self._buffer_error
             payload_size = self._values.tell()
             self._values.seek(0)
             payload = iter(lambda: self._values.read(_COPY_SIZE), b"")
@@ -181,24 +198,41 @@ class Repository:
         return self._connection.send_request("check_paths", keys=relative_paths).items if relative_paths else []
 
     def _stage_files(self, paths_by_key: dict[str, str], report_file: Callable[[], object]) -> None:
-        """Stage all of the files or none, without a temporary copy. `report_file` is called after each one."""
+        """Stage all of the files or none, without a temporary copy unless one grows. `report_file` is called after each one."""
         sizes = {key: os.path.getsize(path) for key, path in paths_by_key.items()}
         # A pipe or a file under /proc has the size 0, whatever its content.
         contents = {key: Path(path).read_bytes() for key, path in paths_by_key.items() if sizes[key] == 0}
         sizes.update({key: len(content) for key, content in contents.items()})
+        reported_keys: set[str] = set()
+
+        def open_file(key: str) -> IO[bytes]:
+            return io.BytesIO(contents[key]) if key in contents else open(paths_by_key[key], "rb")
 
         def read_files() -> Iterator[bytes]:
             for key, path in paths_by_key.items():
-                with io.BytesIO(contents[key]) if key in contents else open(path, "rb") as file:
+                with open_file(key) as file:
+                    if key not in contents and os.fstat(file.fileno()).st_size > sizes[key]:
+                        raise _FileGrewError  # It may be another version, which that size would cut.
                     while (remaining_size := sizes[key] - file.tell()) > 0:
                         if not (data := file.read(min(remaining_size, _COPY_SIZE))):
                             raise Error(f"the file {path} was truncated while it was read")
                         yield data
+                reported_keys.add(key)
                 report_file()
             yield b"\0"  # The program stages nothing before this last byte, which belongs to no value.
 
         edits = [{"key": key, "size": size} for key, size in sizes.items()]
-        self._connection.send_request("update", read_files(), payload_size=sum(sizes.values()) + 1, edits=edits)
+        try:
+            self._connection.send_request("update", read_files(), payload_size=sum(sizes.values()) + 1, edits=edits)
+            return
+        except _FileGrewError:
+            pass
+        with self.transaction(None) as transaction:
+            for key in paths_by_key:
+                with open_file(key) as file:
+                    transaction.put(key, file)
+                if key not in reported_keys:
+                    report_file()
 
     def read_ranges(self, ranges: Iterable[tuple[Entry, int, int]]) -> list[bytes]:
         """Return the bytes of each (entry, offset, length). A lazy clone downloads only the chunks that they overlap."""

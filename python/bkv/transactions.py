@@ -9,6 +9,7 @@ from typing import Any
 
 from fsspec.transaction import Transaction
 
+from .clones import find_clone_root
 from .errors import InvalidError
 
 
@@ -16,7 +17,7 @@ def stage_writers(filesystem: Any, writers: list[Any]) -> None:
     """Stage the value of each ValueWriter of `writers`, or none."""
     try:
         for writer in writers:
-            if not writer.closed:
+            if not writer.closed and not writer.close_if_complete():
                 raise InvalidError(f"nothing is staged, because the file {writer.path} is still open")
             writer.content.seek(0)
         filesystem.stage_changes((writer.path, writer.content) for writer in writers)
@@ -61,8 +62,11 @@ _started_transactions: ContextVar[tuple[PendingFiles, ...]] = ContextVar("bkv_tr
 
 def find_own_transaction(repository_path: str) -> PendingFiles | None:
     """Return the innermost active transaction of this thread or task on the repository."""
-    candidates = (pending for pending in reversed(_started_transactions.get()) if pending.is_active)
-    return next((pending for pending in candidates if pending.filesystem.repository.path == repository_path), None)
+    for pending in reversed(_started_transactions.get()):
+        path = pending.filesystem.repository.path
+        if pending.is_active and (path == repository_path or find_clone_root(path) == find_clone_root(repository_path)):
+            return pending
+    return None
 
 
 def find_transaction(filesystem: Any) -> PendingFiles | None:

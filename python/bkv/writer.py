@@ -7,10 +7,12 @@ import sys
 import tempfile
 import traceback
 import warnings
+import zipfile
 from collections.abc import Callable
 from typing import IO, Any
 
-from fsspec.core import OpenFiles
+from fsspec.core import OpenFile, OpenFiles
+from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 from .archives import find_completeness_check
@@ -42,6 +44,14 @@ def _is_normal_termination(exception: BaseException) -> bool:
 
 def _is_in_python_compressor() -> bool:
     return any(frame.f_globals.get("__name__") in ("gzip", "fsspec.compression") for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _is_closing_own_archive() -> bool:
+    """Return whether the caller is `close` of a ZipFileSystem that has opened its file, and would close that only in its finalizer."""
+    return any(
+        frame.f_code is ZipFileSystem.close.__code__ and isinstance(getattr(frame.f_locals["self"], "of", None), OpenFile)
+        for frame, _ in traceback.walk_stack(sys._getframe())
+    )
 
 
 def _is_propagated_by_open_files(exception: BaseException) -> bool:
@@ -144,6 +154,14 @@ class ValueWriter(AbstractBufferedFile):
         else:
             self._stage_if_complete(lambda content: True)
 
+    def close_if_complete(self) -> bool:
+        """Close the file in place of its finalizer, and return whether it was complete. The last member of an open archive can look so."""
+        return self._is_complete is not None and self._is_complete is not zipfile.is_zipfile and self._stage_if_complete(self._is_complete)
+
+    def is_flushed_by_closed_archive(self) -> bool:
+        """The module zipfile flushes only after the last record of an archive."""
+        return _is_closing_own_archive() and self._find_new_exception() is None and not self._is_in_finalizer()
+
     def _close_in_finalizer(self, is_complete: Callable[[IO[bytes]], bool] | None) -> None:
         try:
             if is_complete and self._stage_if_complete(is_complete):
@@ -201,6 +219,8 @@ class ValueWriter(AbstractBufferedFile):
     def flush(self, force: bool = False) -> None:
         if not self.is_discarded:  # A wrapper still flushes after a discard.
             super().flush(force)
+            if self._is_complete is zipfile.is_zipfile and not force and self.is_flushed_by_closed_archive():
+                self.close()
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizers of io.TextIOWrapper and io.BufferedWriter, which have no Python frame, call this before `close`."""

@@ -8,6 +8,7 @@ import random
 import tempfile
 import threading
 import warnings
+import zipfile
 from collections.abc import Callable, Generator
 from pathlib import Path
 from typing import Any, Literal
@@ -252,6 +253,79 @@ def test_closed_zip_file_system_is_staged(files: BkvFileSystem) -> None:
         if not is_closed:
             expect_reported_discard(files, ":b.zip")
         assert files.exists(":b.zip") == is_closed
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_zip_file_system_is_staged_by_its_close_and_not_again(files: BkvFileSystem, cache: str) -> None:
+    options = {"bkv": files.storage_options} if cache else files.storage_options
+    archive = ZipFileSystem(cache + "bkv://:b.zip", "w", target_options=options, skip_instance_cache=True)
+    archive.pipe("gain", b"1")
+    assert not files.exists(":b.zip")
+    archive.close()
+    assert ZipFileSystem(files.open(":b.zip")).cat("gain") == b"1"
+    files.pipe(":b.zip", b"later")
+    del archive
+    gc.collect()
+    assert files.cat(":b.zip") == b"later"
+
+
+def test_open_archive_that_ends_in_another_fails_its_transaction(files: BkvFileSystem) -> None:
+    zipfile.ZipFile(member := io.BytesIO(), "w").close()
+    with pytest.raises(bkv.InvalidError, match="still open"), files.transaction:
+        (archive := zipfile.ZipFile(files.open(":b.zip", "wb"), "w")).writestr("inner.zip", member.getvalue())
+    pytest.raises(ValueError, archive.close)
+    expect_nothing_staged(files)
+
+
+def test_zip_file_system_leaves_the_file_of_a_block_to_that(files: BkvFileSystem) -> None:
+    with pytest.raises(ZeroDivisionError), files.open(":b.zip", "wb") as file:
+        (archive := ZipFileSystem(file, "w", skip_instance_cache=True)).pipe("gain", b"1")
+        archive.close()
+        raise ZeroDivisionError
+    expect_nothing_staged(files)
+
+
+def test_finalizer_within_a_request_fails_instead_of_waiting(files: BkvFileSystem, tmp_path: Path) -> None:
+    (tmp_path / "source").write_bytes(b"new")
+    unclosed_files = [files.open(":load.sql", "wb")]
+    unclosed_files[0].write(b"complete")
+    callback = fsspec.Callback()
+    callback.relative_update = unclosed_files.clear
+    files.put(tmp_path / "source", ":b", callback=callback)
+    expect_reported_discard(files, ":load.sql")
+    assert files.cat(":b") == b"new"
+
+
+def test_put_stages_the_whole_of_a_file_that_a_longer_one_replaces(files: BkvFileSystem, tmp_path: Path) -> None:
+    paths, reports = [tmp_path / "1", tmp_path / "2"], []
+    for path in paths:
+        path.write_bytes(b"old")
+
+    def replace_second_file() -> None:
+        (tmp_path / "next").write_bytes(b"new and longer")
+        reports.append((tmp_path / "next").replace(paths[1]))
+
+    callback = fsspec.Callback()
+    callback.relative_update = replace_second_file
+    files.put(paths, [":b", ":c"], callback=callback)
+    assert (files.cat([":b", ":c"]), len(reports)) == ({":b": b"old", ":c": b"new and longer"}, 2)
+
+
+def test_transaction_whose_temporary_file_has_failed_changes_nothing(files: BkvFileSystem, monkeypatch: pytest.MonkeyPatch) -> None:
+    class FullFile(io.BytesIO):
+        def write(self, data: Any) -> int:
+            raise OSError("no space left")
+
+        def truncate(self, size: int | None = None) -> int:
+            self.seek((size or 0) - 1)
+            return super().write(b"\0")
+
+    monkeypatch.setattr(bkv.repository, "_MAX_TRANSACTION_MEMORY", 10)
+    monkeypatch.setattr(tempfile, "TemporaryFile", lambda **options: FullFile())
+    with pytest.raises(OSError, match="nothing is changed"), files.repository.transaction(None) as transaction:
+        transaction.put("a", b"small")
+        pytest.raises(OSError, transaction.put, "b", b"above the limit")
+    expect_nothing_staged(files)
 
 
 def test_duckdb_export_has_its_scripts(files: BkvFileSystem) -> None:

@@ -6,6 +6,7 @@ import os
 import random
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import bkv
@@ -15,6 +16,7 @@ import pandas
 import pyarrow.dataset
 import pytest
 from bkv.filesystem import BkvFileSystem
+from conftest import run_bkv
 
 
 @pytest.fixture
@@ -309,3 +311,27 @@ def test_repeated_write_of_a_dataset_in_a_transaction(
             write_dataset(gain)
         assert is_first_staged or not (files.isdir(":runs") or files.ls(":"))
     assert sorted(pandas.read_parquet(files.open(path))["gain"][0] for path in files.find(":")) == expected
+
+
+@pytest.mark.parametrize("directory", ["lab/notebooks", "link"])
+def test_transaction_includes_each_path_of_its_clone(files: BkvFileSystem, tmp_path: Path, directory: str) -> None:
+    (tmp_path / "lab/notebooks").mkdir()
+    (tmp_path / "link").symlink_to("lab")
+    run_bkv(tmp_path / "lab", "init", "inner")
+    with pytest.raises(ZeroDivisionError), files.transaction:
+        BkvFileSystem(tmp_path / directory).pipe(":discarded", b"1")
+        BkvFileSystem("inner").pipe(":kept", b"1")
+        raise ZeroDivisionError
+    assert (read_values(files), read_values(BkvFileSystem("inner"))) == ({}, {"kept": b"1"})
+
+
+@pytest.mark.parametrize("suffix", ["gz", "zst"])
+def test_compressed_duckdb_copy_is_part_of_the_transaction(files: BkvFileSystem, suffix: str) -> None:
+    database = duckdb.connect()
+    database.register_filesystem(files)
+    with files.transaction:
+        database.sql(f"copy (select 7 as gain) to 'bkv://:/gains.csv.{suffix}'")
+        pytest.raises(duckdb.Error, database.sql, f"copy (select error('failed')) to 'bkv://:/failed.csv.{suffix}'")
+        assert not read_values(files)
+    assert list(read_values(files)) == [f"gains.csv.{suffix}"]
+    assert database.sql(f"from 'bkv://:/gains.csv.{suffix}'").fetchall() == [(7,)]
