@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/objectindex"
@@ -93,7 +94,22 @@ func ReadProgress(ctx context.Context, m *replica.Member, cursor objectindex.Cur
 }
 
 // ReadNext returns the batch that follows base. It skips torn appends, and batches that have lost a race.
+// A reply with zeroed bytes looks torn too, and would let a second batch on base count. So a scan that has skipped a zero
+// byte is repeated, until two in a row end with the same batch or with none.
 func ReadNext(ctx context.Context, m *replica.Member, base objectindex.Cursor) (next Batch, found bool, err error) {
+	const maxScanCount = 4
+	for scanCount := 1; ; scanCount++ {
+		previousEnd, hasSkippedZero := next.End, false
+		if next, hasSkippedZero, err = scanNext(ctx, m, base); err != nil {
+			return Batch{}, false, err
+		} else if !hasSkippedZero || scanCount > 1 && next.End == previousEnd || scanCount == maxScanCount {
+			return next, next.End.Offset > 0, nil
+		}
+	}
+}
+
+// scanNext returns the first intact batch on base, or the zero value.
+func scanNext(ctx context.Context, m *replica.Member, base objectindex.Cursor) (next Batch, hasSkippedZero bool, err error) {
 	offset, data, isAtEnd := base.Offset, []byte(nil), false
 	for {
 		size := getFrameSize(data)
@@ -106,13 +122,13 @@ func ReadNext(ctx context.Context, m *replica.Member, base objectindex.Cursor) (
 			data, isAtEnd = append(data, extent.Data...), int64(len(extent.Data)) < length
 			continue
 		} else if len(data) < frameHeaderSize {
-			return Batch{}, false, nil
+			return Batch{}, hasSkippedZero || slices.Contains(data, 0), nil
 		}
 		batch, isValid := DecodeBatch(data[:min(size, int64(len(data)))], offset+size)
 		if !isValid {
-			size = 1
+			size, hasSkippedZero = 1, hasSkippedZero || data[0] == 0
 		} else if batch.Base == base {
-			return batch, true, nil
+			return batch, hasSkippedZero, nil
 		}
 		offset, data = offset+size, data[size:]
 	}

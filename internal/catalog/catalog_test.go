@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -15,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
@@ -57,6 +59,28 @@ func TestOnlyTheFirstIntactBatchOnEachBaseCounts(t *testing.T) {
 	}
 	if next, found, err := ReadNext(t.Context(), session.Members[0], base); found || err != nil {
 		t.Errorf("%v follows the last batch: %v", next.End, err)
+	}
+}
+
+func TestZeroedReplyDoesNotLetASecondBatchCount(t *testing.T) {
+	remote := replicatest.New(t, 1)
+	session := remote.NewClone().Open()
+	MustSucceed(t, session.RunOperation(t.Context(), func(ctx context.Context) error { return session.Refresh(ctx, nil) }))
+	winner := newBatch(objectindex.Cursor{}, 1, 2)
+	data := slices.Concat([]byte{'\n'}, winner.Encode(), newBatch(objectindex.Cursor{}, 2, 1).Encode())
+	MustSucceed(t, os.WriteFile(remote.Servers[0].GetPath(Path), data, 0o666))
+	for offset := range data {
+		var readCount atomic.Int64
+		remote.Servers[0].SetHook(func(request transport.Request, apply func(transport.Request) (transport.Reply, error)) (transport.Reply, error) {
+			reply, err := apply(request)
+			if readCount.Add(1) == 1 {
+				clear(reply.Data[offset:min(offset+20, len(reply.Data))])
+			}
+			return reply, err
+		})
+		if next, found, err := ReadNext(t.Context(), session.Members[0], objectindex.Cursor{}); !found || next.Nonce != winner.Nonce {
+			t.Fatalf("after a reply with zeros at offset %d, the batch %v counts, expected %v: %v", offset, next.Nonce, winner.Nonce, err)
+		}
 	}
 }
 
