@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/agent"
@@ -65,6 +66,7 @@ func (r *Repository) readGCRoots(ctx context.Context) (roots gc.Roots, err error
 		return roots, cmp.Or(remotesErr, baselineErr, err)
 	}
 	roots.Dropped, _ = r.remotes.readDroppedCommits() // without them, more is kept
+	roots.DeferredAncestors = map[Hash]Hash{}
 	for _, target := range remotes {
 		config := r.remotes.getBackendConfig(target)
 		saved, savedErr := upgrade.ReadSavedState(ctx, config)
@@ -75,6 +77,7 @@ func (r *Repository) readGCRoots(ctx context.Context) (roots gc.Roots, err error
 			return roots, failure.Errorf(ErrCorrupt, "nothing was freed, because %s has lost data, of which this clone may have the last copy; "+
 				"run `bkv repair` and then `bkv sync`", saved.LostServers[0])
 		}
+		maps.Copy(roots.DeferredAncestors, saved.DeferredAncestors)
 		roots.HasCorruption = roots.HasCorruption || len(saved.LostServers) > 0
 		for _, head := range incomplete {
 			roots.Commits = append(roots.Commits, head.Commit)

@@ -316,3 +316,33 @@ func TestKillOrPowerLossAtEachFileOperationLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesBelowADeferredHistoryAreFreed(t *testing.T) {
+	remote := startPair(t)
+	writer := remote.OpenClone(false)
+	saveDays(t, writer, 2)
+	lab := remote.OpenClone(true)
+	expected := ReadAllValues(t, lab, "HEAD")
+	for round := range 2 {
+		for index := range 200 {
+			CommitKey(t, writer, "counter", fmt.Sprint(round, index))
+		}
+		for day := range 2 {
+			CommitRandomValues(t, writer, fmt.Sprint("round", round, "/day", day), 10, valueSize)
+		}
+		CommitKey(t, writer, "day99/0", fmt.Sprint("replaced ", round))
+		ExpectPush(t, writer, bkv.PushSaved, nil)
+		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{DeferHistory: true}))
+		if MustReturn(GetStore(lab).Has(MustReturn(writer.Resolve(t.Context(), "HEAD~100")))) {
+			t.Fatal("the fetch has not deferred the history")
+		}
+	}
+	CommitRandomValues(t, lab, "unsaved", 1, valueSize)
+	expectCollection(t, lab, bkv.GCOptions{MaxSize: 1}, nil)
+	if keys := fmt.Sprint(listLocalKeys(t, lab)); keys != "[unsaved/0]" {
+		t.Fatalf("the clone has %s, expected only the unsaved value", keys)
+	}
+	expectValues(t, lab, "HEAD~1", expected)
+	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
+	remote.ExpectIntact(lab)
+}
