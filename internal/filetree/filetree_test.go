@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/segment"
@@ -205,6 +207,34 @@ func TestWriteDeletesTemporaryFilesOfKilledExportOnly(t *testing.T) {
 			t.Errorf("stat %s: %v; expected it to exist: %t", path, err, isExpected)
 		}
 	}
+}
+
+func TestLockFileOfAnExportThatWasKilledAtItsStartIsDeleted(t *testing.T) {
+	directory := t.TempDir()
+	mustSucceed(t, os.WriteFile(filepath.Join(directory, temporaryPrefix+"KILLED"), nil, 0o666))
+	writeKeys(t, directory, []string{"a"})
+	if entries, err := os.ReadDir(directory); len(entries) != 1 {
+		t.Errorf("the directory has %v (error %v), expected only the exported file", entries, err)
+	}
+}
+
+func TestConcurrentExportsKeepTheirLockFiles(t *testing.T) {
+	directory := t.TempDir()
+	var exports errgroup.Group
+	for range 4 {
+		exports.Go(func() (err error) {
+			for count := 0; count < 500 && err == nil; count++ {
+				d, openErr := OpenDestination(directory)
+				if openErr != nil {
+					return openErr
+				}
+				_, err = d.root.Lstat(d.lockName)
+				err = errors.Join(err, d.Close())
+			}
+			return err
+		})
+	}
+	mustSucceed(t, exports.Wait())
 }
 
 func TestFileIsAbsentUntilComplete(t *testing.T) {

@@ -121,13 +121,21 @@ func (d *Destination) removeTemporary(parent *os.Root, temporary temporaryFile) 
 // createLock creates a lock file in the root, which shows other exports that the temporary files of d
 // are in use. If that fails, as in a read-only root, they are only not cleaned up after a kill.
 func (d *Destination) createLock() {
-	const identifierLength = 12
-	d.lockName = temporaryPrefix + rand.Text()[:identifierLength]
-	lockPath := filepath.Join(d.directory, d.lockName)
-	if unlock, err := vfs.OS.TryLock(lockPath); err == nil {
-		d.unlock = unlock
-		// An empty lock file may be one that is created but not yet locked, so cleanKilledExports ignores it.
-		_ = os.Truncate(lockPath, 1)
+	const identifierLength, maxAttemptCount = 12, 8
+	for range maxAttemptCount { // cleanKilledExports of another export may delete the file before it is locked
+		d.lockName = temporaryPrefix + rand.Text()[:identifierLength]
+		lockPath := filepath.Join(d.directory, d.lockName)
+		unlock, err := vfs.OS.TryLock(lockPath)
+		if errors.Is(err, vfs.ErrLocked) {
+			continue
+		} else if err != nil {
+			return
+		}
+		if !errors.Is(os.Truncate(lockPath, 1), fs.ErrNotExist) { // the size shows that temporary files may exist
+			d.unlock = unlock
+			return
+		}
+		unlock()
 	}
 }
 
@@ -142,15 +150,19 @@ func (d *Destination) cleanKilledExports() {
 		if !isTemporary || strings.Contains(identifier, ".") {
 			continue
 		}
-		if info, err := entry.Info(); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		info, err := entry.Info()
+		if err != nil || !info.Mode().IsRegular() {
 			continue
 		}
 		unlock, err := vfs.OS.TryLock(filepath.Join(d.directory, entry.Name()))
 		if err != nil {
 			continue
 		}
+		if info.Size() == 0 { // its export may be about to lock it, and then finds it deleted. Windows deletes no open file.
+			_ = d.root.Remove(entry.Name())
+		}
 		unlock()
-		if d.deleteTemporaryFiles(entry.Name()) == nil {
+		if info.Size() == 0 || d.deleteTemporaryFiles(entry.Name()) == nil {
 			_ = d.root.Remove(entry.Name())
 		}
 	}
