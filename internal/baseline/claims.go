@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -114,18 +115,31 @@ func (x *Index) editClaims(ctx context.Context, mapping Mapping, versions object
 	})
 }
 
-// DropUnusedClaims drops the claims of killed exports on the files that have their recorded versions.
+// DropUnusedClaims drops the claims of killed exports on the files that have their recorded versions, and on those that are absent.
+// The latter become Unknown, since either an export or the user has deleted them. A claim that stayed would hide the version of the next one.
 func (x *Index) DropUnusedClaims(ctx context.Context, mapping Mapping) error {
 	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) error {
+		if record.Exporting == tree.EmptyRoot || x.Locks.IsLockedShared(mapping.getLockName()) {
+			return nil
+		}
 		files, names := record.Files, mapping.newNameMap(ctx, x.Objects, record.Exporting, record.Files)
-		return x.dropClaims(ctx, mapping, record, convertInGroups(ctx, tree.Scan(ctx, x.Objects, record.Exporting, nil),
-			func(ctx context.Context, claimed []tree.Entry, keys []string) ([]tree.Entry, error) {
+		versions, err := tree.Apply(ctx, x.Objects, tree.EmptyRoot, convertInGroups(ctx, tree.Scan(ctx, x.Objects, record.Exporting, nil),
+			func(ctx context.Context, claimed []tree.Entry, keys []string) (known []tree.Entry, _ error) {
 				recorded, err := tree.GetMany(ctx, x.Objects, files, keys)
-				claimed = slices.DeleteFunc(claimed, func(entry tree.Entry) bool {
-					return !mapping.hasVersion(ctx, names, entry.Key, cmp.Or(recorded[string(entry.Key)], Absent))
-				})
-				return claimed, cmp.Or(err, names.Err(), ctx.Err())
+				for index, entry := range claimed {
+					if version := cmp.Or(recorded[keys[index]], Absent); mapping.hasVersion(ctx, names, entry.Key, version) {
+						known = append(known, tree.Entry{Key: entry.Key, Value: version})
+					} else if mapping.hasVersion(ctx, names, entry.Key, Absent) {
+						known = append(known, tree.Entry{Key: entry.Key, Value: Unknown})
+					}
+				}
+				return known, cmp.Or(err, names.Err(), ctx.Err())
 			}))
+		if err != nil {
+			return err
+		}
+		deleted := pipeline.Filter(tree.Scan(ctx, x.Objects, versions, nil), func(version tree.Entry) bool { return version.Value == Unknown })
+		return cmp.Or(record.forgetVersions(ctx, x.Objects, deleted), x.dropClaims(ctx, mapping, record, tree.Scan(ctx, x.Objects, versions, nil)))
 	})
 }
 

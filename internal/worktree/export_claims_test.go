@@ -12,6 +12,9 @@ import (
 	"testing"
 
 	. "github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/worktree"
 )
 
@@ -38,6 +41,23 @@ func TestKilledOverlappingExportUndoesNoRevert(t *testing.T) {
 		finishSkipping()
 		w.commitValue("cal.csv", initialTable)
 		mustSucceed(w.checkImportOmits("cal.csv", "1,11"))
+	}
+}
+
+func TestFileThatKilledExportsHaveDeletedAndWrittenKeepsItsVersion(t *testing.T) {
+	for isWritten, expectedSkipped := range map[bool]string{true: "notes:stale", false: "notes:conflict"} {
+		w := newWorkingDirectory(t)
+		deleting := mustReturn(getWorktree(w.repository).OpenRecorder(t, w.path))
+		mustSucceed(deleting.RecordPending(t.Context(), pipeline.IterateSlice([]tree.Entry{{Key: []byte("notes"), Value: baseline.Absent}})))
+		mustSucceed(os.Remove(filepath.Join(w.path, "notes")))
+		deleting.ReleaseLock()
+		w.startRecorder("notes", false).ReleaseLock()
+		w.commitValue("notes", "second")
+		w.startRecorder("notes", isWritten).ReleaseLock()
+		w.commitValue("notes", "third")
+		w.importFiles(ImportOptions{DeleteMissing: true}, expectedSkipped)
+		mustReturn(w.exportFiles(ExportOptions{}))
+		expectFiles(t, w.path, map[string]string{RulesKey: tableRules, "cal.csv": initialTable, "notes": "third"})
 	}
 }
 
