@@ -158,6 +158,9 @@ func (p *Process) Stop() {
 	p.Wait()
 }
 
+// Interrupt sends SIGINT.
+func (p *Process) Interrupt() error { return p.sendSignal(os.Interrupt) }
+
 // Pause sends SIGSTOP.
 func (p *Process) Pause() error { return p.sendSignal(pauseSignal) }
 

@@ -32,7 +32,10 @@ type serviceStatus struct {
 	Commit  string
 	Saved   bool
 	Healthy bool `json:"watch_healthy"`
-	Watch   []struct{ Kind, Commit, Error string }
+	Watch   []struct {
+		Kind, Commit, Error string
+		LastSuccessAt       time.Time `json:"last_success_at"`
+	}
 }
 
 func (c *client) getServiceBranch() string {
@@ -111,7 +114,8 @@ func (c *client) saveFile(ctx context.Context) error {
 	return err
 }
 
-// auditService requires that the watcher becomes healthy without faults, and records its exported directory.
+// auditService requires that the watcher becomes healthy without faults, and records its exported directory. It ends the watcher
+// first, because each repetition of the export has a lock file there while it runs.
 func (c *client) auditService(ctx context.Context) error {
 	fetch, err := c.fetch(ctx, c.recorder.allServers, sharedBranch)
 	if err := errors.Join(err, c.switchBranch(ctx, c.getServiceBranch())); err != nil || len(fetch.Received) == 0 {
@@ -120,10 +124,18 @@ func (c *client) auditService(ctx context.Context) error {
 	export := &history.Operation{Kind: history.KindExport, Revision: fetch.Received[0].Commit}
 	c.begin(export)
 	defer c.recorder.endFault(export)
-	defer c.startAgent(ctx, watchArgs...).process.Stop()
+	watcher := c.startAgent(ctx, watchArgs...).process
+	defer watcher.Stop()
 	_, err = c.waitForStatus(ctx, setupTimeout, func(status serviceStatus) bool {
-		return status.Saved && status.Healthy && status.Watch[1].Commit == export.Revision
+		return status.Saved && status.Healthy && status.Watch[1].Commit == export.Revision && status.Watch[1].LastSuccessAt.After(export.Start)
 	})
+	if err = errors.Join(err, watcher.Interrupt()); err == nil {
+		select {
+		case <-watcher.Done():
+		case <-time.After(setupTimeout):
+			err = fmt.Errorf("the watcher of %s has not exited %v after SIGINT", c.name, setupTimeout)
+		}
+	}
 	directory, content := os.DirFS(filepath.Join(c.Directory, "exported")), map[string]string{}
 	err = errors.Join(err, fs.WalkDir(directory, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
