@@ -31,7 +31,7 @@ const (
 func (x *Index) findRecreated(ctx context.Context, statuses []directoryStatus, isExclusive bool) error {
 	isReplaced := func(status directoryStatus) bool {
 		return status.exists && status.token == filetree.Marker{} && !isLegacyEntry(status.entry) &&
-			(status.binding != binding{} || status.entry == unboundEntry) // that was replaced during its first import
+			(status.binding != binding{} || !status.entry.IsZero()) // it was replaced during its first import, or its name has another form
 	}
 	isForeign, err := x.selectForeignMarkers(ctx, statuses, isReplaced)
 	for index, status := range statuses {

@@ -65,3 +65,32 @@ func TestRecreatedLogKeepsTheLinesOfAnOrdinaryValue(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectoryInAnotherNormalizationFormIsRecreated(t *testing.T) {
+	const composed, decomposed = "pr\u00fcf", "pru\u0308f"
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 1), "")
+		l.writeFile(composed+"/restored", "old")
+		l.saveFiles()
+		for _, name := range []string{"day/run.log", "table", "corrected", "restored"} {
+			l.writeFile(composed+"/"+name, "1\n")
+		}
+		l.saveFiles()
+		CommitKey(t, l.repository, testPrefix+composed+"/corrected", "by an analyst")
+		l.renameFile(composed, decomposed)
+		for _, name := range []string{"day/run.log", "table", "corrected"} {
+			l.writeFile(decomposed+"/"+name, "1\n2\n")
+		}
+		l.writeFile(decomposed+"/restored", "old")
+		l.expectScanError("corrected")
+		MustSucceed(l.syncBranch())
+		l.expectUnsaved(decomposed+"/corrected:unimported", decomposed+"/restored:unimported")
+		l.expectValue(composed+"/day/run.log", "1\n2\n")
+		l.expectValue(composed+"/table", "1\n2\n")
+
+		l.renameFile(decomposed, composed)
+		l.writeFile(composed+"/day/run.log", "1\n2\n3\n")
+		l.expectScanError("corrected")
+		l.expectValue(composed+"/day/run.log", "1\n2\n3\n")
+	})
+}
