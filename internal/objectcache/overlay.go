@@ -45,6 +45,13 @@ func NewBoundedOverlay(size int64) *Overlay { return &Overlay{memorySize: maxOve
 // Close deletes the temporary file.
 func (o *Overlay) Close() { o.spilled.close() }
 
+// GetMemorySize returns the bytes that an overlay of NewOverlay holds in memory.
+func (o *Overlay) GetMemorySize() int64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.memorySize
+}
+
 // GetFileSize returns the length of the temporary file.
 func (o *Overlay) GetFileSize() int64 { return o.spilled.getSize() }
 

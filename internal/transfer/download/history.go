@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/objectwalk"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
 	"github.com/cuvela/bkv/internal/sliceutil"
@@ -168,15 +169,38 @@ func (d *Downloader) listAbsentAncestors(ctx context.Context, commits []object.H
 // readBackCount is the number of objects that usually fit in the memory of an overlay, with the bases of their deltas.
 const readBackCount = 512
 
+// With small buffers, ListUnreadable starts with minReadBackCount objects at a time, and then takes as many as fit in smallReadBackSize.
+const minReadBackCount, smallReadBackSize = 16, 4 << 20
+
 // ListUnreadable returns those of hashes that m alone cannot return and decode, from slices that its accepted moves reach. heads are
 // moves that the current operation has read on m. The seen ones are added. It belongs into a step on m.
 func ListUnreadable(ctx context.Context, session *replica.Session, m *replica.Member, heads []Target, hashes []object.Hash) ([]object.Hash, error) {
-	return ListUnreadableInBatches(ctx, session, m, heads, slices.Chunk(hashes, readBackCount))
+	var overlaySize int64
+	return listUnreadable(ctx, session, m, heads, splitReadBack(hashes, pipeline.SelectBufferSize(readBackCount, minReadBackCount), &overlaySize), &overlaySize)
+}
+
+// splitReadBack yields hashes in batches of minCount to readBackCount. *overlaySize is the memory that the previous batch has needed.
+func splitReadBack(hashes []object.Hash, minCount int, overlaySize *int64) iter.Seq[[]object.Hash] {
+	return func(yield func([]object.Hash) bool) {
+		for count, rest := minCount, hashes; len(rest) > 0; {
+			count = min(count, readBackCount, len(rest))
+			if !yield(rest[:count]) {
+				return
+			}
+			rest, count = rest[count:], max(int(int64(count)*smallReadBackSize/max(*overlaySize, 1<<10)), minCount)
+		}
+	}
 }
 
 // ListUnreadableInBatches is ListUnreadable, and holds the objects of one of batches at a time.
 func ListUnreadableInBatches(ctx context.Context, session *replica.Session, m *replica.Member, heads []Target,
-	batches iter.Seq[[]object.Hash]) (unreadable []object.Hash, _ error) {
+	batches iter.Seq[[]object.Hash]) ([]object.Hash, error) {
+	return listUnreadable(ctx, session, m, heads, batches, new(int64))
+}
+
+// listUnreadable sets *overlaySize after each batch.
+func listUnreadable(ctx context.Context, session *replica.Session, m *replica.Member, heads []Target, batches iter.Seq[[]object.Hash],
+	overlaySize *int64) (unreadable []object.Hash, _ error) {
 	d := NewDownloader(session, nil, Options{
 		Members: []*replica.Member{m}, Heads: append(slices.Clone(heads), ListEvidence(m)...), IsOperation: true, IsStrict: true,
 	})
@@ -187,6 +211,7 @@ func ListUnreadableInBatches(ctx context.Context, session *replica.Session, m *r
 		if err == nil || failure.IsUnavailable(err) {
 			batch, err = objectwalk.ListAbsent(overlay, batch)
 		}
+		*overlaySize = overlay.GetMemorySize()
 		if overlay.Close(); err != nil {
 			return nil, err
 		}
