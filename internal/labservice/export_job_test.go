@@ -42,6 +42,24 @@ func approveValue(t *testing.T, analyst *bkv.Repository, branch, key, content st
 	MustReturn(analyst.Push(t.Context(), bkv.PushOptions{Branches: []string{"main:" + branch}}))
 }
 
+func TestExportJobReplacesOnlyADirectoryWithoutFiles(t *testing.T) {
+	runWithOldFiles(t, func(t *testing.T) {
+		l := newTestLab(t, newTestRemote(t, 1), "")
+		analyst, config := l.remote.OpenClone(false), ExportConfig{Directory: l.directory, Branch: "approved", Prefix: testPrefix}
+		approveValue(t, analyst, "approved", testPrefix+"gain/1/old", "1")
+		l.runExport(config, "")
+		l.renameFile("gain/1/old", "gain/.foreign")
+		approveValue(t, analyst, "approved", testPrefix+"gain/1/old", "")
+		approveValue(t, analyst, "approved", testPrefix+"gain", "1.07")
+		l.runExport(config, "of the other type")
+		l.expectFile("gain/.foreign", "1")
+		MustReturn(os.Stat(l.getPath("gain/1")))
+		MustSucceed(os.Remove(l.getPath("gain/.foreign")))
+		l.runExport(config, "")
+		l.expectFile("gain", "1.07")
+	})
+}
+
 func TestExportJobKeepsImportedFilesAndEdits(t *testing.T) {
 	runWithOldFiles(t, func(t *testing.T) {
 		l := newTestLab(t, newTestRemote(t, 1), "")

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cuvela/bkv/internal/pipeline"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -62,5 +63,33 @@ func TestSmallExportPassesTheReserveOfALargeClone(t *testing.T) {
 		approveValue(t, l.remote.OpenClone(false), "approved", "calibration/gain", "1.07")
 		l.runExport(ExportConfig{Directory: l.directory, Branch: "approved", Prefix: "calibration/"}, "")
 		l.expectFile("gain", "1.07")
+	})
+}
+
+func TestOversizedValueDoesNotExcludeACompressibleOne(t *testing.T) {
+	const maxAttemptCount = 120 // in each, it is the first with a chance of one in four
+	pipeline.UseSmallBuffers()  // as a watcher does, which then writes three values at a time
+	runWithOldFiles(t, func(t *testing.T) {
+		ctx, l, capacity := t.Context(), newTestLab(t, newTestRemote(t, 1), "max-size = '4M'"), int64(10_000_000)
+		analyst := l.remote.OpenClone(false)
+		var compressible strings.Builder
+		for index := range 48 { // the chunks differ
+			compressible.WriteString(generateBytes(index, 90_000) + strings.Repeat("0", 160_000))
+		}
+		for index := range 3 {
+			MustSucceed(analyst.PutBytes(ctx, fmt.Sprint("calibration/oversized", index), []byte(generateBytes(100+index, 12_000_000))))
+		}
+		approveValue(t, analyst, "approved", "calibration/table", compressible.String())
+		l.limitDisk(&capacity)
+		job := &exportJob{generation: l.job.generation, config: ExportConfig{Directory: l.directory, Branch: "approved", Prefix: "calibration/"}, poller: Poller{Repository: l.repository}}
+		for range maxAttemptCount {
+			time.Sleep(time.Minute)
+			if err := job.exportFiles(ctx).err; err == nil {
+				t.Fatal("the export of an oversized value has succeeded")
+			} else if content, _ := os.ReadFile(l.getPath("table")); string(content) == compressible.String() {
+				return
+			}
+		}
+		t.Errorf("after %d attempts, the compressible value is not exported", maxAttemptCount)
 	})
 }

@@ -136,11 +136,6 @@ func (w *Worktree) ExportDirectory(ctx context.Context, s *repo.Snapshot, direct
 	if err != nil {
 		return ExportResult{}, err
 	}
-	unpin, err := w.Store.PinObjects(ctx) // for the trees of its record
-	if err != nil {
-		return ExportResult{}, err
-	}
-	defer unpin()
 	destination, err := filetree.OpenDestination(directory)
 	if err != nil {
 		return ExportResult{}, err
@@ -169,6 +164,12 @@ func (w *Worktree) ExportDirectory(ctx context.Context, s *repo.Snapshot, direct
 // writeAndRecord writes the files, and records their versions if the repository is writable.
 func (e *exporter) writeAndRecord(ctx context.Context, destination *filetree.Destination) (err error) {
 	worktree, directory := e.worktree, destination.GetPath()
+	// The pin is for the trees of the record. It follows the first write to the directory, at which an unresponsive mount hangs.
+	unpin, err := worktree.Store.PinObjects(ctx)
+	if err != nil {
+		return err
+	}
+	defer unpin()
 	if _, e.hasKeys, err = pipeline.FindFirst(e.snapshot.ScanSelection(ctx, e.selection)); err != nil {
 		return err
 	}
@@ -252,6 +253,8 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 		GetFreeSpace:    e.options.GetFreeSpace,
 		ReportUnchanged: e.recorder.addUnchangedFile,
 		AddProgress:     ensureCallback(e.options.AddProgress),
+
+		ReplacesEmptyDirectories: e.options.DeleteMissing,
 	})
 	e.result.KeyCount = counts.WrittenCount + counts.UnchangedCount
 	e.result.UnchangedCount = counts.UnchangedCount
