@@ -262,10 +262,13 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 }
 
 // checkRecordIsWritable is called before files change. It fails if the directory has a record that cannot be updated, because the
-// next import would take each changed file for an edit.
+// next import would take each changed file for an edit. An export that follows a branch needs its first record too.
 func (e *exporter) checkRecordIsWritable(ctx context.Context, destination *filetree.Destination) error {
 	if e.recorder.unwritableErr == nil {
 		return nil
+	} else if e.options.KeepUnrecorded {
+		return fmt.Errorf("the versions of the files under %s cannot be recorded, so no later export would replace or delete them; "+
+			"make the repository writable: %w", destination.GetPath(), e.recorder.unwritableErr)
 	}
 	worktree := e.worktree
 	mapping, mappingErr := baseline.NewMapping(worktree.Directory, destination.GetPath(), e.strippedPrefix)
