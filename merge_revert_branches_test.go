@@ -85,3 +85,33 @@ func TestRevertOfRepeatedValuesOnBranchesAgreesWithModel(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "RA9", "a conflict in key", needlessConflict)
 }
+
+// The lab changes and restores an element on one branch, around the analyst's edit, and changes that element on another branch too.
+func TestRevertOfRepeatedValuesKeepsOnlyEditsOfOtherElements(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		// values are those of the lab on the other branch, and then of the lab, the analyst and the lab.
+		values [4]string
+		// expected is empty for a conflict.
+		expected string
+	}{
+		"another element":     {[4]string{`{"a": 0, "b": 2}`, `{"a": 0, "b": 1}`, `{"a": 7,  "b": 1}`, `{"a": 7,  "b": 0}`}, `{"a": 7,  "b": 0}`},
+		"the same element":    {[4]string{`{"a": 0, "b": 2}`, `{"a": 0, "b": 1}`, `{"a": 7, "b": 3}`, `{"a": 7, "b": 0}`}, ""},
+		"within that element": {[4]string{`{"a": 0, "b": 2}`, `{"a": {"c": 1}, "b": 1}`, `{"a": {"c": 7}, "b": 1}`, `{"a": {"c": 7}, "b": 0}`}, ""},
+	} {
+		ctx, repository := t.Context(), listElementFormats()[1].initRepository(t)
+		commitKey(t, repository, "k", `{"a": 0, "b": 0}`)
+		for index, content := range c.values {
+			if index < 2 {
+				mustReturn(repository.SwitchToNewBranch(ctx, fmt.Sprint("lab/", index), "main"))
+			}
+			repository.options.Author = []string{"lab", "lab", "analyst", "lab"}[index]
+			commitKey(t, repository, "k", content)
+		}
+		mustReturn(repository.Merge(ctx, []string{"lab/0"}, MergeOptions{}))
+		_, err := repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{})
+		if actual := readAllValues(t, repository, "HEAD")["k"]; c.expected == "" && !errors.Is(err, ErrConflict) || c.expected != "" && actual != c.expected {
+			t.Errorf("%s: the revert gives %s, %v; expected %q", name, actual, err, c.expected)
+		}
+	}
+}

@@ -76,10 +76,7 @@ func (i *Inverter) InvertChanges(ctx context.Context, key string, changes []tree
 	if len(changes) == 1 {
 		return inverse, nil
 	}
-	entry := &contendedKey{key: key}
-	for _, next := range changes {
-		entry.changes = append(entry.changes, change{base: next.Old, value: next.New})
-	}
+	entry := newChangedKey(key, changes)
 	isSeparable, err := i.loadRuleInputs(ctx, entry)
 	if isSeparable {
 		// Only the current value has all of several concurrent changes. The newest version lacks the later edits, which the rule may
@@ -94,6 +91,10 @@ func (i *Inverter) InvertChanges(ctx context.Context, key string, changes []tree
 		i.isInterleaved[key] = true
 	}
 	return inverse, err
+}
+
+func newChangedKey(key string, changes []tree.Change) *contendedKey {
+	return &contendedKey{key: key, changes: sliceutil.Map(changes, func(next tree.Change) change { return change{base: next.Old, value: next.New} })}
 }
 
 // loadRuleInputs sets the current value of entry as its initial one, and reports whether a rule can read its versions.

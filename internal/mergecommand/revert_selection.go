@@ -147,21 +147,20 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, commits []repo
 		if ofKey = slices.DeleteFunc(ofKey, func(change valueChange) bool { return change.old.Ref == change.new.Ref }); len(ofKey) == 0 {
 			continue
 		}
-		inverse, err := inverter.InvertChanges(ctx, key, sliceutil.Map(ofKey, func(change valueChange) tree.Change {
-			return tree.Change{Old: change.old.Ref, New: change.new.Ref}
-		}))
+		inverse, err := inverter.InvertChanges(ctx, key, listTreeChanges(ofKey))
 		if err != nil {
 			return merge.Result{}, err
 		}
 		bases[key], targets[key] = storedValue{inverse.Old, ofKey[0].new.root}, storedValue{inverse.New, ofKey[len(ofKey)-1].old.root}
 	}
 	result, err := m.applyInverses(ctx, inverter, bases, targets)
-	check, isRetried := soleWriterCheck{m, head.Commit, commits, map[Hash]merge.ResolvedKeys{}}, false
+	check, isRetried := soleWriterCheck{m, inverter, head.Commit, commits, map[Hash]merge.ResolvedKeys{}}, false
 	for index := 0; index < len(result.Conflicts) && err == nil; index++ {
-		conflict, areSole := result.Conflicts[index], false
+		conflict := result.Conflicts[index]
 		if ofKey := changes[conflict.Key]; len(ofKey) > 1 {
-			if areSole, err = check.areSoleWriters(ctx, conflict.Key, conflict.Ours, inverter.HasRule(conflict.Key), ofKey); areSole {
-				bases[conflict.Key], targets[conflict.Key], isRetried = storedValue{conflict.Ours, head.Tree}, ofKey[len(ofKey)-1].old, true
+			var target *storedValue
+			if target, err = check.findTarget(ctx, conflict.Key, conflict.Ours, ofKey); target != nil {
+				bases[conflict.Key], targets[conflict.Key], isRetried = storedValue{conflict.Ours, head.Tree}, *target, true
 				inverter.ForgetKey(conflict.Key)
 			}
 		}
@@ -170,6 +169,10 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, commits []repo
 		return result, err
 	}
 	return m.applyInverses(ctx, inverter, bases, targets)
+}
+
+func listTreeChanges(changes []valueChange) []tree.Change {
+	return sliceutil.Map(changes, func(change valueChange) tree.Change { return tree.Change{Old: change.old.Ref, New: change.new.Ref} })
 }
 
 func (m *Merger) applyInverses(ctx context.Context, inverter *merge.Inverter, bases, targets map[string]storedValue) (merge.Result, error) {

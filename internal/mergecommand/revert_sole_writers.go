@@ -9,48 +9,79 @@ import (
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rev"
 	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
 
 // The values alone cannot show that nobody else has changed a key whose values repeat on concurrent branches. The history can, and the
-// revert of such a key is its value before the oldest selected change.
+// revert of such a key is its value before the oldest selected change. Under a rule, the same holds for its elements.
 
 // soleWriterCheck reads the history of head for the keys of one revert.
 type soleWriterCheck struct {
 	*Merger
-	head Hash
+	inverter *merge.Inverter
+	head     Hash
 	// commits are the selected ones, children first.
 	commits []repo.Commit
 	// resolvedKeys memoizes readResolvedKeys.
 	resolvedKeys map[Hash]merge.ResolvedKeys
 }
 
-// areSoleWriters reports whether only changes, and merges without a resolution of key, have written key since the parent of the oldest of
-// them. changes has one for each commit, children first.
-func (c *soleWriterCheck) areSoleWriters(ctx context.Context, key string, current value.Ref, hasRule bool, changes []valueChange) (bool, error) {
+// findTarget returns the reverted value of key, or nil. Since the parent of the oldest of changes, no merge may have resolved key, and no
+// other commit may have edited what they have. changes has one for each commit, children first.
+func (c *soleWriterCheck) findTarget(ctx context.Context, key string, current value.Ref, changes []valueChange) (*storedValue, error) {
 	oldest := changes[len(changes)-1]
 	isSelected, isWritten := map[Hash]bool{}, map[Hash]bool{oldest.old.Hash: true}
 	for _, change := range changes {
 		isSelected[c.commits[change.oldest].Hash], isWritten[change.new.Hash] = true, true
 	}
 	// Without a rule, a further value already shows another writer. That spares most conflicts a walk.
-	if !hasRule && !isWritten[current.Hash] {
-		return false, nil
+	if !c.inverter.HasRule(key) && !isWritten[current.Hash] {
+		return nil, nil
 	}
 	parent, revisions := cmp.Or(c.commits[oldest.oldest].Parents...), []string{c.head.String()}
 	if !parent.IsZero() {
 		revisions = append(revisions, "^"+parent.String())
 	}
-	for commit, err := range c.Log(ctx, rev.LogFilter{Key: &key}, revisions) {
-		if err != nil || len(commit.Parents) < 2 && !isSelected[commit.Hash] {
-			return false, err
+	otherChanges := func(yield func(tree.Change, error) bool) {
+		for commit, err := range c.Log(ctx, rev.LogFilter{Key: &key}, revisions) {
+			if err != nil {
+				yield(tree.Change{}, err)
+				return
+			} else if len(commit.Parents) < 2 && !isSelected[commit.Hash] && !yield(c.readChange(ctx, commit, key)) {
+				return
+			}
 		}
 	}
-	resolved, err := c.readResolvedKeys(ctx, parent)
-	return err == nil && !resolved.MayContain(key), err
+	target := oldest.old
+	if _, hasOther, err := pipeline.FindFirst(otherChanges); err != nil {
+		return nil, err
+	} else if hasOther {
+		if target.Ref, err = c.inverter.RestoreElements(ctx, key, listTreeChanges(changes), otherChanges); err != nil || target.IsZero() {
+			return nil, err
+		}
+	}
+	if resolved, err := c.readResolvedKeys(ctx, parent); err != nil || resolved.MayContain(key) {
+		return nil, err
+	}
+	return &target, nil
+}
+
+// readChange returns the change of key by commit, which is no merge.
+func (c *soleWriterCheck) readChange(ctx context.Context, commit repo.Commit, key string) (tree.Change, error) {
+	parentTree, err := c.ReadTree(ctx, cmp.Or(commit.Parents...))
+	if err != nil {
+		return tree.Change{}, err
+	}
+	refs, err := tree.GetInTrees(ctx, c.Objects, []Hash{parentTree, commit.Tree}, []byte(key))
+	if err != nil {
+		return tree.Change{}, err
+	}
+	return tree.Change{Old: refs[0], New: refs[1]}, nil
 }
 
 // readResolvedKeys returns those of the merges that parent, which may be zero, lacks.

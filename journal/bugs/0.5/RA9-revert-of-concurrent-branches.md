@@ -23,3 +23,17 @@
   That takes one `log --key` of the range for each such conflict.
 - **Not solved.** Of 5,000 seeds, 2,871 reach the revert. Release 0.5 reverts 1,661 of those, and this release 2,450. 62 conflict only now, all with another author's edit of that key. In 59 of them that author has edited one of the labs' elements.
   In the other 3, and in 3 that 0.5 refuses too, the elements are disjoint, so the conflict is needless. The model test expects that failure.
+
+## Disjoint elements, narrowed
+
+The history now also decides a conflict under a rule if other authors have written the key. Their commits are applied to the value before the oldest selected change.
+That result is taken only if the two groups have edited disjoint elements and added or removed none, and if it differs from the current value only in contents that the selected commits have written.
+
+| option | needless conflicts in 8,000 seeds | wrong results |
+|---|---|---|
+| Undo each selected commit in the current value, and prefer its old contents | 7 | 0 |
+| Apply the other authors' commits to the old value (chosen) | 2 | 0 |
+
+The first failed because a preference settles neither a suspected renumbering of rows nor a conflict between settings. In the two that remain, the other author reaches one content on two branches, by edits that the rule cannot apply one after the other.
+Skipping such a commit would end them, but could drop its comments or layout. The cost is two reads of the value for each of those commits, up to the first that shares an element, and only for a key that would be a conflict.
+The test is `TestRevertOfRepeatedValuesKeepsOnlyEditsOfOtherElements`.

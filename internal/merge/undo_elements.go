@@ -1,0 +1,97 @@
+package merge
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// RestoreElements returns the current value of key, in which each element that changes have edited is as before the last of them.
+// changes has one for each commit, and otherChanges every other edit since then, both children first. The result is zero unless the two edit
+// disjoint elements, and none adds or removes one, which could change the identity of the others.
+func (i *Inverter) RestoreElements(ctx context.Context, key string, changes []tree.Change, otherChanges iter.Seq2[tree.Change, error]) (value.Ref, error) {
+	entry := newChangedKey(key, changes)
+	if isReadable, err := i.loadRuleInputs(ctx, entry); !isReadable || entry.initial.IsZero() {
+		return value.Ref{}, err
+	}
+	reader, rule := i.merger.newCellMerger(entry), entry.rule
+	current, original, err := reader.readChange(ctx, change{base: entry.initial, value: changes[len(changes)-1].Old})
+	if err != nil {
+		return value.Ref{}, err
+	}
+	// isWritten has the contents that changes have given each element.
+	isWritten := map[string]map[string]bool{}
+	for _, next := range entry.changes {
+		before, after, err := reader.readChange(ctx, next)
+		contents := findReplacedElements(rule, before, after)
+		if err != nil || contents == nil {
+			return value.Ref{}, err
+		}
+		for name, content := range contents {
+			if isWritten[name] == nil {
+				isWritten[name] = map[string]bool{}
+			}
+			isWritten[name][content] = true
+		}
+	}
+	isDisjoint := func(elements map[string]string) bool {
+		for name := range elements {
+			if isWritten[name] != nil {
+				return false
+			}
+		}
+		return elements != nil
+	}
+	var others []*contendedKey
+	for other, err := range otherChanges {
+		if err != nil {
+			return value.Ref{}, err
+		}
+		otherEntry := newChangedKey(key, []tree.Change{other})
+		if isReadable, err := i.loadRuleInputs(ctx, otherEntry); !isReadable {
+			return value.Ref{}, err
+		}
+		before, after, err := i.merger.newCellMerger(otherEntry).readChange(ctx, otherEntry.changes[0])
+		if err != nil || !isDisjoint(findReplacedElements(rule, before, after)) {
+			return value.Ref{}, err
+		}
+		others = append(others, otherEntry)
+	}
+	restored := original
+	for _, other := range slices.Backward(others) {
+		before, after, err := i.merger.newCellMerger(other).readChange(ctx, other.changes[0])
+		isClean := false
+		if restored, isClean = (&elementInverse{rule: rule}).mergeVersions(before, restored, after); err != nil || !isClean {
+			return value.Ref{}, err
+		}
+	}
+	// The check of the contents finds another commit's edit within an element, such as an object that has replaced a number.
+	replaced := findReplacedElements(rule, restored, current)
+	for name, content := range replaced {
+		if !isWritten[name][content] {
+			return value.Ref{}, nil
+		}
+	}
+	if replaced == nil || !isDisjoint(rule.FindEditedElements(original, restored)) {
+		return value.Ref{}, nil
+	}
+	return value.WriteBytes(i.objects, restored)
+}
+
+// findReplacedElements maps each edited element to its content in after. It returns nil if an element is added or removed.
+func findReplacedElements(rule *rules.Rule, before, after []byte) map[string]string {
+	oldContents, newContents := rule.FindEditedElements(before, after), rule.FindEditedElements(after, before)
+	for name, content := range newContents {
+		if content == "" || oldContents[name] == "" {
+			return nil
+		}
+	}
+	if len(after) == 0 || len(oldContents) != len(newContents) {
+		return nil
+	}
+	return newContents
+}
