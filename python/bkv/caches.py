@@ -3,6 +3,7 @@
 A cache calls nothing at `open`, uploads also after a failure, and drops an unclosed file. So its class of files is replaced.
 """
 
+import functools
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -11,7 +12,13 @@ from typing import IO, Any
 from fsspec.implementations import cached
 from fsspec.implementations.dirfs import DirFileSystem
 
+from .errors import InvalidError
+from .transactions import find_transaction
 from .writer import ValueWriter
+
+
+class GuardedPath(str):
+    """The local path of a guarded file, which only this module uploads. `open_files` would do so before it closes the file."""
 
 
 class _CacheGuard(ValueWriter):
@@ -30,8 +37,28 @@ class _CacheGuard(ValueWriter):
         super().discard()
 
 
+def _complete_cache_transaction(transaction: Any, commit: bool = True) -> None:
+    """Replaces `complete`, which uploads open files, and leaves the files of a rollback in the cache."""
+    cache, files = transaction.fs, [file for file in transaction.files if not file.is_discarded]
+    transaction.files.clear()
+    del transaction.complete
+    cache._intrans, cache._transaction, is_uploaded = False, None, False
+    try:
+        if commit and (open_paths := [file.path for file in files if not file.closed]):
+            raise InvalidError(f"nothing is staged, because the file {open_paths[0]} is still open")
+        if commit:
+            cache.put([file.name for file in files], [file.path for file in files])
+            is_uploaded = True
+    finally:
+        for file in [] if is_uploaded else files:
+            file.discard()
+
+
 class GuardedCacheFile(cached.LocalTempFile):
     """Behaves as the inherited class unless the cache is above a file system of `target_type`."""
+
+    # A pickled file thus needs only fsspec.
+    __module__, __qualname__ = cached.__name__, "LocalTempFile"
 
     target_type: type
     _guard: _CacheGuard | None = None
@@ -41,23 +68,29 @@ class GuardedCacheFile(cached.LocalTempFile):
         target = fs
         while isinstance(target, cached.CachingFileSystem | DirFileSystem):
             target = target.fs
-        # The files of `open_files` get the target itself, and are uploaded before they are closed.
-        if isinstance(fs, cached.CachingFileSystem) and isinstance(target, self.target_type):
-            self._guard = _CacheGuard(target, self.path, self.fh)
+        if not isinstance(target, self.target_type):
+            return
+        self.fn: str = GuardedPath(self.fn)
+        self._guard = _CacheGuard(target, self.path, self.fh)
+        if (pending := find_transaction(target)) is not None:
+            pending.cached_paths.append(Path(self.fn))
+        if isinstance(fs, cached.CachingFileSystem) and fs._intrans:
+            self.autocommit = False
+            fs.transaction.complete = functools.partial(_complete_cache_transaction, fs.transaction)
 
-    def _release_guard(self) -> None:
-        if self._guard is not None and not self._guard.is_discarded:
-            self._guard.closed, self._guard = True, None
+    @property
+    def name(self) -> str:
+        return str(self.fn)
+
+    @property
+    def is_discarded(self) -> bool:
+        return self._guard is not None and self._guard.is_discarded
 
     def _close_after(self, close_guard: Callable[[_CacheGuard], None]) -> None:
         try:
             if self._guard is not None:
                 close_guard(self._guard)
         finally:
-            if self._guard is not None and self._guard.is_discarded:
-                self.autocommit = False
-                if self.fs._intrans and self in self.fs.transaction.files:
-                    self.fs.transaction.files.remove(self)
             super().close()
 
     def close(self) -> None:
@@ -74,13 +107,26 @@ class GuardedCacheFile(cached.LocalTempFile):
     def _dealloc_warn(self, wrapper: object) -> None:
         (self._guard or self.fh)._dealloc_warn(wrapper)
 
+    def commit(self) -> None:
+        if self._guard is None:
+            super().commit()
+        elif not self.is_discarded:
+            try:
+                self.fs.put([self.name], [self.path], **self.kwargs)
+            except BaseException:
+                self.discard()
+                raise
+
     def discard(self) -> None:
-        self._release_guard()
         if self._guard is None:
             super().discard()
+        else:
+            self._guard.discard()
+            self.fh.close()
 
     def __reduce__(self) -> Any:
-        self._release_guard()  # The copy continues the file.
+        if self._guard is not None and not self.is_discarded:  # The copy continues the file.
+            self._guard.closed, self._guard, self.fn = True, None, self.name
         return super().__reduce__()
 
 

@@ -36,7 +36,7 @@ def convert_paths(paths: Any) -> Paths:
 
 def is_pattern(filesystem: AbstractFileSystem, path: str) -> bool:
     """Return whether `path` is a glob. An existing name that has only brackets, like "run[1].csv", is none."""
-    return has_magic(path) and ("*" in path or "?" in path or not filesystem.exists(path))
+    return has_magic(path) and ("*" in path or "?" in path or not getattr(filesystem, "has_name", filesystem.exists)(path))
 
 
 def compile_glob(pattern: str, has_final_slash: bool, maxdepth: int | None) -> Callable[[str, bool], bool]:
@@ -75,9 +75,8 @@ def select_keys(keys: list[str], argument: str, is_glob: bool, recursive: bool, 
     """Return those of `keys`, which no listing has, that `expand_argument` would select for the key or glob `argument`."""
     depth_limit = (maxdepth or float("inf")) if recursive else 0
     prefix = argument + "/" if argument else ""
-    named_keys = [key for key in keys if key == argument or key.startswith(prefix)]
-    if not is_glob or named_keys and "*" not in argument and "?" not in argument:
-        return {key for key in named_keys if key == argument or key.count("/", len(prefix)) < depth_limit}
+    if not is_glob:
+        return {key for key in keys if key == argument or key.startswith(prefix) and key.count("/", len(prefix)) < depth_limit}
     is_match = compile_glob(argument, False, maxdepth)
 
     def is_selected(components: list[str]) -> bool:

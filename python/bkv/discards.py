@@ -7,6 +7,7 @@ import atexit
 import contextlib
 import ctypes
 import functools
+import gc
 import os
 import sys
 import traceback
@@ -34,6 +35,13 @@ if hasattr(os, "register_at_fork"):
 def register_writer(writer: Any) -> None:
     _writers_by_id[id(writer)] = writer
     _wrap_immediate_exit()
+    if (multiprocessing := sys.modules.get("multiprocessing")) is not None and multiprocessing.parent_process() is not None:
+        _wrap_result_encoder(multiprocessing.reduction.ForkingPickler)
+
+
+def _list_open_paths() -> list[str]:
+    writers = [reference() for reference in _writers_by_id.valuerefs()]
+    return [writer.path for writer in writers if writer is not None and not writer.closed and not writer.is_discarded]
 
 
 def count_finalizers() -> int:
@@ -43,8 +51,6 @@ def count_finalizers() -> int:
 
 def record_discard(directory: str, message: str) -> None:
     _messages_by_directory.setdefault(str(find_clone_root(directory)), []).append(message)
-    if (reduction := sys.modules.get("multiprocessing.reduction")) is not None:
-        _wrap_result_encoder(reduction.ForkingPickler)
 
 
 def raise_recorded_discards(directory: str) -> None:
@@ -71,8 +77,10 @@ def _wrap_result_encoder(pickler: Any) -> None:
     encode = pickler.dumps
 
     def encode_after_check(message: Any, *arguments: Any, **options: Any) -> Any:
-        sender = sys._getframe(1).f_back  # The caller is the method `put` of a queue.
-        if sender is not None and _is_result_of_successful_task(sender, message):
+        caller = sys._getframe(1)
+        if caller.f_globals.get("__name__") == "multiprocessing.queues" and _is_result_of_successful_task(caller.f_back or caller, message):
+            if _list_open_paths():
+                gc.collect()  # The pool may kill this process before a reference cycle is collected.
             for directory in list(_messages_by_directory):
                 raise_recorded_discards(directory)
         return encode(message, *arguments, **options)
@@ -93,8 +101,7 @@ def _set_exit_status(status: int) -> None:
 
 def _exit_after_check(exit_immediately: Callable[[int], NoReturn], status: int) -> NoReturn:
     """Replace the status 0 if a write is lost. This takes no lock, since os._exit also ends a process whose threads are blocked."""
-    writers = [reference() for reference in _writers_by_id.valuerefs()]
-    open_paths = [writer.path for writer in writers if writer is not None and not writer.closed and not writer.is_discarded]
+    open_paths = _list_open_paths()
     if status == 0 and (open_paths or _messages_by_directory):
         status = _EXIT_STATUS
         lines = [f"bkv: {path} is not staged, because its file was not closed before os._exit\n" for path in open_paths]

@@ -13,7 +13,6 @@ import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timezone
-from pathlib import Path
 from typing import IO, Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -25,11 +24,11 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import isfilelike, tokenize
 
 from . import copies
-from .caches import guard_cached_writes
+from .caches import GuardedPath, guard_cached_writes
 from .errors import DiscardedWriteError, Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
 from .transactions import PendingFiles, StagingTransaction, discard_on_failure, find_own_transaction, find_transaction
-from .writer import ValueWriter, find_failure_of_cached_write
+from .writer import ValueWriter
 
 Info = dict[str, Any]
 
@@ -325,6 +324,13 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         # The inherited method would also take an unreachable server for an absent key.
         return self._get_type(path) is not None
 
+    def has_name(self, path: str) -> bool:
+        """Return whether `path` exists, or the current transaction has written it or below it. Such a name is no glob."""
+        if (pending := find_transaction(self)) is not None and (parts := self._parse_path(path))[0] == STAGED:
+            if any(f"{self._parse_path(writer.path)[1]}/".startswith(parts[1] + "/") for writer in pending.list_writers()):
+                return True
+        return self.exists(path)
+
     def isfile(self, path: str) -> bool:
         # After a failed COPY, DuckDB removes its open file if this is true.
         if self._find_open_writer(path) is not None:
@@ -614,11 +620,7 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, maxdepth: int | None = None, **options: Any
     ) -> None:
         """Like `bkv import`, skip metadata, symbolic links and special files below `lpath`, and stage all other files or none."""
-        if (exception := find_failure_of_cached_write()) is not None:
-            for path in [lpath] if isinstance(lpath, str) else lpath:
-                Path(path).unlink(missing_ok=True)  # The cache would serve it.
-            message = f"bkv: {rpath} is not staged, because its file was closed during the exception {type(exception).__name__}"
-            warnings.showwarning(RuntimeWarning(message), RuntimeWarning, "bkv", 0)
+        if isinstance(lpath, list) and lpath and all(isinstance(path, GuardedPath) for path in lpath):
             return
         local = copies.SourceFileSystem()
         plan = copies.plan_copies(local, _convert_local_paths(lpath), copies.convert_paths(rpath), recursive, maxdepth, self.isdir)

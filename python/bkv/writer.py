@@ -62,22 +62,6 @@ def _is_propagated_by_open_files(exception: BaseException) -> bool:
     )
 
 
-def find_failure_of_cached_write() -> BaseException | None:
-    """Return the exception that is leaving a `with` block of fsspec or pandas, if that exit is uploading the files of a cache."""
-    is_in_cache = False
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        module = frame.f_globals.get("__name__", "")
-        is_in_cache = is_in_cache or module == "fsspec.implementations.cached"
-        if module.partition(".")[0] not in ("bkv", "fsspec", "pandas"):
-            break
-        if is_in_cache and frame.f_code.co_name == "__exit__":
-            arguments = (*frame.f_locals.values(), *frame.f_locals.get("args", ()))
-            exception = sys.exc_info()[1]
-            is_failure = exception is not None and not _is_normal_termination(exception)
-            return exception if is_failure and any(argument is exception for argument in arguments) else None
-    return None
-
-
 def _compress_file(content: IO[bytes], compressor: Compressor) -> IO[bytes]:
     compressed = tempfile.TemporaryFile()
     # Some compressors close their output, so they get a descriptor of their own.

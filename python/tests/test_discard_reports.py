@@ -82,13 +82,14 @@ import concurrent.futures, fsspec, multiprocessing
 def run_task(action):
     file = fsspec.filesystem("bkv").open(":" + action, "w") if action != "idle" else None
     if action == "closed": file.close()
+    if action == "cycle": cycle = [file]; cycle.append(cycle)
     if action == "failed": del file; raise EOFError("own failure")
 if __name__ == "__main__":
     context = multiprocessing.get_context("{method}")
     with {pool} as pool:
-        for action in ("unclosed", "idle", "closed", "failed"):
+        for action in ("cycle", "unclosed", "idle", "closed", "failed"):
             try: list(pool.map(run_task, [action]))
-            except Exception as error: print(action, ":unclosed is not staged" in str(error), "own failure" == str(error))
+            except Exception as error: print(action, action + " is not staged" in str(error), "own failure" == str(error))
 """
 
 
@@ -97,8 +98,15 @@ if __name__ == "__main__":
 def test_pool_task_with_a_discarded_file_fails(repository: bkv.Repository, method: str, pool: str) -> None:
     Path(repository.path, "program.py").write_text(POOL_PROGRAM.format(method=method, pool=pool))
     result = run_program(repository, "import runpy; runpy.run_path('program.py', run_name='__main__')")
-    assert result.stdout.splitlines() == ["unclosed True False", "failed False True"], result.stderr
+    assert result.stdout.splitlines() == ["cycle True False", "unclosed True False", "failed False True"], result.stderr
     assert [entry.key for entry in repository.list_entries()] == ["closed"]
+
+
+@pytest.mark.xfail(strict=True, reason="a later task may still close the file, and the pool ends its worker by a signal")
+def test_pool_whose_worker_keeps_an_unclosed_file_fails(repository: bkv.Repository) -> None:
+    code = "kept = []\ndef save(): kept.append(files.open(':a', 'w'))\n"
+    code += "with multiprocessing.get_context('fork').Pool(1) as pool: pool.apply(save)"
+    assert run_program(repository, PRELUDE + code).returncode == 1
 
 
 @pytest.mark.xfail(strict=True, reason="the failed call leaves its file to the garbage collector, as a program that omits close does")

@@ -579,6 +579,48 @@ def test_cache_keeps_its_appends_pickled_files_and_transactions(files: BkvFileSy
     assert files.cat(":?") == {":a": b"completely", ":b": b"pickled", ":c": b"kept"}
 
 
+@pytest.mark.parametrize("is_transaction_of_cache", [False, True])
+def test_cache_keeps_no_write_of_a_failed_transaction(files: BkvFileSystem, cache: Any, is_transaction_of_cache: bool) -> None:
+    owner = cache if is_transaction_of_cache else files
+    with pytest.raises(ZeroDivisionError), owner.transaction:
+        with cache.open(":a", "wb") as file:
+            file.write(b"failed")
+        raise ZeroDivisionError
+    expect_nothing_staged(files)
+    assert cache.cat(":a") == b"complete"
+    with owner.transaction:
+        with cache.open(":a", "wb") as file:
+            file.write(b"new")
+        expect_nothing_staged(files)
+    assert files.cat(":a") == b"new"
+
+
+def test_open_file_fails_the_transaction_of_a_cache(files: BkvFileSystem, cache: Any) -> None:
+    with pytest.raises(bkv.InvalidError, match="still open"), cache.transaction:
+        cache.open(":a", "wb").write(b"part")
+    expect_nothing_staged(files)
+    with cache.open(":a", "wb") as file:
+        file.write(b"new")
+    assert files.cat(":a") == b"new"
+
+
+@pytest.mark.parametrize("has_failure", [False, True])
+def test_open_files_of_a_cache_that_an_inner_layer_closes(files: BkvFileSystem, has_failure: bool) -> None:
+    with (
+        contextlib.suppress(ZeroDivisionError),
+        fsspec.open_files("simplecache::bkv://:k*", "wb", num=2, bkv=files.storage_options) as group,
+    ):
+        group[0].write(b"0")
+        with io.TextIOWrapper(group[1]) as text:
+            text.write(str(1 // (not has_failure)))
+    assert files.repository.read_many(key[1:] for key in files.glob(":k*")) == ({} if has_failure else {"k0": b"0", "k1": b"1"})
+
+
+def test_pickled_file_of_another_cache_needs_only_fsspec(tmp_path: Path) -> None:
+    with contextlib.closing(fsspec.filesystem("simplecache", target_protocol="file").open(str(tmp_path / "a"), "wb")) as file:
+        assert b"bkv.caches" not in pickle.dumps(file)
+
+
 def test_cache_of_another_file_system_is_not_guarded(tmp_path: Path) -> None:
     cache = fsspec.filesystem("simplecache", target_protocol="file")
     with pytest.raises(ZeroDivisionError), cache.open(str(tmp_path / "a"), "w") as file:

@@ -335,3 +335,13 @@ def test_compressed_duckdb_copy_is_part_of_the_transaction(files: BkvFileSystem,
         assert not read_values(files)
     assert list(read_values(files)) == [f"gains.csv.{suffix}"]
     assert database.sql(f"from 'bkv://:/gains.csv.{suffix}'").fetchall() == [(7,)]
+
+
+@pytest.mark.parametrize("path", [":run[1]", ":run[1]/a"])
+def test_name_with_brackets_that_only_the_transaction_has_is_no_glob(files: BkvFileSystem, path: str) -> None:
+    files.pipe(":run1/a", b"other")
+    with files.transaction:
+        files.pipe(":run[1]/a", b"1")
+        files.rm(path, recursive=True)
+        pytest.raises(FileNotFoundError, files.rm, path, recursive=True)
+    assert read_values(files) == {"run1/a": b"other"}

@@ -4,6 +4,9 @@
 - **How it showed.** `simplecache`'s `open(..., compression=...)` stored nothing, and the program exited 0. A failed write was staged if a text wrapper or pyarrow closed the file, in a cache's transaction, or in an abandoned generator.
 - **Cause.** A cache calls its target only to upload. The package looked for a failing `__exit__` on that stack, which most ways of closing a file lack. It got no call at all for a file that was never closed.
 - **Fix.** The package replaces fsspec's `LocalTempFile` by a subclass. Above a bkv file system, each such file has an empty `ValueWriter` that is opened and closed with it, and whose discard prevents the upload. So one set of rules covers both kinds of file.
-  Writing to the `ValueWriter` itself would have been shorter, but programs use a cache for its seeks and appends. The check of the stack remains for `open_files`, which uploads before it closes.
+  Writing to the `ValueWriter` itself would have been shorter, but programs use a cache for its seeks and appends.
+- **Gaps of that fix,** found by the test of a94da88f. `open_files` had no guard, since it uploads before it closes (YP4). `put` now ignores that early upload, and the check of the stack is gone.
+  A cache's transaction uploaded open files, `filecache`'s did not defer its files, and each rollback left its bytes in the cache, where the next append found them (YP3). One function now completes both kinds, and a rollback deletes the cached files.
+  A private file for each write would have avoided that, but two appends in one transaction must share theirs. The subclass also broke the pickled files of other file systems (YP6), and now has fsspec's name.
 - **Cost.** It patches another library, although without effect on other file systems. PY1's program now fails, and still stores nothing.
 - **Tests.** Those with `cache` in their names, in python/tests/test_failed_writes.py.
