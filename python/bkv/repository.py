@@ -83,8 +83,8 @@ def _list_strings(name: str, values: Iterable[str]) -> list[str]:
     return strings
 
 
-class _FileGrewError(Exception):
-    """A file is longer than the request has announced."""
+class _FileChangedError(Exception):
+    """A file has grown or was replaced since the request has announced its size."""
 
 
 class Transaction:
@@ -198,8 +198,11 @@ class Repository:
         return self._connection.send_request("check_paths", keys=relative_paths).items if relative_paths else []
 
     def _stage_files(self, paths_by_key: dict[str, str], report_file: Callable[[], object]) -> None:
-        """Stage all of the files or none, without a temporary copy unless one grows. `report_file` is called after each one."""
-        sizes = {key: os.path.getsize(path) for key, path in paths_by_key.items()}
+        """Stage all of the files or none, without a temporary copy unless one changes. `report_file` is called after each one."""
+        sizes, inodes = {}, {}
+        for key, path in paths_by_key.items():
+            status = os.stat(path)
+            sizes[key], inodes[key] = status.st_size, status.st_ino
         # A pipe or a file under /proc has the size 0, whatever its content.
         contents = {key: Path(path).read_bytes() for key, path in paths_by_key.items() if sizes[key] == 0}
         sizes.update({key: len(content) for key, content in contents.items()})
@@ -211,8 +214,8 @@ class Repository:
         def read_files() -> Iterator[bytes]:
             for key, path in paths_by_key.items():
                 with open_file(key) as file:
-                    if key not in contents and os.fstat(file.fileno()).st_size > sizes[key]:
-                        raise _FileGrewError  # It may be another version, which that size would cut.
+                    if key not in contents and ((status := os.fstat(file.fileno())).st_size > sizes[key] or status.st_ino != inodes[key]):
+                        raise _FileChangedError
                     while (remaining_size := sizes[key] - file.tell()) > 0:
                         if not (data := file.read(min(remaining_size, _COPY_SIZE))):
                             raise Error(f"the file {path} was truncated while it was read")
@@ -225,7 +228,7 @@ class Repository:
         try:
             self._connection.send_request("update", read_files(), payload_size=sum(sizes.values()) + 1, edits=edits)
             return
-        except _FileGrewError:
+        except _FileChangedError:
             pass
         with self.transaction(None) as transaction:
             for key in paths_by_key:

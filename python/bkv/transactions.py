@@ -18,7 +18,7 @@ def stage_writers(filesystem: Any, writers: list[Any]) -> None:
     """Stage the value of each ValueWriter of `writers`, or none."""
     try:
         for writer in writers:
-            if not writer.closed and not writer.close_if_complete():
+            if not writer.closed:
                 raise InvalidError(f"nothing is staged, because the file {writer.path} is still open")
             writer.content.seek(0)
         filesystem.stage_changes((writer.path, writer.content) for writer in writers)

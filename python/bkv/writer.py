@@ -7,7 +7,6 @@ import sys
 import tempfile
 import traceback
 import warnings
-import zipfile
 from collections.abc import Callable
 from typing import IO, Any
 
@@ -138,13 +137,10 @@ class ValueWriter(AbstractBufferedFile):
         else:
             self._stage_if_complete(lambda content: True)
 
-    def close_if_complete(self) -> bool:
-        """Close the file in place of its finalizer, and return whether it was complete. The last member of an open archive can look so."""
-        return self._is_complete is not None and self._is_complete is not zipfile.is_zipfile and self._stage_if_complete(self._is_complete)
-
     def is_flushed_by_closed_archive(self) -> bool:
-        """The module zipfile flushes only after the last record of an archive."""
-        return _is_closing_own_archive() and self._find_new_exception() is None and not self._is_in_finalizer()
+        """A method `flush` calls this. The module zipfile flushes only after the last record of an archive, but a long `write` does too."""
+        is_from_zipfile = sys._getframe(2).f_globals.get("__name__") == "zipfile"
+        return is_from_zipfile and _is_closing_own_archive() and self._find_new_exception() is None and not self._is_in_finalizer()
 
     def _close_in_finalizer(self, is_complete: Callable[[IO[bytes]], bool] | None) -> None:
         try:
@@ -203,7 +199,7 @@ class ValueWriter(AbstractBufferedFile):
     def flush(self, force: bool = False) -> None:
         if not self.is_discarded:  # A wrapper still flushes after a discard.
             super().flush(force)
-            if self._is_complete is zipfile.is_zipfile and not force and self.is_flushed_by_closed_archive():
+            if self.is_flushed_by_closed_archive():
                 self.close()
 
     def _dealloc_warn(self, wrapper: object) -> None:

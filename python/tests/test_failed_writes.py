@@ -269,6 +269,17 @@ def test_zip_file_system_is_staged_by_its_close_and_not_again(files: BkvFileSyst
     assert files.cat(":b.zip") == b"later"
 
 
+@pytest.mark.parametrize("member_count", [0, 20])
+def test_zip_file_system_is_staged_whole_if_its_directory_fills_a_block(
+    files: BkvFileSystem, monkeypatch: pytest.MonkeyPatch, member_count: int
+) -> None:
+    monkeypatch.setattr(fsspec.spec.AbstractBufferedFile, "DEFAULT_BLOCK_SIZE", 100)
+    archive = ZipFileSystem("bkv://:b.zip", "w", target_options=files.storage_options, skip_instance_cache=True)
+    archive.pipe({str(index): b"1" for index in range(member_count)})
+    archive.close()
+    assert len(zipfile.ZipFile(files.open(":b.zip")).namelist()) == member_count
+
+
 def test_open_archive_that_ends_in_another_fails_its_transaction(files: BkvFileSystem) -> None:
     zipfile.ZipFile(member := io.BytesIO(), "w").close()
     with pytest.raises(bkv.InvalidError, match="still open"), files.transaction:
@@ -296,19 +307,20 @@ def test_finalizer_within_a_request_fails_instead_of_waiting(files: BkvFileSyste
     assert files.cat(":b") == b"new"
 
 
-def test_put_stages_the_whole_of_a_file_that_a_longer_one_replaces(files: BkvFileSystem, tmp_path: Path) -> None:
+@pytest.mark.parametrize("content", [b"new and longer", b"n"])
+def test_put_stages_the_whole_of_a_file_that_replaces_another(files: BkvFileSystem, tmp_path: Path, content: bytes) -> None:
     paths, reports = [tmp_path / "1", tmp_path / "2"], []
     for path in paths:
         path.write_bytes(b"old")
 
     def replace_second_file() -> None:
-        (tmp_path / "next").write_bytes(b"new and longer")
+        (tmp_path / "next").write_bytes(content)
         reports.append((tmp_path / "next").replace(paths[1]))
 
     callback = fsspec.Callback()
     callback.relative_update = replace_second_file
     files.put(paths, [":b", ":c"], callback=callback)
-    assert (files.cat([":b", ":c"]), len(reports)) == ({":b": b"old", ":c": b"new and longer"}, 2)
+    assert (files.cat([":b", ":c"]), len(reports)) == ({":b": b"old", ":c": content}, 2)
 
 
 def test_transaction_whose_temporary_file_has_failed_changes_nothing(files: BkvFileSystem, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -325,6 +325,7 @@ def test_transaction_includes_each_path_of_its_clone(files: BkvFileSystem, tmp_p
     assert (read_values(files), read_values(BkvFileSystem("inner"))) == ({}, {"kept": b"1"})
 
 
+@pytest.mark.xfail(strict=True, raises=bkv.InvalidError, reason="DuckDB leaves the file open, and also ends its stream after a failure")
 @pytest.mark.parametrize("suffix", ["gz", "zst"])
 def test_compressed_duckdb_copy_is_part_of_the_transaction(files: BkvFileSystem, suffix: str) -> None:
     database = duckdb.connect()
@@ -345,3 +346,12 @@ def test_name_with_brackets_that_only_the_transaction_has_is_no_glob(files: BkvF
         files.rm(path, recursive=True)
         pytest.raises(FileNotFoundError, files.rm, path, recursive=True)
     assert read_values(files) == {"run1/a": b"other"}
+
+
+def test_failed_compressed_duckdb_copy_fails_its_transaction(files: BkvFileSystem) -> None:
+    database = duckdb.connect()
+    database.register_filesystem(files)
+    query = "select if(range < 500000, range, error('failed')) from range(600000)"
+    with pytest.raises(bkv.InvalidError, match="still open"), files.transaction, contextlib.suppress(duckdb.Error):
+        database.sql(f"copy ({query}) to 'bkv://:runs' (format csv, per_thread_output, compression gzip)")
+    assert not read_values(files)
