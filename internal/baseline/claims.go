@@ -116,7 +116,7 @@ func (x *Index) editClaims(ctx context.Context, mapping Mapping, versions object
 }
 
 // DropUnusedClaims drops the claims of killed exports on the files that have their recorded versions, and on those that are absent.
-// The latter become Unknown, since either an export or the user has deleted them. A claim that stayed would hide the version of the next one.
+// A claim that stayed would hide the version of the next one. It stores Unknown for each absent file to which RecoverExport gives that.
 func (x *Index) DropUnusedClaims(ctx context.Context, mapping Mapping) error {
 	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) error {
 		if record.Exporting == tree.EmptyRoot || x.Locks.IsLockedShared(mapping.getLockName()) {
@@ -130,7 +130,10 @@ func (x *Index) DropUnusedClaims(ctx context.Context, mapping Mapping) error {
 					if version := cmp.Or(recorded[keys[index]], Absent); mapping.hasVersion(ctx, names, entry.Key, version) {
 						known = append(known, tree.Entry{Key: entry.Key, Value: version})
 					} else if mapping.hasVersion(ctx, names, entry.Key, Absent) {
-						known = append(known, tree.Entry{Key: entry.Key, Value: Unknown})
+						if entry.Value != version {
+							entry.Value = Unknown
+						}
+						known = append(known, entry)
 					}
 				}
 				return known, cmp.Or(err, names.Err(), ctx.Err())

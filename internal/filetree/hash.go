@@ -63,8 +63,8 @@ func HasContent(ctx context.Context, directory, relativePath string, expected va
 	return err == nil && mayHaveVersion(info, expected) && segment.AreEquivalent(hashFile(ctx, os.OpenFile, filePath), expected)
 }
 
-// IsAbsent reports whether relativePath is known to name nothing under directory.
+// IsAbsent reports whether relativePath is known to name nothing under directory, or a subdirectory.
 func IsAbsent(directory, relativePath string) bool {
-	_, err := os.Lstat(filepath.Join(directory, relativePath))
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+	info, err := os.Lstat(filepath.Join(directory, relativePath))
+	return (err == nil && info.IsDir()) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }

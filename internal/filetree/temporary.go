@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/gofrs/flock"
+
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/vfs"
 )
@@ -154,14 +156,14 @@ func (d *Destination) cleanKilledExports() {
 		if err != nil || !info.Mode().IsRegular() {
 			continue
 		}
-		unlock, err := vfs.OS.TryLock(filepath.Join(d.directory, entry.Name()))
-		if err != nil {
+		lock := flock.New(filepath.Join(d.directory, entry.Name()), flock.SetFlag(os.O_RDONLY)) // it must not create a deleted file again
+		if isLocked, _ := lock.TryLock(); !isLocked {
 			continue
 		}
 		if info.Size() == 0 { // its export may be about to lock it, and then finds it deleted. Windows deletes no open file.
 			_ = d.root.Remove(entry.Name())
 		}
-		unlock()
+		_ = lock.Unlock()
 		if info.Size() == 0 || d.deleteTemporaryFiles(entry.Name()) == nil {
 			_ = d.root.Remove(entry.Name())
 		}

@@ -224,7 +224,7 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 			return err
 		}
 	}
-	entries := e.snapshot.ScanSelection(ctx, e.selection)
+	entries, hasExportedUnder := e.snapshot.ScanSelection(ctx, e.selection), e.recorder.newExportedPrefixFilter()
 	counts, err := destination.Write(ctx, e.newValueReader(), entries, filetree.WriteOptions{
 		StrippedPrefix: e.strippedPrefix,
 		GetReplaceable: e.getReplaceable,
@@ -253,8 +253,9 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 		GetFreeSpace:    e.options.GetFreeSpace,
 		ReportUnchanged: e.recorder.addUnchangedFile,
 		AddProgress:     ensureCallback(e.options.AddProgress),
-
-		ReplacesEmptyDirectories: e.options.DeleteMissing,
+		IsRemovable: func(ctx context.Context, keyPrefix string) bool {
+			return e.options.DeleteMissing && (!e.options.KeepUnrecorded || hasExportedUnder(ctx, keyPrefix))
+		},
 	})
 	e.result.KeyCount = counts.WrittenCount + counts.UnchangedCount
 	e.result.UnchangedCount = counts.UnchangedCount

@@ -61,6 +61,31 @@ func TestFileThatKilledExportsHaveDeletedAndWrittenKeepsItsVersion(t *testing.T)
 	}
 }
 
+func TestFileThatIsRestoredAfterAKilledExportKeepsItsVersion(t *testing.T) {
+	w := newWorkingDirectory(t)
+	mustSucceed(os.Remove(filepath.Join(w.path, "notes")))
+	w.startRecorder("notes", false).ReleaseLock()
+	mustReturn(w.exportFiles(ExportOptions{}))
+	w.commitValue("notes", "second")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	expectFiles(t, w.path, map[string]string{RulesKey: tableRules, "cal.csv": initialTable, "notes": "second"})
+}
+
+func TestFileThatKilledExportsHaveTurnedIntoADirectoryAndBackKeepsItsVersion(t *testing.T) {
+	w := newWorkingDirectory(t)
+	deleting, path := mustReturn(getWorktree(w.repository).OpenRecorder(t, w.path)), filepath.Join(w.path, "notes")
+	mustSucceed(deleting.RecordPending(t.Context(), pipeline.IterateSlice([]tree.Entry{{Key: []byte("notes"), Value: baseline.Absent}})))
+	mustSucceed(errors.Join(os.Remove(path), os.Mkdir(path, 0o777)))
+	deleting.ReleaseLock()
+	w.commitValue("notes", "second")
+	w.startRecorder("notes", false).ReleaseLock()
+	mustSucceed(os.Remove(path))
+	w.writeFile("notes", "second")
+	w.commitValue("notes", "third")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	expectFiles(t, w.path, map[string]string{RulesKey: tableRules, "cal.csv": initialTable, "notes": "third"})
+}
+
 func TestDirectoryReplacedDuringItsFirstExportGetsNoVersions(t *testing.T) {
 	w := newWorkingDirectory(t)
 	w.commitValue("day/a", "new")

@@ -61,6 +61,17 @@ func (x *exportRecorder) isFollowed(ctx context.Context, key string) bool {
 	return entry.Size == x.getFollowedEntry(value.Ref{}).Size
 }
 
+// newExportedPrefixFilter returns a function that reports whether an export has had a key with keyPrefix. It is false after an error.
+func (x *exportRecorder) newExportedPrefixFilter() func(ctx context.Context, keyPrefix string) bool {
+	localStore, followed, files := x.worktree.Store, x.followedBefore, x.record.Files
+	return func(ctx context.Context, keyPrefix string) bool {
+		isFollowed, _ := tree.HasPrefix(ctx, localStore, followed, keyPrefix)
+		isDeleted := func(version tree.Entry) bool { return version.Value == baseline.Absent } // such a key leaves Record.Followed
+		_, hasDeleted, _ := pipeline.FindFirst(pipeline.Filter(tree.Scan(ctx, localStore, files, []byte(keyPrefix)), isDeleted))
+		return isFollowed || hasDeleted
+	}
+}
+
 // getFollowedReplaceable is getReplaceable for an export with KeepUnrecorded.
 func (x *exportRecorder) getFollowedReplaceable(ctx context.Context, key string) (value.Ref, error) {
 	version, err := x.getReplaceable(ctx, key)

@@ -19,6 +19,7 @@ So the entry was no key that an export had failed to delete. Two things leave a 
 | The audit walked the directory while the watcher ran. A job repeats its export one interval after a new commit, and has a lock file there meanwhile. | By reading. The failed audit ended 1.08 s after its start, with an interval of 1 s. | The audit waits for a successful run of the new watcher, ends it with SIGINT, and then walks. It still counts every file, so a leftover fails it. | `bkv-bench history --with services` |
 
 Rejected: ignoring `.bkv-export-*` in the audit, which would have hidden the first cause. Deleting an empty lock file by its age, which needs a clock.
+The first cleaner opened the file with `O_CREAT`, so a third export could create a deleted one again, and its owner then ran without a lock file. The concurrent test showed that under the race detector.
 
 The same rounds showed [a file that stopped following its key](YL10-interrupted-exports-forget-a-version.md), and [empty directories](empty-directory-blocks-an-exported-key.md).
 
