@@ -31,4 +31,19 @@ That a hostile client is outside the [guarantees](../../../docs/guarantees.md#wh
 - For N11, a merge could be marked `u` whenever a key differs from what the three-way rule gives, whatever its record says. The indexer would compare each merge with its base once, instead of every query.
 - For N16, the scrub could rebuild a sample of the runs and compare them, which bounds how long a forgery lasts. Only a walk excludes it from an answer.
 
-None of these was built.
+None of these was built. Marking needs the bases of each pair of up to 3,000 parents. A rebuild at the upgrade would make every lazy import walk the history until it ends, and a sample of 64 commits in each step finds one among 25 million after 200,000 steps on average.
+
+## Two further attempts
+
+**N11: a term for each directory in which a merge differs from every parent.** That is what `log --prefix` selects, so it needs no base and no trust in the record. A query looked it up as an unlisted candidate, so that a run of release 0.5 would contradict nothing.
+N11's test then passed, and so did `TestKeyIndexAgreesWithAPlainWalk`. But each changed directory must be compared with parents until one is equal. For one merge of labs that had each added 100 keys, in memory:
+
+| parents | object reads before | with the term |
+|---|---|---|
+| 100 | 437 | 60,387 |
+| 600 | 3,333 | 2,945,996, in 16 s on a busy machine |
+
+That is quadratic, and a step compares twice. Marking a wide merge `u` instead would make every query read all parents of each daily merge. Omitting the term there would leave the forger that merge. It was not kept.
+
+**N16: compare every listed commit with its parents.** That ends the added commits, but not the omitted ones, so N16's test would still fail. After 800 random steps, a lazy `log --key` with 134 results took 1,333 requests and 2.2 MB, against 163 and 0.27 MB.
+A `log --prefix` with 77 results took 623 and 0.77 MB, against 404 and 0.60 MB. It was not kept, since a forger would choose the omission.

@@ -66,4 +66,6 @@ With one wrong clock, 600 schedules from seed 9800222000000 refuse 3,348 dates b
 - Fewer than two other labs confirm the clock. With none, that is the twin above.
 - The wrong lab pushes to the same branch, so that its move refutes the author (`TestKnownIssueNextPushOfASlowLabRefutesAClockThatOtherLabsConfirm`). A reader may come years later, and no index leads from a move to the witnesses of its time.
   That lab's own push is misdated too, as it always is when a lab and a server agree. To notice that, every push would have to read other labs' records.
+  An attempt let the reader ask the newest witnesses before the next move refutes a clock. The test's date was then refused, but only until four labs had pushed to the corrected server, after which it gave the wrong head again.
+  A date 20 minutes later gave the slow lab's head at once, 30 minutes before its push. So the attempt would have passed the test and kept the bug, and was not kept.
 - Maintenance of release 0.5 still refutes without asking.
