@@ -59,7 +59,8 @@ func readMarkerFile(directory string, text []byte) error {
 	return err
 }
 
-// WriteMarkers durably stores the marker of each directory of markersByPath. It returns the error of each one that failed.
+// WriteMarkers durably stores the marker of each directory of markersByPath. It returns the error of each one that has kept its old marker.
+// A failed sync is no such error: the new marker is in place, and a power loss that undoes it only makes the directory count as replaced.
 func WriteMarkers(ctx context.Context, markersByPath map[string]Marker) (errorsByPath map[string]error, _ error) {
 	paths := slices.Collect(maps.Keys(markersByPath))
 	var syncer fileSystemSyncer
@@ -71,6 +72,9 @@ func WriteMarkers(ctx context.Context, markersByPath map[string]Marker) (errorsB
 	errorsByPath = map[string]error{}
 	err := pipeline.ForEach(ctx, pipeline.IterateSlice(paths), func(_ context.Context, path string) error {
 		if err := writeMarker(path, markersByPath[path], &syncer); err != nil {
+			if state, _ := ReadDirectoryState(path); state.Marker == markersByPath[path] {
+				return nil
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			errorsByPath[path] = err
