@@ -37,9 +37,20 @@ class _CacheGuard(ValueWriter):
         super().discard()
 
 
+def _check_shared_files(files: list["GuardedCacheFile"]) -> None:
+    """All writes of a path share one local file, which a discard deletes."""
+    written_paths = set()
+    for file in files:
+        if not file.is_discarded:
+            written_paths.add(file.path)
+        elif file.path in written_paths:
+            raise InvalidError(f"nothing is staged, because a failed write has destroyed the cache's earlier write of {file.path}")
+
+
 def _complete_cache_transaction(transaction: Any, commit: bool = True) -> None:
-    """Replaces `complete`, which uploads open files, and leaves the files of a rollback in the cache."""
-    cache, files = transaction.fs, [file for file in transaction.files if not file.is_discarded]
+    """Replaces `complete` of simplecache, which uploads open files, and leaves the files of a rollback in the cache."""
+    cache, all_files = transaction.fs, list(transaction.files)
+    files = [file for file in all_files if not file.is_discarded]
     transaction.files.clear()
     del transaction.complete
     cache._intrans, cache._transaction, is_uploaded = False, None, False
@@ -47,6 +58,7 @@ def _complete_cache_transaction(transaction: Any, commit: bool = True) -> None:
         if commit and (open_paths := [file.path for file in files if not file.closed]):
             raise InvalidError(f"nothing is staged, because the file {open_paths[0]} is still open")
         if commit:
+            _check_shared_files(all_files)
             cache.put([file.name for file in files], [file.path for file in files])
             is_uploaded = True
     finally:
@@ -60,22 +72,28 @@ class GuardedCacheFile(cached.LocalTempFile):
     # A pickled file thus needs only fsspec.
     __module__, __qualname__ = cached.__name__, "LocalTempFile"
 
-    target_type: type
+    target_type: type[Any]
     _guard: _CacheGuard | None = None
 
     def __init__(self, fs: Any, *arguments: Any, **options: Any) -> None:
         super().__init__(fs, *arguments, **options)
-        target = fs
+        target, path = fs, self.path
         while isinstance(target, cached.CachingFileSystem | DirFileSystem):
-            target = target.fs
+            target, path = target.fs, target._join(path) if isinstance(target, DirFileSystem) else path
         if not isinstance(target, self.target_type):
             return
+        # A cache that lacks the transaction's value has downloaded the staged one. The mode "w" has emptied the file.
+        writers = [] if "w" in self.mode else target._list_pending_writers([path])
+        if writers and writers[-1].loc != os.fstat(self.fh.fileno()).st_size:
+            super().discard()
+            raise InvalidError(f"{path} cannot be changed, because the cache lacks the value that this transaction has written")
         self.fn: str = GuardedPath(self.fn)
-        self._guard = _CacheGuard(target, self.path, self.fh)
+        self._guard = _CacheGuard(target, path, self.fh)
         if (pending := find_transaction(target)) is not None:
             pending.cached_paths.append(Path(self.fn))
-        if isinstance(fs, cached.CachingFileSystem) and fs._intrans:
-            self.autocommit = False
+        if isinstance(fs, cached.SimpleCacheFileSystem) and fs._intrans:
+            if "r" in self.mode:  # The cache defers such a file, but fsspec does not add it.
+                fs.transaction.files.append(self)
             fs.transaction.complete = functools.partial(_complete_cache_transaction, fs.transaction)
 
     @property

@@ -270,8 +270,8 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         if isinstance(path, _SlashedRoot):
             return path
         path = super()._strip_protocol(path)
-        is_directory_root = sys._getframe(1).f_code is DirFileSystem.__init__.__code__ and path.endswith(":") and not _split_path(path)[1]
-        return _SlashedRoot(path) if is_directory_root else path
+        is_directory = (caller := sys._getframe().f_back) is not None and caller.f_code is DirFileSystem.__init__.__code__
+        return _SlashedRoot(path) if is_directory and path.endswith(":") and not _split_path(path)[1] else path
 
     @classmethod
     def _parent(cls, path: str) -> str:

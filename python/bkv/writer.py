@@ -139,7 +139,8 @@ class ValueWriter(AbstractBufferedFile):
 
     def is_flushed_by_closed_archive(self) -> bool:
         """A method `flush` calls this. The module zipfile flushes only after the last record of an archive, but a long `write` does too."""
-        is_from_zipfile = sys._getframe(2).f_globals.get("__name__") == "zipfile"
+        caller = sys._getframe(1).f_back
+        is_from_zipfile = caller is not None and caller.f_globals.get("__name__") == "zipfile"
         return is_from_zipfile and _is_closing_own_archive() and self._find_new_exception() is None and not self._is_in_finalizer()
 
     def _close_in_finalizer(self, is_complete: Callable[[IO[bytes]], bool] | None) -> None:

@@ -62,6 +62,11 @@ def test_program_without_an_unreported_discard_succeeds(repository: bkv.Reposito
     assert repository.read("a") == b"x"
 
 
+def test_close_without_a_python_caller_stages_its_file(repository: bkv.Repository) -> None:
+    result = run_program(repository, PRELUDE + "file = files.open(':a', 'w'); file.write('x'); atexit.register(file.close)")
+    assert (result.returncode, result.stderr, repository.read("a")) == (0, "", b"x")
+
+
 def test_exit_status_keeps_the_other_output(repository: bkv.Repository) -> None:
     code = "import atexit; atexit.register(print, 'callback')\n" + PRELUDE + "log = open('log', 'w'); log.write('buffered')\n"
     result = run_program(repository, code + DISCARDING_PROGRAMS["unclosed"])

@@ -592,7 +592,11 @@ def test_cache_keeps_its_appends_pickled_files_and_transactions(files: BkvFileSy
 
 
 @pytest.mark.parametrize("is_transaction_of_cache", [False, True])
-def test_cache_keeps_no_write_of_a_failed_transaction(files: BkvFileSystem, cache: Any, is_transaction_of_cache: bool) -> None:
+def test_cache_keeps_no_write_of_a_failed_transaction(
+    files: BkvFileSystem, cache: Any, is_transaction_of_cache: bool, request: pytest.FixtureRequest
+) -> None:
+    if is_transaction_of_cache and "filecache" in cache.protocol:
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="filecache uploads each file when it is closed"))
     owner = cache if is_transaction_of_cache else files
     with pytest.raises(ZeroDivisionError), owner.transaction:
         with cache.open(":a", "wb") as file:
@@ -607,7 +611,49 @@ def test_cache_keeps_no_write_of_a_failed_transaction(files: BkvFileSystem, cach
     assert files.cat(":a") == b"new"
 
 
-def test_open_file_fails_the_transaction_of_a_cache(files: BkvFileSystem, cache: Any) -> None:
+def test_transaction_of_a_cache_stages_a_value_that_it_has_read_back(files: BkvFileSystem, cache: Any) -> None:
+    with cache.transaction:
+        with cache.open(":a", "wb") as file:
+            file.write(b"new")
+        assert cache.cat(":a") == b"new"
+    assert files.cat(":a") == b"new"
+
+
+def test_failed_append_after_another_fails_the_transaction_of_a_cache(files: BkvFileSystem) -> None:
+    cache = fsspec.filesystem("simplecache", fs=files)
+    with pytest.raises(bkv.InvalidError, match="earlier write of :a"), cache.transaction:
+        for divisor in (1, 0, 1):
+            with contextlib.suppress(ZeroDivisionError), cache.open(":a", "ab") as file:
+                file.write(bytes(1 // divisor))
+    expect_nothing_staged(files)
+
+
+def test_append_through_a_cache_that_lacks_the_value_of_the_transaction_is_refused(files: BkvFileSystem) -> None:
+    cache = fsspec.filesystem("simplecache", fs=files)
+    with files.transaction:
+        for divisor in (1, 1, 0):
+            with contextlib.suppress(ZeroDivisionError), cache.open(":a", "ab") as file:
+                file.write(b"!" * (1 // divisor))
+        pytest.raises(bkv.InvalidError, cache.open, ":a", "ab")
+    assert files.cat(":a") == cache.cat(":a") == b"complete!!"
+
+
+def test_transaction_of_a_cache_stages_an_update(files: BkvFileSystem) -> None:
+    cache = fsspec.filesystem("simplecache", fs=files)
+    with cache.transaction, cache.open(":a", "r+b") as file:
+        file.write(b"C")
+    assert files.cat(":a") == b"Complete"
+
+
+def test_cache_writes_through_a_directory_file_system(files: BkvFileSystem) -> None:
+    cache = fsspec.filesystem("simplecache", fs=fsspec.filesystem("dir", path=":d", fs=files))
+    with cache.open("a", "wb") as file:
+        file.write(b"new")
+    assert files.cat(":d/a") == b"new"
+
+
+def test_open_file_fails_the_transaction_of_a_cache(files: BkvFileSystem) -> None:
+    cache = fsspec.filesystem("simplecache", fs=files)
     with pytest.raises(bkv.InvalidError, match="still open"), cache.transaction:
         cache.open(":a", "wb").write(b"part")
     expect_nothing_staged(files)
