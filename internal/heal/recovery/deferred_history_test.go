@@ -173,25 +173,37 @@ func TestKnownIssueStepsLeaveInterleavedCommitsOfANewBranchAboveDeferredHistory(
 	ExpectRevision(t, servers.CloneFrom(), "origin/shared", MustReturn(labs[1].Resolve(ctx, "shared")))
 }
 
-func TestKnownIssueNewBranchResendsTheHistoryOfAHeadThatWasPushedBack(t *testing.T) {
-	ctx, servers := t.Context(), startRemote(t, 2)
-	analyst := servers.CloneFrom()
-	CommitRandomValues(t, analyst, "old", 20, 50_000)
-	ExpectPush(t, analyst, bkv.PushSaved, nil)
-	restoreBackups := servers.TakeBackups()
-	SaveNewCommit(t, analyst, "seen")
-	lab := servers.CloneLazily()
-	MustSucceed(SwitchTo(ctx, lab, "lab", "main"))
-	SaveNewCommit(t, analyst, "unseen")
-	restoreBackups()
-	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
-	analyst, lab = reopenClone(servers, analyst), reopenClone(servers, lab)
-	MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
+func TestNewBranchAtALostHeadSendsNoEarlierHistory(t *testing.T) {
+	for name, test := range map[string]struct{ isLazy, isPushedBack bool }{
+		"lazy,pushed back": {true, true}, "full,pushed back": {false, true}, "full,diverged": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, servers := t.Context(), startRemote(t, 2)
+			analyst := servers.CloneFrom()
+			CommitRandomValues(t, analyst, "old", 20, 50_000)
+			ExpectPush(t, analyst, bkv.PushSaved, nil)
+			restoreBackups := servers.TakeBackups()
+			SaveNewCommit(t, analyst, "seen")
+			lab := servers.CloneFrom()
+			if test.isLazy {
+				lab = servers.CloneLazily()
+			}
+			MustSucceed(SwitchTo(ctx, lab, "lab", "main"))
+			SaveNewCommit(t, analyst, "unseen")
+			restoreBackups()
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
+			if lab = reopenClone(servers, lab); test.isPushedBack {
+				MustReturn(reopenClone(servers, analyst).Sync(ctx, bkv.SyncOptions{}))
+			} else {
+				SaveNewCommit(t, servers.CloneFrom(), "diverged")
+			}
 
-	CommitKey(t, lab, "result", "1")
-	var failure error
-	if result := MustReturn(lab.Sync(ctx, bkv.SyncOptions{})); result.DataBytes > 500_000 {
-		failure = fmt.Errorf("the sync of one key has transferred %d bytes", result.DataBytes)
+			commit := CommitKey(t, lab, "result", "1")
+			if result := MustReturn(lab.Sync(ctx, bkv.SyncOptions{})); result.DataBytes > 100_000 {
+				t.Errorf("the sync of one key has transferred %d bytes, expected at most 100,000", result.DataBytes)
+			}
+			ExpectRevision(t, servers.CloneFrom(), "origin/lab", commit)
+			servers.ExpectOnEachServer(lab, "lab")
+		})
 	}
-	knownissue.ExpectFailure(t, "XO12", "has transferred", failure)
 }

@@ -215,12 +215,10 @@ func (a *attempt) excludeLinks(ctx context.Context, s *server, links []slice.Lin
 			continue
 		}
 		heads := []object.Hash{last.Head}
-		// The clone may lack the last head, whose slice also serves the linked one if that is its ancestor.
-		linked, err := s.FindMove(ctx, record.Ref, link.Sequence)
-		if err == nil && linked.Slice == link.Address && !a.local.Graph.Contains(last.Head) {
-			var isIncluded bool
-			if isIncluded, err = catchup.IsAncestor(ctx, a.session, s.Member, linked.Head, linked.Generation, last); isIncluded {
-				heads = append(heads, linked.Head)
+		if !a.local.Graph.Contains(last.Head) {
+			var ancestor object.Hash
+			if ancestor, err = a.findStoredAncestor(ctx, s, link, record); !ancestor.IsZero() {
+				heads = append(heads, ancestor)
 			}
 		}
 		if err != nil && !errors.Is(err, catchup.ErrNoCopy) {
@@ -233,4 +231,37 @@ func (a *attempt) excludeLinks(ctx context.Context, s *server, links []slice.Lin
 		a.mutex.Unlock()
 	}
 	return a.restart(cause)
+}
+
+// maxSearchedMoveCount bounds the moves that findStoredAncestor reads. Without a result, the upload is only larger.
+const maxSearchedMoveCount = 1024
+
+// findStoredAncestor returns a commit of the clone that the head of record on s contains, or zero. That is the head of link, or else that
+// of the newest move up to the sequence of link. A restore may have removed the move of link, so the clone's seen moves give its head.
+func (a *attempt) findStoredAncestor(ctx context.Context, s *server, link slice.Link, record replica.Record) (none object.Hash, _ error) {
+	var candidates []commitlog.Move
+	for _, m := range a.session.Members {
+		if seen := m.GetSeenMove(record.Name); seen.Slice == link.Address && len(candidates) == 0 {
+			candidates = append(candidates, seen.Move)
+		}
+	}
+	moveCount := 0
+	for move, err := range s.IterateMoves(ctx, record.Ref, link.Sequence) {
+		if err != nil {
+			return none, err
+		} else if isStored, _ := a.local.Store.Has(move.Head); isStored || move.Slice == link.Address {
+			candidates = append(candidates, move)
+			break
+		} else if moveCount++; moveCount == maxSearchedMoveCount {
+			break
+		}
+	}
+	for _, move := range slices.CompactFunc(candidates, func(a, b commitlog.Move) bool { return a.Head == b.Head }) {
+		if isIncluded, err := catchup.IsAncestor(ctx, a.session, s.Member, move.Head, move.Generation, record.GetMove()); err != nil {
+			return none, err
+		} else if isIncluded {
+			return move.Head, nil
+		}
+	}
+	return none, nil
 }
