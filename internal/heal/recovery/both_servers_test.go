@@ -285,6 +285,24 @@ func TestRepairReturnsAnEmptiedTagToItsCommit(t *testing.T) {
 	}
 }
 
+func TestPushOfAnEmptiedTagLeavesNoLostMark(t *testing.T) {
+	ctx, servers, offsite := t.Context(), startWithSmallPacks(t, 2), newRemote(t, 1)
+	lab := servers.CloneFrom()
+	pushVersions(t, lab, "first")
+	commit := pushVersions(t, lab, "tagged")["tagged"]
+	MustReturn(lab.CreateTag(ctx, "release", commit.String()))
+	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
+	MustReturn(bkv.CopyRemote(ctx, servers.URLs, offsite.URLs, bkv.CopyOptions{}, servers.Options.Remote))
+	corruptVersion(servers, "tagged", 0, 1)
+	acceptLoss(servers)
+	MustReturn(servers.CloneFrom().Push(ctx, bkv.PushOptions{Tags: true}))
+
+	MustReturn(bkv.CopyRemote(ctx, servers.URLs, offsite.URLs, bkv.CopyOptions{}, servers.Options.Remote))
+	MustReturn(bkv.CopyRemote(ctx, offsite.URLs, servers.URLs, bkv.CopyOptions{Replace: true}, servers.Options.Remote))
+	ExpectRevision(t, servers.CloneFrom(), "release", commit)
+	expectIdleRepair(servers)
+}
+
 func TestFetchFromAnotherRepositoryLeavesAnEmptiedTag(t *testing.T) {
 	ctx, servers, otherServers := t.Context(), startWithSmallPacks(t, 1), newRemote(t, 1)
 	emptyTag(t, servers, false)
