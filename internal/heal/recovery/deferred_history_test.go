@@ -3,12 +3,16 @@ package recovery_test
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/objectwalk"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tracking"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 func TestStepOfALazyLabRestoresItsHeadAboveDeferredHistory(t *testing.T) {
@@ -141,7 +145,7 @@ func TestLazyCloneSyncsItsOwnCommitOnAnotherLocalBranch(t *testing.T) {
 	ExpectRevision(t, servers.CloneLazily(), "origin/release", commit)
 }
 
-func TestKnownIssueStepsLeaveInterleavedCommitsOfANewBranchAboveDeferredHistory(t *testing.T) {
+func TestStepsRestoreInterleavedCommitsOfANewBranchAboveDeferredHistory(t *testing.T) {
 	servers := startWithSmallPacks(t, 2)
 	ctx, analyst := t.Context(), servers.CloneFrom()
 	PushLongHistory(t, analyst)
@@ -162,14 +166,9 @@ func TestKnownIssueStepsLeaveInterleavedCommitsOfANewBranchAboveDeferredHistory(
 	for index := range 10 {
 		MustSucceed(RunMaintenanceStep(ctx, labs[index%2]))
 	}
-	var failure error
 	if servers.GetHealth(0) == bkv.ServerLost {
-		failure = errors.New("the steps have left both servers out of service")
+		t.Fatal("the steps have left both servers out of service")
 	}
-	knownissue.ExpectFailure(t, "XO4", "out of service", failure)
-
-	_, _ = labs[0].Repair(ctx, bkv.RepairOptions{}) // It lacks the other lab's values.
-	expectRepair(t, labs[1], bkv.RepairOptions{}, nil)
 	ExpectRevision(t, servers.CloneFrom(), "origin/shared", MustReturn(labs[1].Resolve(ctx, "shared")))
 }
 
@@ -206,4 +205,86 @@ func TestNewBranchAtALostHeadSendsNoEarlierHistory(t *testing.T) {
 			servers.ExpectOnEachServer(lab, "lab")
 		})
 	}
+}
+
+func TestStepRestoresALostCommitThatReusesAValueOfTheServers(t *testing.T) {
+	for _, isDeferred := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isDeferred=%t", isDeferred), func(t *testing.T) {
+			servers := startWithSmallPacks(t, 2)
+			ctx, analyst := t.Context(), servers.CloneFrom()
+			if isDeferred {
+				PushLongHistory(t, analyst)
+			}
+			CommitRandomValues(t, analyst, "old", 1, 300_000)
+			ExpectPush(t, analyst, bkv.PushSaved, nil)
+			reverted := CommitRandomValues(t, analyst, "old", 1, 200_000)
+			ExpectPush(t, analyst, bkv.PushSaved, nil)
+			backups, lab := []string{servers.BackUp(0), servers.BackUp(1)}, servers.CloneLazily()
+			MustReturn(lab.Revert(ctx, reverted.String(), bkv.PickOptions{}))
+			MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+			head := MustReturn(lab.Resolve(ctx, "main"))
+			MustReturn(lab.CollectGarbage(ctx, bkv.GCOptions{MaxSize: 50_000}))
+			if MustReturn(objectwalk.HasAddedObjects(ctx, GetStore(lab).Local, head)) {
+				t.Fatal("the lab has the value")
+			}
+			for index, backup := range backups {
+				restoreDisk(servers, index, backup)
+			}
+			expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Start: true}, nil)
+
+			for range 2 {
+				MustSucceed(RunMaintenanceStep(ctx, lab))
+			}
+			if servers.GetHealth(0) == bkv.ServerLost {
+				t.Fatal("the steps have left both servers out of service")
+			}
+			ExpectRevision(t, servers.CloneFrom(), "origin/main", head)
+			servers.ExpectOnEachServer(lab, "main")
+		})
+	}
+}
+
+func TestLazyReadFindsAPushedBackCommitAfterARollbackInPlace(t *testing.T) {
+	ctx, servers := t.Context(), startRemote(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "old")
+	restoreBackups := servers.TakeBackups()
+	PushCommits(t, analyst, "seen", 3, 1)
+	CommitKey(t, analyst, "key", "value")
+	ExpectPush(t, analyst, bkv.PushSaved, nil)
+	lab := servers.CloneLazily()
+	restoreBackups()
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
+	MustReturn(reopenClone(servers, analyst).Sync(ctx, bkv.SyncOptions{}))
+
+	ExpectValue(t, reopenClone(servers, lab), "main", "key", "value")
+}
+
+func TestLazyReadOfALostHeadSucceedsAfterAFailedReadOfItsSlice(t *testing.T) {
+	ctx, servers := t.Context(), startRemote(t, 1)
+	SaveNewCommit(t, servers.CloneFrom(), "first")
+	firstPack := filepath.Base(servers.GlobFiles(0, "store-*/packs/*/*.data")[0])
+	restoreRecords, writer := backUpLengthRecords(servers), servers.CloneFrom()
+	CommitRandomValues(t, writer, "large", 1, 300_000)
+	lost := CommitKey(t, writer, "key", "value")
+	ExpectPush(t, writer, bkv.PushSaved, nil)
+	var isReadOnly, failsPackReads atomic.Bool
+	reader := servers.WithRequestErrors(0, func(request transport.Request) error {
+		isLostPack := strings.HasSuffix(request.Path, ".data") && !strings.HasSuffix(request.Path, firstPack)
+		if (isReadOnly.Load() && IsWrite(request)) || (failsPackReads.Load() && isLostPack) {
+			return transport.ErrRejected
+		}
+		return nil
+	}).CloneLazily()
+	restoreRecords()
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
+	isReadOnly.Store(true)
+	MustReturn(reader.Fetch(ctx, bkv.FetchOptions{}))
+
+	failsPackReads.Store(true)
+	if _, err := reader.Get(ctx, lost.String(), "key"); err == nil {
+		t.Fatal("the read has needed no pack")
+	}
+	failsPackReads.Store(false)
+	ExpectValue(t, reader, lost.String(), "key", "value")
 }

@@ -41,7 +41,7 @@ func TestKnownIssueNewEpochMakesALabResendItsPartialPushes(t *testing.T) {
 	knownissue.ExpectFailure(t, "of a resent backlog", "has sent", failure)
 }
 
-func TestKnownIssueNewBranchFromAHeadThatWasPushedBackFailsAfterAnAcceptedLoss(t *testing.T) {
+func TestNewBranchFromAHeadThatWasPushedBackIsSavedAfterAnAcceptedLoss(t *testing.T) {
 	ctx, servers := t.Context(), startRemote(t, 2)
 	analyst := servers.CloneFrom()
 	commits := pushVersions(t, analyst, "first", "gap", "last")
@@ -59,8 +59,6 @@ func TestKnownIssueNewBranchFromAHeadThatWasPushedBackFailsAfterAnAcceptedLoss(t
 	analyst, lab = reopenClone(servers, analyst), reopenClone(servers, lab)
 	MustReturn(analyst.Sync(ctx, bkv.SyncOptions{}))
 
-	_, err := lab.Sync(ctx, bkv.SyncOptions{})
-	knownissue.ExpectFailure(t, "XO12", "its loss has been accepted", err)
-	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	ExpectValue(t, servers.CloneLazily(), "origin/lab", "result", "1")
 }

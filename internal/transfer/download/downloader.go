@@ -163,7 +163,7 @@ func (d *Downloader) selectServers(session *replica.Session) []*server {
 	return servers
 }
 
-// refreshServers replaces previous if a store directory has changed, as after a restore, and reports whether d has other servers now.
+// refreshServers replaces previous if a store directory or an epoch has changed, as after a restore, and reports whether d has other servers now.
 func (d *Downloader) refreshServers(ctx context.Context, previous []*server) (hasChanged bool, err error) {
 	if err := d.connectSlot.Acquire(ctx, 1); err != nil {
 		return false, err
@@ -180,7 +180,9 @@ func (d *Downloader) refreshServers(ctx context.Context, previous []*server) (ha
 	err = run(ctx, func(ctx context.Context) error { return fork.Refresh(ctx, nil) })
 	for _, s := range d.servers {
 		m := fork.Members[slices.Index(fork.GetURLs(), s.member.URL)]
-		hasChanged = hasChanged || (m.Files.GetDirectory() != s.member.Files.GetDirectory() && !m.HasFailed())
+		// After a rollback in place, the cached records of the earlier epoch make each read of a record report a loss.
+		hasNewEpoch := !d.options.IsOperation && m.GetMembership().Epoch != s.member.GetMembership().Epoch
+		hasChanged = hasChanged || ((m.Files.GetDirectory() != s.member.Files.GetDirectory() || hasNewEpoch) && !m.HasFailed())
 	}
 	if !hasChanged {
 		return false, err

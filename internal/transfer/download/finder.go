@@ -60,7 +60,8 @@ type finder struct {
 
 func newFinder(listHeads func() []Target, local object.Reader, isStrict bool) *finder {
 	return &finder{
-		listHeads: listHeads, local: local, isStrict: isStrict, searchSlot: semaphore.NewWeighted(1), search: search{isVisited: map[sliceID]bool{}, isExhausted: map[boundary]bool{}, walkedCounts: map[boundary]int{}},
+		listHeads: listHeads, local: local, isStrict: isStrict, searchSlot: semaphore.NewWeighted(1),
+		search:    search{isVisited: map[sliceID]bool{}, isUnanswered: map[sliceID]bool{}, isExhausted: map[boundary]bool{}, walkedCounts: map[boundary]int{}},
 		locations: map[codec.ID][]objectindex.Location{}, commitLinks: map[codec.ID]Target{}, packs: map[codec.ID]packUsage{},
 		locationLimit: pipeline.SelectBufferSize(maxLocationCount, maxLocationCount/8), childLocations: map[object.Hash]objectindex.Location{}, uploadsByPart: map[sliceID]slice.Address{},
 	}

@@ -33,7 +33,9 @@ type search struct {
 	// skipped are the slices that skippedBy has, and unreadable those without an intact copy.
 	skipped, unreadable []Target
 	skippedBy           boundary
-	large               []*largeTable
+	// isUnanswered has those of unreadable whose last read a server has failed.
+	isUnanswered map[sliceID]bool
+	large        []*largeTable
 	// isExhausted has the boundaries with which a lookup has visited every slice.
 	isExhausted map[boundary]bool
 	// walkedCounts has for each boundary the number of targets that the walk had when it last ran out of them.
@@ -128,6 +130,7 @@ func (l *lookup) visitSlices(ctx context.Context, targets []Target) error {
 			l.large = append(l.large, &largeTable{Table: t, target: targets[index]})
 		} else if !t.HasEntries {
 			l.unreadable = append(l.unreadable, targets[index])
+			l.isUnanswered[getSliceID(t.Address)] = err != nil || l.reader.GetFailure() != nil
 		}
 	}
 	if err == nil {
@@ -201,7 +204,7 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 	if err != nil {
 		return err
 	}
-	// A restore removes the slices of lost heads. That is final, and hides no slice of a move, unless the server has such a move again.
+	// A restore removes the slices of lost heads. That is final once every server has answered, and hides no slice of a move, unless the server has such a move again.
 	isUnreferenced := map[sliceID]bool{}
 	if !l.isStrict {
 		unreferenced := listUnreferenced(l.reader.session)
@@ -214,12 +217,13 @@ func (l *lookup) searchUnindexed(ctx context.Context, searched boundary) error {
 		others = append(unreferenced, others...)
 	}
 	mayHideMoves := func(target Target) bool { return !isUnreferenced[getSliceID(target.Address)] }
-	retried := slices.DeleteFunc(slices.Clone(l.unreadable), func(target Target) bool { return !mayHideMoves(target) })
+	needsRetry := func(target Target) bool { return mayHideMoves(target) || l.isUnanswered[getSliceID(target.Address)] }
+	retried := slices.DeleteFunc(slices.Clone(l.unreadable), func(target Target) bool { return !needsRetry(target) })
 	for _, target := range retried {
 		delete(l.isVisited, getSliceID(target.Address))
 	}
 	l.walk.Restore(retried)
-	l.unreadable = slices.DeleteFunc(l.unreadable, mayHideMoves)
+	l.unreadable = slices.DeleteFunc(l.unreadable, needsRetry)
 	if err = l.runWalk(ctx, searched, others); err == nil && len(l.missing) > 0 && slices.ContainsFunc(l.unreadable, mayHideMoves) {
 		// The links of a lost slice are lost too, so the heads and the index may not lead to the slice of an earlier move.
 		if err = l.reader.run(ctx, searched.server, func(ctx context.Context) (err error) {
