@@ -23,6 +23,24 @@ const (
 // sourceSetting of a copy has the settings of its source, as a JSON object. They take effect at a replacement.
 const sourceSetting = "source-settings"
 
+// rebuildSetting marks a new remote from the first write of its replacement to the last. The value is its repository, since release 0.5
+// passes every setting on to a copy.
+const rebuildSetting = "unfinished-rebuild"
+
+// IsUnfinishedRebuild reports whether s may lack any ref of the remote that it is to replace. Release 0.5 completes a replacement without
+// deleting the setting.
+func (s Snapshot) IsUnfinishedRebuild() bool {
+	_, isCopy := s.GetCopyTime()
+	return isCopy && s.Settings[rebuildSetting] == s.Repository.String()
+}
+
+// SetUnfinishedRebuild sets the result of IsUnfinishedRebuild for a copy.
+func (s *Snapshot) SetUnfinishedRebuild(isUnfinished bool) {
+	if delete(s.Settings, rebuildSetting); isUnfinished {
+		s.Settings[rebuildSetting] = s.Repository.String()
+	}
+}
+
 func formatTime(unixTime int64) string { return time.Unix(unixTime, 0).UTC().Format(time.RFC3339) }
 
 // parseTime returns 0 for a malformed value.
@@ -127,7 +145,7 @@ func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
 			times[id] = min(unixTime, parseTime(value))
 		} else if id, isReplaced := strings.CutPrefix(name, replacementPrefix); isReplaced {
 			times[id] = unixTime
-		} else if name != sourceSetting {
+		} else if name != sourceSetting && name != rebuildSetting {
 			settings[name] = value
 		}
 	}

@@ -167,9 +167,11 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 	current, source := c.session.GetSnapshot(), c.source.GetSnapshot()
 	next := current.NewVersion(c.session.GenerateID())
 	// A new destination requires exactly the features of its source, so that a rebuild locks no client out. A used one keeps its own too.
-	if isRelated, _ := current.CompareLineage(source); !isRelated {
+	isRelated, _ := current.CompareLineage(source)
+	if !isRelated {
 		next.RequiredFeatures = nil
 	}
+	next.SetUnfinishedRebuild(c.mode.replaces() && !replaces && (!isRelated || current.IsUnfinishedRebuild()))
 	next.RequiredFeatures = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.RequiredFeatures, source.RequiredFeatures))))
 	next.MarkAsCopy(source, unixTime)
 	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.

@@ -57,23 +57,58 @@ func TestLabRefusesARemoteThatIsCreatedDuringItsCommand(t *testing.T) {
 	}
 }
 
+// killRebuild kills the replacement of offsite by successor before its first entry.
+func killRebuild(t *testing.T, offsite, successor *fixture) {
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	killed := successor.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+		if request.Operation == transport.OperationAppend && strings.Contains(request.Path, "/heads/") {
+			kill()
+			return transport.ErrNoConnection
+		}
+		return send(request)
+	})
+	_, err := bkv.CopyRemote(ctx, offsite.URLs, successor.URLs, bkv.CopyOptions{Replace: true}, getJointOptions(offsite.Remote, killed))
+	expectError(t, "the killed rebuild", err, context.Canceled)
+}
+
+func TestUnfinishedRebuildServesNoNewClone(t *testing.T) {
+	for _, replaces := range []bool{true, false} {
+		t.Run(fmt.Sprintf("replaces=%t", replaces), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				ctx, offsite, successor := t.Context(), f.newDestination(1), f.newDestination(2)
+				f.newLab("main").save(1)
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				analyst := successor.CloneFrom()
+				CommitKey(t, analyst, "note", "1")
+				for range 2 {
+					killRebuild(t, offsite, successor)
+					_, err := analyst.Fetch(ctx, bkv.FetchOptions{})
+					expectError(t, "Fetch", err, replica.ErrUnfinishedRebuild)
+					_, err = analyst.Push(ctx, bkv.PushOptions{})
+					expectError(t, "Push", err, replica.ErrUnfinishedRebuild)
+					_, err = bkv.ListRemote(ctx, successor.URLs, successor.Options.Remote)
+					expectError(t, "ListRemote", err, replica.ErrUnfinishedRebuild)
+				}
+				options := successor.Options.Remote
+				options.AllowPartial = true
+				MustReturn(bkv.ListRemote(ctx, successor.URLs, options))
+
+				offsite.copyTo(successor, bkv.CopyOptions{Replace: replaces}, bkv.PushSaved, nil)
+				MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{}))
+				ExpectRevision(t, analyst, "origin/main", f.ReadHeads(0)["heads/main"])
+			})
+		})
+	}
+}
+
 func TestCopyFromAnUnfinishedRebuildKeepsTheDatesOfTheOffsiteCopy(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		heads, offsite, successor := f.newLab("main").saveHourly(2), f.newDestination(1), f.newDestination(2)
 		f.sendHeartbeat()
 		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
 		time.Sleep(time.Hour)
-		ctx, kill := context.WithCancel(t.Context())
-		defer kill()
-		killed := successor.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
-			if request.Operation == transport.OperationAppend && strings.Contains(request.Path, "/heads/") {
-				kill()
-				return transport.ErrNoConnection
-			}
-			return send(request)
-		})
-		_, err := bkv.CopyRemote(ctx, offsite.URLs, successor.URLs, bkv.CopyOptions{Replace: true}, getJointOptions(offsite.Remote, killed))
-		expectError(t, "the killed rebuild", err, context.Canceled)
+		killRebuild(t, offsite, successor)
 
 		successor.copyTo(offsite, bkv.CopyOptions{}, bkv.PushUpToDate, nil)
 		offsite.expectDates(heads, false)

@@ -83,6 +83,8 @@ func (a *attempt) run(ctx context.Context) error {
 		return a.bypassStalls(servers, a.beginOn, bypassesStall)
 	}, a.early != nil); err != nil {
 		return err
+	} else if a.session.GetSnapshot().IsUnfinishedRebuild() {
+		return replica.ErrUnfinishedRebuild
 	}
 	slog.Debug("records read")
 	if err := a.refuseLostTags(ctx); err != nil {

@@ -111,7 +111,7 @@ func (r Reader) readRecentMoves(ctx context.Context, maxCount int) (map[*replica
 	if err := r.session.Refresh(ctx, nil); err != nil {
 		return nil, err
 	}
-	if err := r.session.CheckLosses(ctx); err != nil {
+	if err := cmp.Or(r.session.CheckRebuildFinished(), r.session.CheckLosses(ctx)); err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex

@@ -103,7 +103,7 @@ func collectMoves(ctx context.Context, m *replica.Member, ref commitlog.RefID, e
 func (r Reader) readRefs(ctx context.Context, patterns backend.Patterns) (replica.Refs, error) {
 	refs, err := r.session.ReadRefs(ctx, patterns)
 	if err == nil {
-		err = r.session.CheckHeads(ctx, refs)
+		err = cmp.Or(r.session.CheckRebuildFinished(), r.session.CheckHeads(ctx, refs))
 	}
 	return refs, err
 }
