@@ -1,6 +1,7 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ type FetchResult struct {
 // its work and returns ErrPartial. An interrupted fetch continues where it stopped. If a head leads to an
 // object that no server has, Fetch updates the other branches and returns ErrCorrupt.
 //
-// If the remote has lost a commit that was a head there, Fetch pushes it back: to its branch if that is a
+// If the remote has lost a commit that was a head there, Fetch pushes it back, whether options select it or not: to its branch if that is a
 // fast-forward, and otherwise to a new branch, recovered/BRANCH-HASH. Without write access it warns, and
 // keeps the commit. A lazy clone that lacks the objects of a lost saved commit returns ErrCorrupt, once.
 func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result FetchResult, err error) {
@@ -128,7 +129,7 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 		if err := t.downloadPrefixes(ctx, fetched, options); err != nil {
 			return err
 		}
-		return t.requireStoredTags(listing, options)
+		return cmp.Or(t.tracker.RestoreUnfetchedHeads(ctx, patterns), t.requireStoredTags(listing, options))
 	})
 	result.Add(listingCounters)
 	return result, err

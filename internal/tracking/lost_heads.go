@@ -17,11 +17,18 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	if err := s.queueIncompleteHeads(ctx); err != nil {
 		return err
 	}
+	return s.RestoreUnfetchedHeads(ctx, nil)
+}
+
+// RestoreUnfetchedHeads is RestoreLostHeads after a Fetch of fetched, which has handled the heads that it selects. It does not try an
+// incomplete head again.
+func (s *Session) RestoreUnfetchedHeads(ctx context.Context, fetched backend.Patterns) error {
 	state, err := s.Store.Local.GetState()
-	if err != nil {
+	if err != nil || slices.Contains(fetched, "*") {
 		return err
 	}
-	pending := pendingHeads.listHeads(state, s.RemoteName)
+	isFetched := fetched.NewMatcher()
+	pending := slices.DeleteFunc(pendingHeads.listHeads(state, s.RemoteName), func(head backend.Head) bool { return isFetched(head.Name) })
 	expected, err := ListHeads(s.Store.Local, s.RemoteName)
 	if err != nil {
 		return err
@@ -29,7 +36,9 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	return s.Remote.RestoreLostHeads(ctx, expected, len(pending) > 0, func(lost []backend.Head) (err error) {
 		var names backend.Patterns
 		for _, head := range slices.Concat(lost, pending) { // a fetch also releases those that another clone has pushed back
-			names = append(names, head.Name)
+			if !isFetched(head.Name) {
+				names = append(names, head.Name)
+			}
 		}
 		if len(names) > 0 {
 			_, err = s.Fetch(ctx, names)
