@@ -88,7 +88,7 @@ func listEarlierLinks(ctx context.Context, m *replica.Member, ref commitlog.RefI
 
 // HasHead reports whether the slices of move, a move on m, hold its commit.
 func HasHead(ctx context.Context, session *replica.Session, m *replica.Member, move commitlog.Move) (bool, error) {
-	history, err := readParents(ctx, session, m, move.Generation-1, move, false)
+	history, err := readParents(ctx, session, m, move.Generation, move, false)
 	_, found := history.parents[move.Head]
 	return found, err
 }

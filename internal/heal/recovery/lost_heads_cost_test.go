@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -54,16 +53,14 @@ func TestStepDownloadsNoDeferredHistoryForEachLostHead(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFullRepairReadsTheHistoryForEachLostHead(t *testing.T) {
+func TestFullRepairReadsTheHistoryOnceForAllBranches(t *testing.T) {
 	t.Parallel()
 	measureRepair := func(labCount int) int64 {
 		servers, operator := loseFetchedHeads(t, labCount)
 		_, byteCount := servers.CountReads(func() { expectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt) })
 		return byteCount
 	}
-	var failure error
 	if few, many := measureRepair(1), measureRepair(8); many > 2*few {
-		failure = fmt.Errorf("the repair has read %d bytes for 1 lost head and %d for 8, expected less than twice as many", few, many)
+		t.Errorf("the repair has read %d bytes for 1 lost head and %d for 8, expected less than twice as many", few, many)
 	}
-	knownissue.ExpectFailure(t, "RV1", "less than twice", failure)
 }
