@@ -1,6 +1,7 @@
 package heal_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/replica"
 )
 
 // admit runs a plain admission, which expectRepair does not.
@@ -177,4 +179,27 @@ func TestReplacementOfTheOnlyIntactServerCanBeUndone(t *testing.T) {
 		main.save(1)
 		f.expectHealed()
 	})
+}
+
+func TestAdmissionMarksAReplacedServerThatItsRepositoryHasNeverStored(t *testing.T) {
+	for _, isRehearsal := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRehearsal=%t", isRehearsal), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				f.newLab("main").save(1)
+				spares := f.newDestination(2)
+				f.Options.Remote = getJointOptions(f.Remote, spares.Remote)
+				spares.ReplaceDisk(1, "")
+				keptURL, expectedErr := f.URLs[0], replica.ErrRetired
+				if isRehearsal { // The operator corrects a URL of a real server.
+					spares.restore(0, f.BackUp(0))
+					keptURL, expectedErr = spares.URLs[0], bkv.ErrPartial
+				}
+				operator := f.newOperatorAt(keptURL, f.URLs[1])
+				MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, keptURL, spares.URLs[1]))
+				f.admit(operator, nil)
+				_, err := bkv.ListRemote(t.Context(), f.URLs[1:], f.Options.Remote)
+				expectError(t, "ListRemote of the earlier URL", err, expectedErr)
+			})
+		})
+	}
 }

@@ -185,6 +185,9 @@ func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (a
 			index = s.findVacancy(next)
 		}
 		vacant := &next.Members[index]
+		if s.former.url != "" && s.former.directory == "" && len(admitted) == 1 && len(s.Members) == 2 {
+			s.former.directory = vacant.Directory
+		}
 		*vacant = commitlog.Membership{Directory: m.Files.GetDirectory(), Epoch: s.GenerateID(), EpochCount: vacant.EpochCount, StaleReasons: commitlog.StaleAdmission}
 		if isNamed || errors.Is(m.GetError(), ErrRetired) {
 			vacant.StaleReasons |= commitlog.StaleLoss // Earlier requests can still reach a directory that has kept its identity.
@@ -204,7 +207,7 @@ func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (a
 }
 
 // formerServer is the one that the clone's last change of URLs has removed from a pair, while the other stayed. Only the clone's
-// own configuration supplies url, never a file of the remote.
+// own configuration supplies url, never a file of the remote. directory is empty until an admission if the clone had stored none.
 type formerServer struct{ url, directory string }
 
 func (s *serverState) hasRetirementNotice() bool {
@@ -216,7 +219,7 @@ func (s *serverState) hasRetirementNotice() bool {
 func (s *Session) retireFormerServer(ctx context.Context, successors []*Member) {
 	former, newest := s.former, s.GetSnapshot()
 	isCopied := slices.ContainsFunc(successors, func(m *Member) bool { return m.Files.GetDirectory() == former.directory })
-	if former.url == "" || slices.Contains(s.Config.URLs, former.url) || (newest.FindMember(former.directory) >= 0 && !isCopied) {
+	if former.directory == "" || slices.Contains(s.Config.URLs, former.url) || (newest.FindMember(former.directory) >= 0 && !isCopied) {
 		return
 	}
 	config := s.Config

@@ -374,6 +374,11 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 			}
 		}
 	}
+	// Commands that only read store no directory. The admission then takes that of the member which it replaces.
+	if removed := slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return slices.Contains(next, m.URL) }); len(s.Members) == 2 &&
+		len(removed) == 1 && s.snapshot.Generation == 0 {
+		stored.former = formerServer{url: removed[0].URL}
+	}
 	if len(stored.servers) == 0 && len(next) > 0 && s.snapshot.Generation > 0 {
 		// Every real snapshot outranks this one, which keeps the repository and the number of its servers. A successor may have more.
 		stored.snapshot = commitlog.Snapshot{Generation: 1, Repository: s.snapshot.Repository, Settings: s.snapshot.SelectReplacementSettings()}
@@ -390,7 +395,7 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 			return change, err
 		}
 	}
-	if s.stored != nil {
+	if s.stored != nil || stored.former.url != "" {
 		if err := writeState(config, stored.encode(0), true); err != nil {
 			return change, err
 		}
