@@ -60,6 +60,23 @@ func (s Snapshot) GetCopyTime() (unixTime int64, isCopy bool) {
 	return unixTime, isCopy
 }
 
+// ExtendLossesOfCopy returns s.Losses for a read of dates. A copy keeps a head that its source has lost, and never learns when a clone has
+// pushed that back. So each loss lasts until the next replacement from a copy, or for good while s is one.
+func (s Snapshot) ExtendLossesOfCopy() []Loss {
+	losses, endTime := slices.Clone(s.Losses), int64(0)
+	if s.hasCompleteCopy() {
+		endTime = math.MaxInt64
+	}
+	for index, loss := range slices.Backward(losses) {
+		if loss.StartTime > 0 {
+			endTime = loss.UnixTime
+		} else {
+			losses[index].UnixTime = max(loss.UnixTime, endTime)
+		}
+	}
+	return losses
+}
+
 // hasCompleteCopy reports whether s is that of a copy with a complete run. A return of lost data marks a remote in use as a copy too, but
 // with the time 0.
 func (s Snapshot) hasCompleteCopy() bool {

@@ -295,3 +295,27 @@ func TestReturnKeepsAHeadThatAnAcceptedLossHasDiscarded(t *testing.T) {
 		MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{}))
 	})
 }
+
+func TestCopyRefusesTheDatesAtWhichItsSourceHadLostAHead(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main, offsite, rebuilt := f.newLab("main"), f.newDestination(1), f.newDestination(2)
+		restored := main.saveHourly(1)[0]
+		backups := []string{f.BackUp(0), f.BackUp(1)}
+		main.saveHourly(1)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		f.restoreBackups(backups...)
+		f.admit(newOperator(f.Remote), nil)
+		time.Sleep(time.Hour)
+		restored.date = time.Now()
+		time.Sleep(time.Hour)
+		MustReturn(main.Sync(t.Context(), bkv.SyncOptions{}))
+		later := main.saveHourly(2)
+		f.sendHeartbeat()
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		offsite.copyTo(rebuilt, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		for _, remote := range []*fixture{f, offsite, rebuilt} {
+			remote.expectDates([]datedHead{restored}, true)
+			remote.expectDates(later, false)
+		}
+	})
+}

@@ -331,7 +331,7 @@ func (r Reader) findGap(estimates []*estimate, current commitlog.Move, date inte
 	if candidate != "" && !isContinued {
 		return candidate, true
 	}
-	return "a commit that the servers have lost", hasLossBetween(r.session.GetSnapshot().Losses, current.Order, nextOrder, date)
+	return "a commit that the servers have lost", hasLossBetween(r.session.GetSnapshot().ExtendLossesOfCopy(), current.Order, nextOrder, date)
 }
 
 // addRecoveredHeads adds to result the recovered branches of name that show a gap after the move of the first of estimates. One that

@@ -1,0 +1,14 @@
+# An offsite copy gave a head that its source had lost at that date
+
+- **Found by** an independent tester's comparison of dates on the pair, its copy, and a pair rebuilt from that.
+- **How it showed.** The copy had a push that a restore of both servers then lost. For a date between the admission and the push back, the copy and the rebuilt pair gave that head with exit 0, although each reader of the pair had got its parent.
+- **Cause.** The copy keeps the lost move, and skips the later move to the same head. It inherits the loss, but that ends at the admission.
+- **Fix.** On a copy, a loss lasts until the next move of each branch. On a pair that was rebuilt or returned from a copy, it lasts at most until that replacement.
+- **Cost.** Those remotes refuse that interval for every branch, also one that has lost nothing. An idle branch of a copy thus has no dates after a restore. The source answers as before.
+- **Test.** `TestCopyRefusesTheDatesAtWhichItsSourceHadLostAHead`.
+
+| more precise option | why it fails |
+|---|---|
+| refuse only after a move whose order exceeds that of the loss | the order of a loss is also at least the time of the repair, so it exceeds that of each lost move |
+| a run records each branch on which it is ahead of the source | an hourly run usually follows the push back, and then finds equal heads |
+| copy the move that pushes the head back | it says when the interval ends, but a reader still cannot tell that the head before it was lost |
