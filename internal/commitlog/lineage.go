@@ -64,7 +64,7 @@ func (s Snapshot) GetCopyTime() (unixTime int64, isCopy bool) {
 // pushed that back. So each loss lasts until the next replacement from a copy, or for good while s is one.
 func (s Snapshot) ExtendLossesOfCopy() []Loss {
 	losses, endTime := slices.Clone(s.Losses), int64(0)
-	if s.hasCompleteCopy() {
+	if s.HasCompleteCopy() {
 		endTime = math.MaxInt64
 	}
 	for index, loss := range slices.Backward(losses) {
@@ -77,9 +77,9 @@ func (s Snapshot) ExtendLossesOfCopy() []Loss {
 	return losses
 }
 
-// hasCompleteCopy reports whether s is that of a copy with a complete run. A return of lost data marks a remote in use as a copy too, but
+// HasCompleteCopy reports whether s is that of a copy with a complete run. A return of lost data marks a remote in use as a copy too, but
 // with the time 0.
-func (s Snapshot) hasCompleteCopy() bool {
+func (s Snapshot) HasCompleteCopy() bool {
 	for name, value := range s.Settings {
 		if strings.HasPrefix(name, copyPrefix) && parseTime(value) > 0 {
 			return true
@@ -99,7 +99,7 @@ func (s Snapshot) Replaces(repository codec.ID) bool {
 func (s Snapshot) Succeeds(known Snapshot) bool {
 	if s.Replaces(known.Repository) {
 		return true
-	} else if s.hasCompleteCopy() {
+	} else if s.HasCompleteCopy() {
 		return false // An offsite copy inherits every loss, and can have an admission of its own.
 	}
 	hasRestoreBetween := func(startTime, endTime int64) bool { // The loss of a replacement has a StartTime.

@@ -30,6 +30,9 @@ func (c *remoteCopy) checkDirection(ctx context.Context) error {
 		return failure.Errorf(failure.ErrInvalid, "the source is a copy, and is never retired; check both arguments, and use --replace to rebuild from it")
 	case c.mode == modeBeforeMove && source.Replaces(destination.Repository):
 		return failure.Errorf(failure.ErrInvalid, "the source has replaced the destination; check both arguments, or create the destination with `bkv remote init`")
+	case c.mode == modeReplace && isSourceCopy && !source.HasCompleteCopy() && !c.isDestinationInUse() && !c.source.Config.AllowPartial:
+		return failure.Errorf(failure.ErrInvalid, "the source is a copy that no run has completed, so it may lack any ref; "+
+			"complete it first, or add --allow-partial to rebuild from what it has")
 	case c.mode == modeCopy && !isDestinationCopy && (source.IsCopyOf(destination.Repository) || destination.Replaces(source.Repository)):
 		if isSourceCopy {
 			return errDestinationInUse

@@ -102,6 +102,20 @@ func TestUnfinishedRebuildServesNoNewClone(t *testing.T) {
 	}
 }
 
+func TestRebuildFromAnUnfinishedCopyNeedsAllowPartial(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		unfinished, successor := f.newDestination(1), f.newDestination(2)
+		f.newLab("main").save(1)
+		killRebuild(t, f, unfinished)
+		options := getJointOptions(unfinished.Remote, successor.Remote)
+		for _, expectedErr := range []error{bkv.ErrInvalid, nil} {
+			_, err := bkv.CopyRemote(t.Context(), unfinished.URLs, successor.URLs, bkv.CopyOptions{Replace: true}, options)
+			expectError(t, "the rebuild", err, expectedErr)
+			options.AllowPartial = true
+		}
+	})
+}
+
 func TestCopyFromAnUnfinishedRebuildKeepsTheDatesOfTheOffsiteCopy(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		heads, offsite, successor := f.newLab("main").saveHourly(2), f.newDestination(1), f.newDestination(2)
