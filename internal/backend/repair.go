@@ -103,6 +103,8 @@ type RepairRequest struct {
 	// IsRolledBack and IsSingleServer need Admits. They state that the servers were restored under their old identities, and that a
 	// remote without any snapshot has one server.
 	IsRolledBack, IsSingleServer bool
+	// RefusesEmptyServer makes the admission fail for a server without a store directory, which may be an unmounted volume.
+	RefusesEmptyServer bool
 	// TemporaryDirectory is that of VerifyRequest, for the closure check that follows a loss on every server.
 	TemporaryDirectory string
 }

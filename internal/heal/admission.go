@@ -1,9 +1,19 @@
 package heal
 
-import "context"
+import (
+	"context"
+	"errors"
+
+	"github.com/cuvela/bkv/internal/replica"
+)
 
 // admitServers runs the admission of t.request. An explicit one that finds no new directory changes nothing, since it may be a repeat.
 func (t *task) admitServers(ctx context.Context, isExplicit bool) error {
+	for _, m := range t.session.Members {
+		if err := m.GetError(); t.request.RefusesEmptyServer && errors.Is(err, replica.ErrEmpty) {
+			return err
+		}
+	}
 	if isExplicit && t.request.IsSingleServer {
 		_, err := t.session.AdmitSingleServer(ctx)
 		return err

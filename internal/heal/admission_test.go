@@ -203,3 +203,16 @@ func TestAdmissionMarksAReplacedServerThatItsRepositoryHasNeverStored(t *testing
 		})
 	}
 }
+
+func TestRolledBackAloneAdmitsNoEmptyDirectory(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		f.ReplaceDisk(1, "")
+		_, err := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{RolledBack: true})
+		if expectError(t, "the repair", err, bkv.ErrCorrupt); len(f.GlobFiles(1, "store-*")) > 0 {
+			t.Error("the repair has created a store directory")
+		}
+		f.admit(newOperator(f.Remote), nil)
+		f.expectHealed()
+	})
+}
