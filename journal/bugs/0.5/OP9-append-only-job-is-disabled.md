@@ -30,3 +30,8 @@ No client can end it either. A server has no condition on a delete or a truncate
 
 **N43 stays open.** A stolen key does send the bytes of a rollback. But the job refuses both a minute later, and pushes, healing and maintenance go on (`TestAppendOnlyPairHealsALossOfData`), so refusing both prevents no ordinary use.
 What is missing is a way to refuse them from a file's creation on. The fix to try is the untested one above: a security module that gives the SFTP server only the append permission on those paths. Only a server without any such protection is a limit.
+
+| attempt with a security module | result |
+|---|---|
+| Landlock (ABI 11), without the rights to truncate and to remove a file | A delete and an open that truncates are refused, and an append works. But a write at offset 0 still overwrites the file, since Landlock has one right for both kinds of write. |
+| AppArmor, which has a permission for appends alone | Still untested: the kernel of the tests lacks it. The manual has no procedure that its tests cannot run. |
