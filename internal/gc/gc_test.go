@@ -346,3 +346,33 @@ func TestValuesBelowADeferredHistoryAreFreed(t *testing.T) {
 	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 	remote.ExpectIntact(lab)
 }
+
+func TestValuesOfAHeadFromAnOutageAreFreedBelowADeferredHistory(t *testing.T) {
+	for downIndex := range 2 {
+		t.Run(fmt.Sprint(downIndex), func(t *testing.T) {
+			remote := NewLocal(t, 2)
+			remote.Options.Remote.RetryTimeout = time.Second
+			writer := remote.OpenClone(false)
+			saveDays(t, writer, 1)
+			lab := remote.OpenClone(true)
+			remote.Servers[downIndex].IsDown.Store(true)
+			CommitRandomValues(t, writer, "outage", 10, valueSize)
+			ExpectPush(t, writer, bkv.PushPartial, bkv.ErrPartial)
+			if _, err := lab.Pull(t.Context(), bkv.PullOptions{}); !errors.Is(err, bkv.ErrPartial) {
+				MustSucceed(err)
+			}
+			expected := ReadAllValues(t, lab, "HEAD")
+			remote.Servers[downIndex].IsDown.Store(false)
+			for index := range 200 {
+				CommitKey(t, writer, "counter", fmt.Sprint(index))
+			}
+			ExpectPush(t, writer, bkv.PushSaved, nil)
+			MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{DeferHistory: true}))
+			expectCollection(t, lab, bkv.GCOptions{MaxSize: 1}, nil)
+			if keys := listLocalKeys(t, lab); len(keys) > 0 || len(expected) != 20 {
+				t.Fatalf("the clone has %q of %d keys, expected none of 20", keys, len(expected))
+			}
+			expectValues(t, lab, "HEAD", expected)
+		})
+	}
+}

@@ -5,6 +5,7 @@
 - **Wrong guess: commits are never freed, so the limit is too small for 1,756 of them.** The clone had 120 KB of commits, and 857 KB of values.
 - **Cause.** The export fetches only the head of a branch that has many new commits. The walk from the saved heads stopped at that gap, so the local `main` below it counted as 527 unsaved commits, whose values are kept.
 - **Fix.** The walk also follows the edge from each such head to the previous one, which a fetch already records for `status`. A value is still freed only after every server has returned it.
+- **The first fix missed a head from an outage (YM4),** as an independent test showed. Each server gives a previous head, and the older one of the second server replaced the newer. The newest stored one is now kept.
 - **Cost.** Above the limit, the values of an earlier exported head are now read back before they are freed. They were dropped as unreachable.
 - **What remains.** A head that only a refused push has seen has no edge. The pull that follows moves the local branch above that gap.
-- **Test.** `TestValuesBelowADeferredHistoryAreFreed`.
+- **Tests.** `TestValuesBelowADeferredHistoryAreFreed`, `TestValuesOfAHeadFromAnOutageAreFreedBelowADeferredHistory`.
