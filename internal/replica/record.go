@@ -54,9 +54,6 @@ type Record struct {
 	unacknowledged []byte
 }
 
-// GetOwnEnd returns the end of this clone's last acknowledged append to r, for a witness.
-func (r Record) GetOwnEnd() commitlog.Position { return r.view.own }
-
 // IsSynced reports whether the fsync of an append of this clone has covered the entry of r, or r has no entry.
 func (r Record) IsSynced() bool { return r.Name == "" || r.view.isDurable() }
 
