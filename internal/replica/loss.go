@@ -236,13 +236,20 @@ func (s *Session) flagFindings(ctx context.Context) {
 			!slices.ContainsFunc(fork.Members, isUnflagged) {
 			return nil
 		}
-		return fork.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error {
-			for _, m := range fork.Members {
-				if isUnflagged(m) {
-					next.Members[m.GetIndex()].StaleReasons |= m.finding.Reason
-				}
+		next, flagged := fork.GetSnapshot().NewVersion(fork.GenerateID()), []*Member{}
+		for _, m := range fork.Members {
+			if isUnflagged(m) {
+				next.Members[m.GetIndex()].StaleReasons |= m.finding.Reason
+				flagged = append(flagged, m)
 			}
-			return nil
+		}
+		// A disk that fails every read shows any evidence, and the bases outwait it. So only a read after them counts.
+		return fork.publishSnapshot(ctx, next, func() error {
+			err := fork.endRefutedFindings(ctx)
+			if err == nil && slices.ContainsFunc(flagged, func(m *Member) bool { return !isUnflagged(m) }) {
+				return ErrChanged
+			}
+			return err
 		})
 	})
 }

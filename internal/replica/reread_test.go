@@ -3,6 +3,8 @@ package replica_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -117,4 +119,28 @@ func TestUnreadableEvidenceOfALossIsAnError(t *testing.T) {
 			ExpectError(t, err, syscall.EIO)
 		}
 	})
+}
+
+func TestReadOutageThatEndsBeforeTheFlagLeavesTheServerInService(t *testing.T) {
+	for _, serverCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("servers=", serverCount), func(t *testing.T) {
+			runSimulated(t, serverCount, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+				var hasRecovered atomic.Bool
+				remote.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+					if request.Operation == transport.OperationAppend && strings.HasSuffix(request.Path, "/state") {
+						hasRecovered.Store(true) // That is the barrier of the flag.
+					} else if request.Operation == transport.OperationRead && !hasRecovered.Load() {
+						return transport.Reply{}, errors.Join(transport.ErrUnreadable, syscall.EIO)
+					}
+					return apply(request)
+				})
+				lab.Config.Environment.RetryTimeout = 0
+				if heads, _ := read(lab, mainName); heads[0] != nil || !hasRecovered.Load() {
+					t.Fatalf("the read has returned %.6v, expected it to find a loss and to take a base for the flag", heads)
+				}
+				expectHeads(t, remote.NewClone(), mainName, map[string]int{mainName: 1})
+				expectHeads(t, lab, mainName, map[string]int{mainName: 1})
+			})
+		})
+	}
 }
