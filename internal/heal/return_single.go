@@ -21,6 +21,28 @@ func (t *task) isSingleWithLoss(m *replica.Member) bool {
 	return len(t.session.GetSnapshot().Members) == 1 && m.GetMembership().StaleReasons == commitlog.StaleLoss
 }
 
+// lacksPack reports whether m, the only member, is in service and has a short or missing pack. A quick repair finds that by the listings
+// of the other member otherwise.
+func (t *task) lacksPack(ctx context.Context, m *replica.Member) (bool, error) {
+	if len(t.session.GetSnapshot().Members) > 1 || isStale(m) {
+		return false, nil
+	}
+	sizes, err := listRecordSizes(ctx, m)
+	if err != nil {
+		return false, err
+	}
+	return t.hasShortInventory(ctx, m, sizes)
+}
+
+// hasShortInventory is hasShortPack for all that the moves on m reach. sizes are those of its records.
+func (t *task) hasShortInventory(ctx context.Context, m *replica.Member, sizes map[commitlog.RefID]int64) (bool, error) {
+	packs, err := t.readUpdatedInventory(ctx, m, sizes, false)
+	if err != nil {
+		return true, err
+	}
+	return t.hasShortPack(ctx, m, packs.groupByDirectory())
+}
+
 // mayLackSlice reports whether the single server m must be hashed whole: a head is listed as absent, a pack is short, or one of the
 // newest uploads has no intact copy.
 func (t *task) mayLackSlice(ctx context.Context, m *replica.Member, c *catchup.Copier, progress *returnProgress) (bool, error) {
@@ -36,11 +58,7 @@ func (t *task) mayLackSlice(ctx context.Context, m *replica.Member, c *catchup.C
 	if err != nil || slices.ContainsFunc(records, func(record replica.Record) bool { return c.Absent.HasSlice(record.GetMove().Slice) }) {
 		return true, err
 	}
-	packs, err := t.readUpdatedInventory(ctx, m, sizes, false)
-	if err != nil {
-		return true, err
-	}
-	if isShort, err := t.hasShortPack(ctx, m, packs.groupByDirectory()); err != nil || isShort {
+	if isShort, err := t.hasShortInventory(ctx, m, sizes); err != nil || isShort {
 		return true, err
 	}
 	// The server may have lost more since an interrupted repair has hashed it.

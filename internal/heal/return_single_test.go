@@ -1,6 +1,7 @@
 package heal_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -54,5 +55,35 @@ func TestSingleServerThatHasLostARecordIsHashedWholeOnlyIfItLacksASlice(t *testi
 				}
 			})
 		})
+	}
+}
+
+func TestQuickRepairOfASingleServerInServiceFindsAMissingPack(t *testing.T) {
+	for name, damage := range map[string]func(path string){
+		"intact pack":  nil,
+		"missing pack": func(path string) { MustSucceed(os.Remove(path)) },
+		"short pack":   func(path string) { MustSucceed(os.Truncate(path, MustReturn(os.Stat(path)).Size()/2)) },
+	} {
+		for _, hasInventory := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", hasInventory=", hasInventory), func(t *testing.T) {
+				runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+					first := f.newLab("main")
+					path, _ := f.findValue(0, first.getValue(first.save(2)))
+					main := f.newLab("main")
+					main.save(2)
+					if hasInventory {
+						f.runSteps()
+					}
+					if damage == nil {
+						expectAtMost(t, "the hashed bytes", f.repair(bkv.RepairOptions{Quick: true}, nil).Servers[0].CheckedBytes, 0)
+						return
+					}
+					damage(path)
+					f.repair(bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
+					expectRepair(t, main.Repository, bkv.RepairOptions{Quick: true}, nil)
+					f.expectHealed()
+				})
+			})
+		}
 	}
 }
