@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/transport"
@@ -51,8 +52,13 @@ func readLostHeads(ctx context.Context, m *replica.Member) ([]backend.Head, erro
 
 func readLostHeadsLog(ctx context.Context, m *replica.Member) (heads []backend.Head, _ error) {
 	extent, err := m.Files.ReadExtent(ctx, m.Files.GetPath(lostHeadsFileName), 0, maxDerivedFileSize)
+	counts := []int64{m.GetMembership().EpochCount}
+	// An admission of both members assigns their counts in the order of its URLs, and so may have exchanged them.
+	if peer := m.GetPeer(); peer != nil && m.GetMembership().StaleReasons&peer.GetMembership().StaleReasons&commitlog.StaleAdmission != 0 {
+		counts = append(counts, peer.GetMembership().EpochCount)
+	}
 	for line := range bytes.SplitSeq(extent.Data, []byte("\n")) {
-		if change := decodeChecked[lostHeadsChange](line); change.EpochCount == m.GetMembership().EpochCount {
+		if change := decodeChecked[lostHeadsChange](line); slices.Contains(counts, change.EpochCount) {
 			heads = append(subtractHeads(heads, change.Ended), change.Added...)
 		}
 	}

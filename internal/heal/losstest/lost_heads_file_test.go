@@ -106,3 +106,19 @@ func TestLostHeadOutlivesTheWriteOfAConcurrentRepair(t *testing.T) {
 	expectRepair(t, authors[1], bkv.RepairOptions{}, nil)
 	expectRepair(t, operator, bkv.RepairOptions{}, nil)
 }
+
+func TestLostHeadOutlivesAnAdmissionWithReversedURLs(t *testing.T) {
+	servers := startRemote(t, 2)
+	author := servers.CloneFrom()
+	SaveNewCommit(t, author, "first")
+	servers.ReplaceDisk(1, "") // The epoch counts of the members then differ.
+	expectRepair(t, author, bkv.RepairOptions{Admit: true}, nil)
+	_, _ = loseHeadOfLazyClone(servers, author).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // It stores that head.
+	for index, root := range servers.Roots {
+		MustSucceed(os.Rename(getStorePath(servers, index, ""), filepath.Join(root, fmt.Sprint("store-moved", index))))
+	}
+	operator := createEmptyClone(servers)
+	MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[1], servers.URLs[0]))
+	expectRepair(t, operator, bkv.RepairOptions{Admit: true}, bkv.ErrCorrupt)
+	expectLostHeadIsRequired(t, servers, operator, author)
+}
