@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -28,5 +29,25 @@ func TestPushOfACloneThatIsManyPushesBehindTakesFewRoundTrips(t *testing.T) {
 		}
 		expectQuickPush(diverged, bkv.PushRefused, bkv.ErrRefused)
 		expectQuickPush(unchanged, bkv.PushUpToDate, nil)
+	})
+}
+
+func TestPushWithoutSeenMovesFindsAnOldTrackedHeadInFewRoundTrips(t *testing.T) {
+	runOnServers(t, 2, func(t *testing.T, f *fixture) {
+		const pushCount, maxRoundTripCount = 150, 40
+		writer := f.newLab()
+		tracked := writer.commitValues("large", 10, 20_000)
+		writer.expectPush(backend.Saved, tracked)
+		behind := writer.copyDisk()()
+		for index := range pushCount {
+			writer.save(fmt.Sprint(index))
+		}
+		behind.config.Name = "renamed"
+		request, start := newRequest(rename(behind.commit("small"), "heads/other")), time.Now()
+		request.Tracked = []backend.Head{tracked}
+		_, counters, err := behind.run(t.Context(), request)
+		remotetest.MustSucceed(err)
+		expectAtMost(t, "the round trips of simulated time", int(time.Since(start)/roundTripTime), maxRoundTripCount)
+		expectAtMost(t, "the upload", counters.DataBytes, 50_000)
 	})
 }

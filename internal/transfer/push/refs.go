@@ -189,7 +189,7 @@ func (a *attempt) findTracked(ctx context.Context, s *server) error {
 		if err != nil {
 			return nil
 		}
-		if isIncluded, _ := catchup.IsAncestor(ctx, a.session, s.Member, head.Commit, commit.Generation, move); isIncluded {
+		if isIncluded, _ := catchup.IsAncestorOnRef(ctx, a.session, s.Member, id, head.Commit, commit.Generation, move); isIncluded {
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
 			a.found = append(a.found, upload.Source{Head: head.Commit, Link: catchup.NewLink(id, move)})
