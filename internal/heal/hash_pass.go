@@ -59,10 +59,12 @@ type hashPass struct {
 
 // hasWellFormedAddresses checks the untrusted addresses of p.
 func (p *hashPass) hasWellFormedAddresses() bool {
-	return !slices.ContainsFunc(slices.Concat(p.Pending, p.Lost), func(address slice.Address) bool {
-		decoded, isValid := slice.DecodeMarker(slice.EncodeMarker(address))
-		return !isValid || decoded != address
-	})
+	return !slices.ContainsFunc(slices.Concat(p.Pending, p.Lost), isMalformedAddress)
+}
+
+func isMalformedAddress(address slice.Address) bool {
+	decoded, isValid := slice.DecodeMarker(slice.EncodeMarker(address))
+	return !isValid || decoded != address
 }
 
 func newHashPass(now time.Time) hashPass {
@@ -162,6 +164,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 				progress.addLost(batch[index])
 				continue
 			}
+			progress.removeLastLost(batch[index])
 			for _, link := range header.Links {
 				if key := getKey(link.Address); !named.isQueued[key] {
 					named.isQueued[key], links = true, append(links, link)
@@ -179,7 +182,7 @@ func (t *task) hashMoves(ctx context.Context, m *replica.Member, progress *scrub
 			progress.Percent = 100 * index / (len(refs) + 1)
 		} else {
 			progress.IsHashing, progress.Percent, progress.LastHashEnd = false, 100, m.ReadSharedTime(ctx)
-			progress.LastLostCount = progress.LostCount
+			progress.LastLost, progress.LastLostCount = slices.Clone(progress.Lost), progress.LostCount
 			progress.LastHashServerTime, _ = readServerTime(ctx, t.session, m) // The write of progress reports a failure.
 		}
 		progress.ByteCount, progress.HashedSinceListing = progress.ByteCount+byteCount, progress.HashedSinceListing+byteCount

@@ -76,7 +76,7 @@ func (t *task) readUpdatedInventory(ctx context.Context, m *replica.Member, size
 // one. The two then complete each other as if one were intact. sizes are those of the records on m.
 func (t *task) hasInventoryOnEither(ctx context.Context, m *replica.Member, sizes map[commitlog.RefID]int64) (bool, error) {
 	progress, err := readScrubProgress(ctx, m)
-	if err != nil || progress.LostCount+progress.LastLostCount > 0 {
+	if err != nil || progress.hasLosses() {
 		return false, err
 	}
 	packs, err := t.readUpdatedInventory(ctx, m, maps.Clone(sizes), false)

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
 )
 
 // copyProgress is the file with the backlog of a server, in moves. It is zero without one.
@@ -52,14 +53,14 @@ func newProgressWriter(session *replica.Session, m *replica.Member) func(context
 // ReadProgress returns how far the healing and the scrub of m have come. isBehind says whether m lacks a head, or is out of service.
 func ReadProgress(ctx context.Context, m *replica.Member, isBehind bool) (result backend.RepairProgress, _ error) {
 	scrub, err := readScrubProgress(ctx, m)
-	result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: cmp.Or(scrub.LastHashServerTime, scrub.LastHashEnd), MissingCommitCount: scrub.LostCount}
-	if scrub.IsHashing || scrub.HashStart.IsZero() { // An epoch can begin during a pass.
-		result.MissingCommitCount = max(scrub.LostCount, scrub.LastLostCount)
-	}
-	if err == nil && scrub.LostCount > 0 { // A late write of the file can follow the repair of those slices.
+	result = backend.RepairProgress{ScrubbedPercent: scrub.Percent, LastScrubTime: cmp.Or(scrub.LastHashServerTime, scrub.LastHashEnd)}
+	if err == nil && scrub.hasLosses() { // A late write of the file can follow the repair of those slices.
 		var absent *catchup.Absent
 		absent, err = catchup.ReadAbsent(ctx, m)
-		result.MissingCommitCount -= len(scrub.Lost) - len(slices.DeleteFunc(scrub.Lost, absent.HasSlice))
+		countListed := func(addresses []slice.Address) int {
+			return len(addresses) - len(slices.DeleteFunc(addresses, absent.HasSlice))
+		}
+		result.MissingCommitCount = max(scrub.LostCount-countListed(scrub.Lost), scrub.LastLostCount-countListed(scrub.LastLost))
 	}
 	if err != nil || !isBehind {
 		result.ReplicatedPercent = 100

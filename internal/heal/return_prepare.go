@@ -103,11 +103,11 @@ func (t *task) prepareMember(ctx context.Context, m *replica.Member, snapshotID 
 	var pass scrubProgress // A quick repair must not succeed while a slice is known to be lost.
 	lacksPack := false
 	if err == nil && t.isChecked != nil && t.request.Mode != backend.RepairFull {
-		if pass, err = readScrubProgress(ctx, m); err == nil && pass.LostCount == 0 && progress.HashReason == "" {
+		if pass, err = readScrubProgress(ctx, m); err == nil && !pass.hasLosses() && progress.HashReason == "" {
 			lacksPack, err = t.lacksPack(ctx, m)
 		}
 	}
-	if err != nil || (progress.HashReason == "" && t.request.Mode != backend.RepairFull && pass.LostCount == 0 && !lacksPack) {
+	if err != nil || (progress.HashReason == "" && t.request.Mode != backend.RepairFull && !pass.hasLosses() && !lacksPack) {
 		return broken, err
 	}
 	// The member can lose files after the pass of an earlier step, which only the listings then show.

@@ -47,7 +47,7 @@ func (t *task) hasShortInventory(ctx context.Context, m *replica.Member, sizes m
 // newest uploads has no intact copy.
 func (t *task) mayLackSlice(ctx context.Context, m *replica.Member, c *catchup.Copier, progress *returnProgress) (bool, error) {
 	scrub, err := readScrubProgress(ctx, m)
-	if err != nil || scrub.LostCount+scrub.LastLostCount > 0 {
+	if err != nil || scrub.hasLosses() {
 		return true, err
 	}
 	sizes, err := listRecordSizes(ctx, m)

@@ -1,0 +1,144 @@
+package heal_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/heal"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// saveOldValue returns a lab and a value of its push, which a pass of the scrub reaches only after several MiB.
+func (f *fixture) saveOldValue() (author *lab, value []byte) {
+	author = f.newLab("main")
+	value = author.getValue(author.save(1))
+	later := f.newLab("main")
+	for range 6 {
+		later.commit(10, 100<<10)
+		later.push(nil)
+	}
+	return author, value
+}
+
+// beginNextPass leaves each server in a pass of the scrub that has not reached the value of saveOldValue. Each later step reads one batch.
+func (f *fixture) beginNextPass() {
+	f.T.Helper()
+	MustReturn(newOperator(f.Remote).ConfigureRemote(f.T.Context(), "", heal.ScrubLimitSetting, "1M"))
+	time.Sleep(8 * 24 * time.Hour)
+	f.runSteps()
+	for index := range f.Servers {
+		if percent := f.readProgress(index).ScrubbedPercent; percent == 100 {
+			f.T.Fatalf("server %d is in no pass", index)
+		}
+	}
+}
+
+// keepScrubFiles returns a function that writes the current scrub files again, as a paused step does.
+func (f *fixture) keepScrubFiles() (restore func()) {
+	contents := map[string][]byte{}
+	for index := range f.Servers {
+		path := f.GlobFiles(index, "buckets/scrub")[0]
+		contents[path] = MustReturn(os.ReadFile(path))
+	}
+	return func() {
+		for path, data := range contents {
+			MustSucceed(os.WriteFile(path, data, 0o644))
+		}
+	}
+}
+
+func (f *fixture) loseValue(value []byte) {
+	f.T.Helper()
+	for index := range f.Servers {
+		f.corruptValue(index, value)
+	}
+	_, err := newOperator(f.Remote).PerformMaintenance(f.T.Context(), bkv.MaintenanceOptions{})
+	expectError(f.T, "PerformMaintenance", err, bkv.ErrCorrupt)
+}
+
+func TestQuickRepairSettlesALossOfThePreviousPass(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		author, value := f.saveOldValue()
+		f.loseValue(value)
+		f.beginNextPass()
+		f.repair(bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
+		f.beginNextPass()
+		expectRepair(t, author.Repository, bkv.RepairOptions{Quick: true}, nil)
+		f.expectMissingCommits(false)
+		f.expectHealed()
+	})
+}
+
+func TestLateWriteOfAStepHidesNoLossThatARepairHasFound(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		_, value := f.saveOldValue()
+		f.beginNextPass()
+		writeLate := f.keepScrubFiles()
+		for index := range f.Servers {
+			f.corruptValue(index, value)
+		}
+		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
+		writeLate()
+		f.expectMissingCommits(true)
+		f.runSteps()
+		f.expectMissingCommits(true)
+	})
+}
+
+func TestLateWriteOfAStepRevivesNoLossThatARepairHasSettled(t *testing.T) {
+	for _, acceptsLoss := range []bool{false, true} {
+		for _, isInNextPass := range []bool{false, true} {
+			t.Run(fmt.Sprint("acceptsLoss=", acceptsLoss, ",isInNextPass=", isInNextPass), func(t *testing.T) {
+				runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+					author, value := f.saveOldValue()
+					if f.loseValue(value); isInNextPass {
+						f.beginNextPass()
+					}
+					writeLate := f.keepScrubFiles()
+					if acceptsLoss {
+						f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+					} else {
+						expectRepair(t, author.Repository, bkv.RepairOptions{}, nil)
+					}
+					if writeLate(); !acceptsLoss && !isInNextPass { // Only a read shows that the listed slice is intact again.
+						f.runSteps()
+					}
+					f.expectMissingCommits(false)
+				})
+			})
+		}
+	}
+}
+
+func TestStepRetriesASliceThatWasLostOnlyDuringAnOutage(t *testing.T) {
+	for _, passCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("passCount=", passCount), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				_, value := f.saveOldValue()
+				operator := newOperator(f.Remote)
+				f.corruptValue(0, value)
+				runStepWithoutPeer := func() {
+					f.Servers[1].IsDown.Store(true)
+					defer f.Servers[1].IsDown.Store(false)
+					time.Sleep(8 * 24 * time.Hour)
+					expectError(t, "the step", RunMaintenanceStep(t.Context(), operator), nil)
+				}
+				runStepWithoutPeer()
+				if MustReturn(operator.ConfigureRemote(t.Context(), "", heal.ScrubLimitSetting, "1M")); passCount == 2 {
+					operator = newOperator(f.Remote)
+					runStepWithoutPeer()
+				}
+				if count := f.readProgress(0).MissingCommitCount; count != 1 {
+					t.Fatalf("the scrub has found %d lost slices, expected 1", count)
+				}
+				time.Sleep(time.Hour)
+				f.runSteps()
+				f.expectMissingCommits(false)
+				f.expectAlone(0)
+			})
+		})
+	}
+}
