@@ -8,7 +8,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
 )
@@ -133,15 +132,31 @@ func TestSecondLossOfAHeadThatRelease05HasDiscardedIsReportedAfterAPass(t *testi
 	})
 }
 
-func TestKnownIssueSecondLossOfAHeadThatRelease05HasDiscardedIsExcusedBeforeAPass(t *testing.T) {
+func TestSecondLossOfAHeadThatRelease05HasDiscardedIsReportedBeforeAPass(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		failure := f.repairSecondLoss(f.removeAcceptances, func() {})
-		if failure == nil {
-			failure = errors.New("the repair has not reported the second loss")
-		} else if errors.Is(failure, bkv.ErrCorrupt) {
-			failure = nil
+		expectError(t, "the repair", f.repairSecondLoss(f.removeAcceptances, func() {}), bkv.ErrCorrupt)
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		f.repair(bkv.RepairOptions{}, nil)
+	})
+}
+
+func TestLossOfAPushOfADiscardedCommitThatWasNeverAHeadIsReported(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		author, restorer := f.newLab("main"), f.newLab("main")
+		value := author.getValue(author.commit(1, valueSize))
+		author.save(1)
+		MustReturn(restorer.Fetch(t.Context(), bkv.FetchOptions{}))
+		MustReturn(restorer.Merge(t.Context(), []string{"origin/main~1"}, bkv.MergeOptions{}))
+		operator := f.CloneLazily() // It has both commits, and neither tree.
+		f.deletePack(value)
+		expectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+		sizes := []int64{MustReturn(os.Stat(f.getRecordPath(0, "main"))).Size(), MustReturn(os.Stat(f.getRecordPath(1, "main"))).Size()}
+		restorer.push(nil)
+		for index, size := range sizes {
+			MustSucceed(os.Truncate(f.getRecordPath(index, "main"), size))
 		}
-		knownissue.ExpectFailure(t, "RM2", "has not reported the second loss", failure)
+		f.repair(bkv.RepairOptions{}, bkv.ErrCorrupt)
 	})
 }
 

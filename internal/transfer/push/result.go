@@ -67,8 +67,11 @@ func (a *attempt) recordVerdicts(ctx context.Context) {
 		if memberCount := len(a.session.GetSnapshot().Members); len(o.completed) == memberCount {
 			saved = append(saved, r)
 			hasSentMark := hasEntry && len(records) == memberCount && a.session.SendWitness(records...)
-			if !hasSentMark && !a.wasSaved(r) {
-				a.session.SendMark(commitlog.Mark{Ref: commitlog.GetRefID(r.Name), Head: r.Commit, Generation: r.generation})
+			if mark := (commitlog.Mark{Ref: commitlog.GetRefID(r.Name), Head: r.Commit, Generation: r.generation}); a.hasRestoredDiscardedHead(r) {
+				// Without an acceptance of the first loss, the line in `absent` would excuse the loss of this push too.
+				a.session.SendMarks(mark, mark.NewAcceptance(a.session.GenerateID()))
+			} else if !hasSentMark && !a.wasSaved(r) {
+				a.session.SendMarks(mark)
 			}
 			a.recordSaved(ctx, r)
 		} else if len(o.completed) > 0 {
@@ -82,6 +85,12 @@ func (a *attempt) recordVerdicts(ctx context.Context) {
 		a.session.State.SavedAt = a.session.Config.Environment.Now()
 	}
 	a.updateUnsaved(ctx, saved, partial)
+}
+
+// hasRestoredDiscardedHead reports whether this push has moved r to a commit that an accepted loss has discarded from it.
+func (a *attempt) hasRestoredDiscardedHead(r *ref) bool {
+	losses := a.local.Graph.GetLosses()
+	return losses != nil && losses.IsDiscarded(r.Name, r.Commit) && (a.outcomes[r.index].hasMoved || a.state.Partial[r.Name].Head == r.Commit)
 }
 
 // wasSaved reports whether an earlier push has saved, and so marked, the head of r or a descendant. It precedes recordSaved.
