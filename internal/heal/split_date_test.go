@@ -147,17 +147,68 @@ func TestDateInAnOutageIsAnsweredAfterAServerIsReplaced(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSplitThatAnotherBranchHasMergedLeavesNoEvidenceForTheDates(t *testing.T) {
+// mergeOnOtherBranch merges the heads of s on the branch other, saves laterCount further pushes there, and merges that into main.
+func (s *split) mergeOnOtherBranch(t *testing.T, laterCount int) {
+	merger := s.newLab("main")
+	MustReturn(merger.Pull(t.Context(), bkv.PullOptions{}))
+	MustReturn(merger.SwitchToNewBranch(t.Context(), "other", "HEAD"))
+	for index := range 1 + laterCount {
+		SaveNewCommit(t, merger.Repository, fmt.Sprint("other", index))
+	}
+	MustReturn(merger.Switch(t.Context(), "main"))
+	MustReturn(merger.Merge(t.Context(), []string{"other"}, bkv.MergeOptions{}))
+	merger.save(1)
+}
+
+func TestDateInASplitThatAnotherBranchHasMergedIsRefusedAfterAServerIsReplaced(t *testing.T) {
+	for _, counts := range [][2]int{{1, 0}, {1, 30}, {6, 3}} {
+		t.Run(fmt.Sprint("unsavedCount=", counts[0], ",laterCount=", counts[1]), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				s := f.createSplit(t, counts[0])
+				s.mergeOnOtherBranch(t, counts[1])
+				expectError(t, "checkDatesAfterReplacement", s.checkDatesAfterReplacement(), nil)
+			})
+		})
+	}
+}
+
+// Under a new name of the remote, the clone has seen no head of the silent server, so it skips no sequence. Neither does release 0.5.
+func TestKnownIssueMergeWithoutALinkOrASkippedSequenceLeavesNoEvidenceForTheDates(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		s := f.createSplit(t, 1)
-		merger := f.newLab("main")
+		s, merger := f.createSplit(t, 1), f.newLab("main")
 		MustReturn(merger.Pull(t.Context(), bkv.PullOptions{}))
-		MustReturn(merger.SwitchToNewBranch(t.Context(), "other", "HEAD"))
-		SaveNewCommit(t, merger.Repository, "other")
-		MustReturn(merger.Switch(t.Context(), "main"))
-		MustReturn(merger.Merge(t.Context(), []string{"other"}, bkv.MergeOptions{}))
-		merger.save(1)
+		MustSucceed(merger.AddRemote(t.Context(), "renamed", f.URLs...))
+		f.Servers[1].IsDown.Store(true)
+		_, err := merger.Push(t.Context(), bkv.PushOptions{Remote: "renamed"})
+		expectError(t, "Push", err, bkv.ErrPartial)
+		f.Servers[1].IsDown.Store(false)
+		MustReturn(merger.Push(t.Context(), bkv.PushOptions{Remote: "renamed"}))
 		knownissue.ExpectFailure(t, "of a forgotten split", "without the saved push", s.checkDatesAfterReplacement())
+	})
+}
+
+func TestDateBesideMergesOfOtherBranchesIsAnsweredAfterAServerIsReplaced(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main := f.newLab("main")
+		main.save(1)
+		other, heads := f.newLab("other"), map[time.Time]bkv.Hash{}
+		for index := range 12 { // A push without an own commit is a fast-forward, which is never mirrored.
+			MustReturn(other.Pull(t.Context(), bkv.PullOptions{Branch: "main"}))
+			other.save(3)
+			MustReturn(main.Pull(t.Context(), bkv.PullOptions{Branch: "other"}))
+			if index%3 == 2 {
+				main.pushWithout(1)
+			}
+			MustReturn(main.Push(t.Context(), bkv.PushOptions{}))
+			heads[f.takeDate()] = MustReturn(main.Resolve(t.Context(), "HEAD"))
+		}
+		f.ReplaceDisk(1, "")
+		f.admit(newOperator(f.Remote), nil)
+		for date, expected := range heads {
+			if head, err := f.resolveDate("main", date); head != expected {
+				t.Errorf("the date %s gives %.12s and the error %v, expected %.12s", date, head, err, expected)
+			}
+		}
 	})
 }
 

@@ -12,7 +12,8 @@ import (
 )
 
 // The push that merges a split links to the last move of each side. That link outlasts the record of a server that is replaced.
-// If the other side's server is down, the push has no such link, and skips a sequence.
+// If the other side's server is down, the push has no such link, and skips a sequence. It may have gone to another ref, which a later
+// push has merged.
 
 // The batches of a search grow from firstSplitMoveCount moves. It ends after maxSplitMoveCount, since no move from a copy, or from
 // before the addition of a second server, is mirrored.
@@ -30,6 +31,7 @@ func (r Reader) hasMergedLostMove(ctx context.Context, found *estimate) (hasMerg
 	ref, losses := found.record.Ref, r.session.GetSnapshot().Losses
 	isInRecord := map[slice.Address]bool{found.current.Slice: true}
 	err := found.member.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error {
+		others := &otherMoves{member: m, found: found, losses: losses, isListed: map[slice.Address]bool{}}
 		start, end := found.next.Sequence, found.next.Sequence+maxSplitMoveCount
 		for count := int64(firstSplitMoveCount); start < end; start, count = start+count, min(4*count, end-start-count) {
 			var roots []slice.Link
@@ -51,7 +53,7 @@ func (r Reader) hasMergedLostMove(ctx context.Context, found *estimate) (hasMerg
 				return nil
 			}
 			var err error
-			if hasMerged, err = r.linksToLostMove(ctx, m, ref, roots, isInRecord); err != nil || hasMerged || isLast {
+			if hasMerged, err = r.linksToLostMove(ctx, m, ref, roots, isInRecord, others); err != nil || hasMerged || isLast {
 				return err
 			}
 		}
@@ -60,9 +62,10 @@ func (r Reader) hasMergedLostMove(ctx context.Context, found *estimate) (hasMerg
 	return hasMerged, err
 }
 
-// linksToLostMove reports whether one of roots, or an upload without a move that it reaches, is unreadable, or links to a move of ref
-// that m lacks. isInRecord has the slices of some moves of that record.
+// linksToLostMove reports whether one of roots, or an upload without a move or a slice of others that it reaches, is unreadable, or links
+// to a move of ref that m lacks. isInRecord has the slices of some moves of that record.
 func (r Reader) linksToLostMove(ctx context.Context, m *replica.Member, ref commitlog.RefID, roots []slice.Link, isInRecord map[slice.Address]bool,
+	others *otherMoves,
 ) (bool, error) {
 	var hasLostMove atomic.Bool
 	closure, err := catchup.Walk{
@@ -78,8 +81,63 @@ func (r Reader) linksToLostMove(ctx context.Context, m *replica.Member, ref comm
 				hasLostMove.CompareAndSwap(false, own.Slice != link.Address && slice.Abbreviate(own.Head) != link.Commit)
 				return err
 			})
-			return slices.DeleteFunc(links, func(link slice.Link) bool { return link.IsPart() || !link.Ref.IsZero() }), err
+			var merged []slice.Link
+			if err == nil && !hasLostMove.Load() {
+				merged, err = others.listSlices(ctx, links)
+			}
+			return append(slices.DeleteFunc(links, func(link slice.Link) bool { return link.IsPart() || !link.Ref.IsZero() }), merged...), err
 		},
 	}.Run(ctx, roots)
 	return hasLostMove.Load() || len(closure.ListLost()) > 0, err
+}
+
+// otherMoves finds the moves of other refs that may have merged a lost move of the ref of found. The order of each exceeds that of the
+// last move before the split, since its author had seen a descendant of that.
+type otherMoves struct {
+	member *replica.Member
+	found  *estimate
+	losses []commitlog.Loss
+	// forkOrder is nil until readForkOrder has run.
+	forkOrder *int64
+	// isListed has the slices of the moves that were read. It has at most maxSplitMoveCount.
+	isListed map[slice.Address]bool
+}
+
+// listSlices returns the new slices of such moves that links name, and of those that precede them. One read of a record gives them all,
+// where their own links would take a round trip for each.
+func (o *otherMoves) listSlices(ctx context.Context, links []slice.Link) (listed []slice.Link, _ error) {
+	for _, link := range links {
+		ref := commitlog.RefID{Digest: link.Ref, IsTag: link.IsTag}
+		if link.Ref.IsZero() || ref == o.found.record.Ref || o.isListed[link.Address] || len(o.isListed) >= maxSplitMoveCount {
+			continue
+		} else if err := o.readForkOrder(ctx); err != nil {
+			return nil, err
+		}
+		for next, err := range o.member.IterateMoves(ctx, ref, link.Sequence) {
+			if err != nil {
+				return nil, err
+			} else if o.isListed[next.Slice] || len(o.isListed) >= maxSplitMoveCount {
+				break
+			} else if o.isListed[next.Slice] = true; next.Order <= *o.forkOrder || next.Kind != commitlog.MovePush {
+				break
+			}
+			listed = append(listed, slice.Link{Address: next.Slice})
+		}
+	}
+	return listed, nil
+}
+
+// readForkOrder sets o.forkOrder to that of the last move up to found.current that is not one-sided, or of the oldest that it reads.
+func (o *otherMoves) readForkOrder(ctx context.Context) error {
+	if o.forkOrder != nil {
+		return nil
+	}
+	o.forkOrder = new(int64)
+	for next, err := range o.member.IterateMoves(ctx, o.found.record.Ref, o.found.current.Sequence) {
+		if err != nil || !isOneSided(next, o.losses) || next.Sequence <= o.found.current.Sequence-maxSplitMoveCount {
+			*o.forkOrder = next.Order
+			return err
+		}
+	}
+	return nil
 }
