@@ -2,6 +2,7 @@ package heal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io/fs"
 	"slices"
@@ -23,7 +24,7 @@ const lostHeadsFileName = "lost-heads"
 
 // lostHeadsChange is a line of the log. Repairs only append, so one cannot drop what another has listed.
 type lostHeadsChange struct {
-	// EpochCount is that of the member. A return to service changes it, and an admission does not.
+	// EpochCount is that of the member. A return to service changes it, and the admission of one member does not.
 	EpochCount   int64
 	Added, Ended []backend.Head
 }
@@ -52,14 +53,12 @@ func readLostHeads(ctx context.Context, m *replica.Member) ([]backend.Head, erro
 
 func readLostHeadsLog(ctx context.Context, m *replica.Member) (heads []backend.Head, _ error) {
 	extent, err := m.Files.ReadExtent(ctx, m.Files.GetPath(lostHeadsFileName), 0, maxDerivedFileSize)
-	counts := []int64{m.GetMembership().EpochCount}
-	// An admission of both members assigns their counts in the order of its URLs, and so may have exchanged them.
-	if peer := m.GetPeer(); peer != nil && m.GetMembership().StaleReasons&peer.GetMembership().StaleReasons&commitlog.StaleAdmission != 0 {
-		counts = append(counts, peer.GetMembership().EpochCount)
-	}
+	// An admission of every member assigns the counts in the order of its URLs, or resets them if no snapshot is left.
+	hasKeptCount := m.GetMembership().StaleReasons&cmp.Or(m.GetPeer(), m).GetMembership().StaleReasons&commitlog.StaleAdmission == 0
 	for line := range bytes.SplitSeq(extent.Data, []byte("\n")) {
-		if change := decodeChecked[lostHeadsChange](line); slices.Contains(counts, change.EpochCount) {
-			heads = append(subtractHeads(heads, change.Ended), change.Added...)
+		change := decodeChecked[lostHeadsChange](line)
+		if heads = subtractHeads(heads, change.Ended); !hasKeptCount || change.EpochCount == m.GetMembership().EpochCount {
+			heads = append(heads, change.Added...)
 		}
 	}
 	return heads, failure.Ignore(err, fs.ErrNotExist)

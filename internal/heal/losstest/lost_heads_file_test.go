@@ -122,3 +122,16 @@ func TestLostHeadOutlivesAnAdmissionWithReversedURLs(t *testing.T) {
 	expectRepair(t, operator, bkv.RepairOptions{Admit: true}, bkv.ErrCorrupt)
 	expectLostHeadIsRequired(t, servers, operator, author)
 }
+
+func TestLostHeadOutlivesTheLossOfEverySnapshot(t *testing.T) {
+	servers := startRemote(t, 2)
+	author := servers.CloneFrom()
+	SaveNewCommit(t, author, "first")
+	_, _ = loseHeadOfLazyClone(servers, author).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // It stores that head.
+	for index := range servers.Roots {
+		MustSucceed(os.Remove(getStorePath(servers, index, "state")))
+	}
+	operator := createEmptyClone(servers)
+	expectRepair(t, operator, bkv.RepairOptions{Admit: true}, bkv.ErrCorrupt)
+	expectLostHeadIsRequired(t, servers, operator, author)
+}
