@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/heal"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
@@ -141,4 +142,23 @@ func TestStepRetriesASliceThatWasLostOnlyDuringAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCollectionRetainsTheLastCopyOfAValueWhoseSliceIsLost(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		winner, loser := f.newLab("main"), f.newLab("main")
+		value := winner.getValue(winner.save(1))
+		f.corruptValue(0, value)
+		CommitKey(t, loser.Repository, "copy", string(value))
+		ExpectPush(t, loser.Repository, bkv.PushRefused, bkv.ErrRefused)
+		_, err := newOperator(f.Remote).PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})
+		expectError(t, "PerformMaintenance", err, bkv.ErrCorrupt)
+		expectAtMost(t, "the freed bytes", MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{})), 0)
+		f.repair(bkv.RepairOptions{}, nil)
+		f.expectHealed()
+		if freedBytes := MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{})); freedBytes == 0 {
+			t.Error("the collection after the repair has freed nothing")
+		}
+	})
 }
