@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/commitlog"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/replica/replicatest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -77,23 +78,39 @@ func TestUpdateBetweenTheReadsOfTwoSnapshotsMakesNoMemberStale(t *testing.T) {
 func TestReaderOfOneURLAcceptsAWitnessBehindTornAppendsIfItHasTheMarkedHead(t *testing.T) {
 	runSimulated(t, 2, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
 		MustSucceed(t, push(lab, mainName, 2))
-		// The witness names the end of a receipt that torn appends have split, so no frame ties that anchor to the entry.
-		server, name := remote.Servers[0], commitlog.GetRefID(mainName).Digest.String()
-		var position commitlog.Position
-		editFile(t, server.GetPath("heads/"+name[:2]+"/"+name), func(data []byte) []byte {
-			data = append(append(data, bytes.Repeat([]byte{'x'}, 3*commitlog.WindowSize)...), bytes.Repeat([]byte{7}, commitlog.AnchorSize)...)
-			position.Offset = int64(len(data))
-			copy(position.Anchor[:], data[len(data)-commitlog.AnchorSize:])
-			return data
-		})
-		editFile(t, server.GetPath("feeds/witness-0"), func(data []byte) []byte {
-			for _, witness := range commitlog.IterateWitnesses(data[len(data)-commitlog.WitnessSize:]) {
-				witness.Positions[0] = position
-				copy(data[len(data)-commitlog.WitnessSize:], witness.Encode())
-			}
-			return data
-		})
+		witnessSplitReceipt(t, remote)
 		expectHeads(t, newPartialClone(remote, 0), mainName, map[string]int{mainName: 2})
+	})
+}
+
+func TestKnownIssueWitnessOfRelease05BehindTornAppendsLooksLost(t *testing.T) {
+	runSimulated(t, 2, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+		MustSucceed(t, inspect(lab, func(ctx context.Context, s *replica.Session) error {
+			return s.UpdateSnapshot(ctx, func(next *commitlog.Snapshot) error { next.RequiredFeatures = nil; return nil })
+		}))
+		MustSucceed(t, push(lab, mainName, 2))
+		witnessSplitReceipt(t, remote)
+		_, failure := read(newPartialClone(remote, 0), mainName)
+		knownissue.ExpectFailure(t, "seed 7000160002232", "has no intact entry", failure)
+	})
+}
+
+// witnessSplitReceipt makes the last witness name the end of a receipt that torn appends have split, so no frame ties it to the entry.
+func witnessSplitReceipt(t *testing.T, remote *replicatest.Remote) {
+	server, name := remote.Servers[0], commitlog.GetRefID(mainName).Digest.String()
+	var position commitlog.Position
+	editFile(t, server.GetPath("heads/"+name[:2]+"/"+name), func(data []byte) []byte {
+		data = append(append(data, bytes.Repeat([]byte{'x'}, 3*commitlog.WindowSize)...), bytes.Repeat([]byte{7}, commitlog.AnchorSize)...)
+		position.Offset = int64(len(data))
+		copy(position.Anchor[:], data[len(data)-commitlog.AnchorSize:])
+		return data
+	})
+	editFile(t, server.GetPath("feeds/witness-0"), func(data []byte) []byte {
+		for _, witness := range commitlog.IterateWitnesses(data[len(data)-commitlog.WitnessSize:]) {
+			witness.Positions[0] = position
+			copy(data[len(data)-commitlog.WitnessSize:], witness.Encode())
+		}
+		return data
 	})
 }
 
@@ -143,4 +160,19 @@ func TestReadOutageThatEndsBeforeTheFlagLeavesTheServerInService(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueCommandDuringAReadOutageReportsALoss(t *testing.T) {
+	runSimulated(t, 1, func(t *testing.T, remote *replicatest.Remote, lab *replicatest.Clone) {
+		endTime := time.Now().Add(3 * time.Second)
+		remote.Servers[0].SetHook(func(request transport.Request, apply applyFunc) (transport.Reply, error) {
+			if request.Operation == transport.OperationRead && time.Now().Before(endTime) {
+				return transport.Reply{}, errors.Join(transport.ErrUnreadable, syscall.EIO)
+			}
+			return apply(request)
+		})
+		lab.Config.Environment.RetryTimeout = 0
+		_, failure := read(lab, mainName)
+		knownissue.ExpectFailure(t, "of a read outage", "has lost data", failure)
+	})
 }

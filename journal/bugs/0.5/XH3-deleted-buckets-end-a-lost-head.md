@@ -22,3 +22,9 @@ A second tester paused one repair before it replaced the file. It then overwrote
 The file is now a log. A repair appends the heads that it adds, and ends only those that it has read and examined. The lines count for the epoch count, which only a return to service changes while a member is stale.
 That costs one more read before each write. The copy for release 0.5 is still replaced, so its repairs can drop each other's heads.
 The tests are `TestLostHeadOutlivesTheWriteOfAConcurrentRepair` and `TestLostHeadOutlivesTheAdmissionOfRenamedDirectories`.
+
+## YO1 and YC6: an admission of every member
+
+Two testers admitted both renamed directories with the URLs in the other order. That exchanges the epoch counts, which differ after any replacement, so no line counted. The loss of both files `state` resets the counts, with the same effect.
+Counting the other member's count too covered only the first. Now every line counts while all members are stale since their admission, and a line that ends a head always does.
+A head that release 0.5 has settled can thus return to the list, where the next repair examines it. The tests are `TestLostHeadOutlivesAnAdmissionWithReversedURLs` and `TestLostHeadOutlivesTheLossOfEverySnapshot`.
