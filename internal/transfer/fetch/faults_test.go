@@ -265,6 +265,40 @@ func TestOutageDuringAListingShowsNoMergedRecoveredBranch(t *testing.T) {
 	})
 }
 
+func TestListingOfOneServerKeepsARecoveredBranchOnlyForCorruptHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		head := f.commit(newValues("recovered", 1, 100), f.pushValues(mainName, 1, 100))
+		f.push(backend.GetRecoveredName(backend.Head{Name: mainName, Commit: head}), head)
+		f.pushValues(mainName, 1, 100, head)
+		for range 4 {
+			f.pushValues(mainName, 1, 100)
+		}
+		listRefs := func(readCount int64) (refs []backend.Ref, _ error) {
+			f.restartServers()
+			f.Servers[0].IsDown.Store(true)
+			f.failAfterReads(readCount, 1)
+			err := f.newClone(true).run(func(ctx context.Context, client fetch.Client) (err error) {
+				refs, err = client.ListRefs(ctx, allRefs)
+				return err
+			})
+			return refs, err
+		}
+		for readCount := range int64(16) {
+			if refs, err := listRefs(readCount); !errors.Is(err, failure.ErrUnreachable) && (err != nil || len(refs) != 1) {
+				t.Errorf("with the second server down after %d reads, listed %v with the error %v", readCount, refs, err)
+			}
+		}
+		for _, path := range mustReturn(filepath.Glob(f.Servers[1].GetPath("packs/*/*.data"))) {
+			MustSucceed(t, os.WriteFile(path, make([]byte, mustReturn(os.Stat(path)).Size()/2), 0o666))
+		}
+		if refs, err := listRefs(1 << 20); err != nil || len(refs) != 2 {
+			t.Errorf("with corrupt history, listed %v with the error %v, expected both branches", refs, err)
+		}
+	})
+}
+
 func TestObjectThatOnlyAnUnreachableServerHasIsNotMissing(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -53,10 +53,13 @@ func (r *reading) omitMergedRecoveredRefs(ctx context.Context, listing []backend
 	if len(originals) == 0 {
 		return listing, nil
 	}
-	d := download.NewDownloader(r.Session, r.history.overlay, download.Options{IsQuiet: true})
+	isPartial := len(r.ListUsable()) < len(r.Members)
+	d := download.NewDownloader(r.Session, r.history.overlay, download.Options{IsQuiet: true, IsOperation: isPartial})
 	var readErr error
 	recordError := func(err error) {
-		if readErr == nil && !errors.Is(err, failure.ErrCorrupt) && !errors.Is(err, object.ErrMissing) {
+		// For corrupt bytes, a reader returns the error of a server that had failed before. With IsOperation, a new failure leaves none usable.
+		isEarlierOutage := errors.Is(err, failure.ErrUnreachable) && isPartial && len(r.ListUsable()) > 0
+		if readErr == nil && !isEarlierOutage && !errors.Is(err, failure.ErrCorrupt) && !errors.Is(err, object.ErrMissing) {
 			readErr = err
 		}
 	}

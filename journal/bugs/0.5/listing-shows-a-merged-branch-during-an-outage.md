@@ -10,3 +10,6 @@ to find the merged branches. That walk dropped every error, so that corrupt hist
 **Fix.** Only corrupt or missing history keeps such a branch. Any other error fails the listing, or restarts it after a change of the snapshot.
 
 **Test.** `TestOutageDuringAListingShowsNoMergedRecoveredBranch` cuts one or both servers after each number of reads.
+
+**YP9, a regression.** An independent tester had one server down, and corrupt history on the other. A reader returns the first one's outage for such bytes, so the listing exited 6 without any ref, instead of 5.
+An outage now fails it only if a server has failed during the walk. The test is `TestListingOfOneServerKeepsARecoveredBranchOnlyForCorruptHistory`.
