@@ -181,14 +181,24 @@ func getExactTime(move commitlog.Move) int64 {
 	return move.EarliestTime
 }
 
+// mayRefuteClient reports whether the exact time of previous is evidence against the client's clock. If the clock of its own author was
+// refuted, that time is only a server's, which cannot confirm itself. It then refutes only a client that is as far behind one of clocks.
+func mayRefuteClient(previous commitlog.Move, clocks []clockOffset) bool {
+	minLag := time.Duration(-previous.ClockLead+previous.ClockLead/leadToleranceDivisor-MaxClockSkew) * time.Second
+	return previous.ClockLead >= -MaxClockSkew || slices.ContainsFunc(clocks, func(clock clockOffset) bool { return clock.high >= minLag })
+}
+
 // boundTime is GetTimeBounds without the clocks that precede the exact time of previous, unless all do.
 func (s *Session) boundTime(previous commitlog.Move) (earliest, latest int64) {
 	clocks, now := append(s.listServerClocks(), clockOffset{}), s.now()
 	if clocks[0].agrees() {
 		clocks = []clockOffset{{low: clocks[0].getAgreedOffset(), high: clocks[0].getAgreedOffset()}}
 	}
-	pastTime := max(getExactTime(previous), s.pastTime.Load())
 	if remaining := slices.DeleteFunc(slices.Clone(clocks), func(clock clockOffset) bool {
+		pastTime := s.pastTime.Load()
+		if clock != (clockOffset{}) || mayRefuteClient(previous, clocks) {
+			pastTime = max(pastTime, getExactTime(previous))
+		}
 		return now.Add(clock.high).Unix()+MaxClockSkew < pastTime
 	}); len(remaining) > 0 {
 		clocks = remaining
