@@ -134,12 +134,33 @@ func getSideFileName(address slice.Address) string {
 	return fmt.Sprintf("%s.%x-%x", getPackStem(address.Pack), address.Offset, address.Digest[:4])
 }
 
+// matchesBytes reports whether stored has the bytes of s, the slice at address, from offset on. It may differ in a standalone record that
+// still decodes to the same object, as after bit rot in an unused bit of a zstd frame. No hash covers that bit, so healing copies it.
+func (s *sentSlice) matchesBytes(address slice.Address, offset int64, stored []byte) bool {
+	expected := s.data[offset:][:len(stored)]
+	if bytes.Equal(stored, expected) {
+		return true
+	}
+	restored := bytes.Clone(stored)
+	for _, entry := range s.entries {
+		start := address.GetRecordsOffset() + entry.Offset - offset
+		end := start + int64(entry.Length)
+		if start < 0 || end > int64(len(stored)) || !entry.Base.IsZero() || bytes.Equal(stored[start:end], expected[start:end]) {
+			continue
+		} else if kind, body, err := pack.DecodeRecord(stored[start:end]); err != nil || object.ComputeHash(kind, body) != entry.Hash {
+			return false
+		}
+		copy(restored[start:end], expected[start:end])
+	}
+	return bytes.Equal(restored, expected)
+}
+
 // hasSlice reports whether the data file, the side file, or a run of range files with one digest has every byte of the slice at address.
 func (v storeView) hasSlice(address slice.Address) bool {
-	stem, expected := getPackStem(address.Pack), v.world.getSlice(address).data
+	stem, sent := getPackStem(address.Pack), v.world.getSlice(address)
 	hasBytes := func(name string, offset int64) bool {
 		data := v.readFile(name)
-		return offset >= 0 && bytes.HasPrefix(data[min(offset, int64(len(data))):], expected)
+		return offset >= 0 && offset+address.Length <= int64(len(data)) && sent.matchesBytes(address, 0, data[offset:][:address.Length])
 	}
 	if hasBytes(stem+".data", address.Offset) || hasBytes(getSideFileName(address), 0) {
 		return true
@@ -152,7 +173,7 @@ func (v storeView) hasSlice(address slice.Address) bool {
 			from, err := strconv.ParseInt(bounds[0], 16, 64)
 			end := min(from+int64(len(data)), address.GetEnd())
 			return len(bounds) == 3 && err == nil && strings.HasPrefix(bounds[2], digest) && from <= start && start < end &&
-				bytes.Equal(data[start-from:end-from], expected[start-address.Offset:end-address.Offset]) && hasRest(end, bounds[2])
+				sent.matchesBytes(address, start-address.Offset, data[start-from:end-from]) && hasRest(end, bounds[2])
 		})
 	}
 	return hasRest(address.Offset, "")
