@@ -90,7 +90,7 @@ func (a *attempt) moveRef(ctx context.Context, s *server, r *ref, peer serverRef
 		return &commitlog.Update{Name: r.Name, IsOnPeer: isOnPeer, IsRepeat: current.relation == containsHead, Moves: []commitlog.Move{move}}, nil
 	}, probes...)
 	if hasSentMove && result != replica.Void {
-		a.updateOutcome(r, func(o *outcome) { o.hasMoved = true })
+		a.updateOutcome(r, (*outcome).recordOwnMove)
 	}
 	if err == nil && current.relation != hasDiverged {
 		*current = serverRef{record: record, relation: containsHead, isDone: true, hasEntry: true, hasNewMove: hasSentMove}
@@ -107,7 +107,7 @@ func (a *attempt) repeatRefusedHeads(ctx context.Context) error {
 			if current.isDone || s.GetError() != nil || !a.holdsRefusedHead(s, r) {
 				continue
 			}
-			a.updateOutcome(r, func(o *outcome) { o.hasMoved = true })
+			a.updateOutcome(r, (*outcome).recordOwnMove)
 			if err := a.runRound(ctx, []*server{s}, func(ctx context.Context, s *server) error {
 				held, isRepeated := current.record.GetMove(), false
 				record, _, err := s.MoveRef(ctx, current.record, func(record replica.Record) (*commitlog.Update, error) {

@@ -22,10 +22,14 @@ import (
 type outcome struct {
 	// hasMoved is set once a server has accepted a move to the head, or may have.
 	hasMoved bool
+	// hasOwnMove is hasMoved without the copies of a catch-up, which any healer makes too, and which a refusal need not report.
+	hasOwnMove bool
 	// completed are the usable servers that have the head, and refuser is one that has diverged. Only the last attempt sets them.
 	completed []*replica.Member
 	refuser   *replica.Member
 }
+
+func (o *outcome) recordOwnMove() { o.hasMoved, o.hasOwnMove = true, true }
 
 func (a *attempt) updateOutcome(r *ref, update func(*outcome)) {
 	a.mutex.Lock()
@@ -53,7 +57,7 @@ func (a *attempt) recordVerdicts(ctx context.Context) {
 			if s.GetError() != nil {
 				continue
 			} else if isHolder := a.holdsRefusedHead(s, r); isHolder && !current.isDone {
-				o.hasMoved = true
+				o.recordOwnMove()
 			} else if current.relation != hasDiverged && current.isDone && (s.hasClosures || isHolder) {
 				o.completed = append(o.completed, s.Member)
 				if move := current.record.GetMove(); move.Head == r.Commit {
@@ -165,10 +169,10 @@ func (p *push) getRefResult(ctx context.Context, index int, refusal error) (back
 		return backend.UpToDate, nil
 	case len(o.completed) > 0:
 		return backend.Partial, p.newPartialError(o, refusal)
-	case o.hasMoved && refusal != nil:
+	case o.hasOwnMove && refusal != nil:
 		return backend.Unknown, newUncertainError(failure.Errorf(failure.ErrUnreachable,
 			"an append was not acknowledged, so another client may have read it; now %v", refusal))
-	case o.hasMoved:
+	case o.hasMoved && refusal == nil:
 		return backend.Unknown, newUncertainError(p.session.GetFailure(ctx))
 	case refusal != nil:
 		return backend.Refused, fmt.Errorf("push refused: %w", refusal)
