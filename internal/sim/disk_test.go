@@ -25,6 +25,8 @@ type file struct {
 	// isReplacement is set for the result of a replace. If its entry is lost, replaced takes its place.
 	isReplacement bool
 	replaced      *file
+	// replacerNumber is the number of the process that has sent that replace.
+	replacerNumber int
 	// unwritten are the ranges that a failed writeback has dropped. They stay readable, and are zeros after a power loss.
 	unwritten       [][2]int
 	failedSyncCount int

@@ -100,7 +100,7 @@ func (s *server) applyRequest(r *request) (result reply) {
 			return reply{err: transport.ErrNoSpace}
 		}
 		s.auditor.checkReplace(r)
-		next := &file{data: bytes.Clone(r.data), durableLength: len(r.data), hasUnsyncedEntry: r.isUnsynced, isReplacement: true, replaced: f}
+		next := &file{data: bytes.Clone(r.data), durableLength: len(r.data), hasUnsyncedEntry: r.isUnsynced, isReplacement: true, replaced: f, replacerNumber: r.process.number}
 		if result.err = s.disk.setEntry(r.path, next, s.getTime()); result.err == nil && !r.isUnsynced {
 			s.disk.syncEntries(r.path)
 		}
