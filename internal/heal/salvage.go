@@ -204,6 +204,10 @@ func (t *task) runSalvage(ctx context.Context, m *replica.Member, broken []broke
 		isRestored: map[object.Hash]bool{}, isDelta: map[object.Hash]bool{}, roots: map[slice.Address]slice.Link{},
 	}
 	defer s.cache.Close()
+	// The head of a removed ref needs no copy, and no clone has one.
+	if _, err := s.cache.Write(object.KindCommit, backend.NewLostHistoryCommit().Encode()); err != nil {
+		return nil, err
+	}
 	s.downloader = download.NewDownloader(t.session, s.cache, download.Options{Members: t.listMembers(), Heads: listTargets(records), IsQuiet: true})
 	if s.copier, err = t.getCopier(ctx, m); err != nil {
 		return nil, err
