@@ -290,8 +290,17 @@ func (h *history) inferAncestors(moves map[*salvagedRef][]commitlog.Move) {
 	for hash := range h.salvage.commits {
 		fullHashes[slice.Abbreviate(hash)] = hash
 	}
+	pushes := map[object.Hash][]commitlog.Move{}
+	for _, ref := range h.refs {
+		for _, move := range moves[ref] {
+			if move.Kind == commitlog.MovePush {
+				pushes[move.Head] = append(pushes[move.Head], move)
+			}
+		}
+	}
 	for _, address := range slices.SortedFunc(maps.Keys(h.salvage.damaged), catchup.CompareLocations) {
-		if lost, parents, witness := h.inferParents(address, fullHashes); !lost.IsZero() && !h.gaps[lost].IsGap() {
+		lost, parents, witness := h.inferParents(address, fullHashes, pushes)
+		if !lost.IsZero() && !h.gaps[lost].IsGap() && (!witness.IsZero() || h.gaps[lost].Witness.IsZero()) {
 			h.gaps[lost].Ancestors, h.gaps[lost].Witness = parents, witness
 		}
 	}
@@ -337,8 +346,9 @@ func (h *history) listLinearCommits(move, previous commitlog.Move) []object.Hash
 }
 
 // inferParents returns the only lost commit of the damaged upload at address, with its parents and its loss.Entry.Witness. Each commit and
-// link of an upload, except for its head, has a child there. If no readable commit is that child, the lost one is.
-func (h *history) inferParents(address slice.Address, fullHashes map[codec.ID]object.Hash) (lost object.Hash, parents []object.Hash, witness object.Hash) {
+// link of an upload, except for its head, has a child there. If no readable commit is that child, the lost one is. pushes has the moves to each head.
+func (h *history) inferParents(address slice.Address, fullHashes map[codec.ID]object.Hash, pushes map[object.Hash][]commitlog.Move,
+) (lost object.Hash, parents []object.Hash, witness object.Hash) {
 	damaged := h.salvage.damaged[address]
 	link, isLinked := h.salvage.links[address]
 	members := slices.DeleteFunc(slices.Clone(damaged.commits), func(hash object.Hash) bool { return h.salvage.commits[hash] == nil })
@@ -369,14 +379,27 @@ func (h *history) inferParents(address slice.Address, fullHashes map[codec.ID]ob
 			childGeneration = min(childGeneration, commit.Generation)
 		}
 	}
-	isOlder := func(hash object.Hash) bool {
-		return h.salvage.commits[hash] == nil || h.salvage.commits[hash].Generation < childGeneration-1
+	// getGeneration returns 0 for a lost commit that no push has named.
+	getGeneration := func(hash object.Hash) int64 {
+		if commit := h.salvage.commits[hash]; commit != nil {
+			return commit.Generation
+		} else if len(pushes[hash]) > 0 {
+			return pushes[hash][0].Generation
+		}
+		return 0
+	}
+	if generation := getGeneration(lost); generation > 0 {
+		childGeneration = min(childGeneration, generation+1)
+	}
+	isOlder := func(hash object.Hash) bool { return getGeneration(hash) < childGeneration-1 }
+	isHead := func(hash object.Hash) bool {
+		return slices.ContainsFunc(pushes[hash], func(move commitlog.Move) bool { return move.Slice == address })
 	}
 	if slices.ContainsFunc(members, func(hash object.Hash) bool { return !isOlder(hash) && !isDescendant[hash] && !hasChild[hash] }) {
 		return lost, nil, object.Hash{}
 	}
 	for _, link := range damaged.header.Links {
-		if hash, isKnown := fullHashes[link.Commit]; isKnown && (isOlder(hash) || hasChild[hash]) {
+		if hash, isKnown := fullHashes[link.Commit]; isKnown && (isOlder(hash) && !isHead(hash) || hasChild[hash]) {
 			members = append(members, hash)
 		} else if !link.IsPart() {
 			witness = object.Hash{}

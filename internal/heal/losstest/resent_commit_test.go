@@ -1,6 +1,7 @@
 package losstest
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -19,4 +20,23 @@ func TestCloneAfterTheAcceptedLossOfAResentCommit(t *testing.T) {
 	corruptHeader(r, 0, MustReturn(commitlog.DecodeUpdate(original.Payload)).GetLastMove().Slice)
 	expectRepair(t, createEmptyClone(r), bkv.RepairOptions{AcceptLoss: true}, nil)
 	cloneEachServer(r)
+}
+
+// A lost commit hides the generations that show the head to be newer than the resent commit.
+func TestCloneAfterTheAcceptedLossOfAResentCommitAndItsChild(t *testing.T) {
+	for _, names := range [][]string{{"first", "second", "third"}, {"first", "second", "third", "fourth"}} {
+		t.Run(fmt.Sprint(len(names), " commits"), func(t *testing.T) {
+			r := startRemote(t, 1)
+			writer := r.CloneFrom()
+			commits := pushVersions(t, writer, names...)
+			appendUpload(r, commits[names[len(names)-1]], int64(len(names)), listAddedRecords(t, writer, commits["second"]))
+			pushVersions(t, writer, "last")
+			corruptObject(r, commits["second"], 0)
+			corruptObject(r, commits["third"], 0)
+			corruptHeader(r, 0, MustReturn(commitlog.DecodeUpdate(readEntries(r, 0, "heads/main")[1].Payload)).GetLastMove().Slice)
+			expectRepair(t, createEmptyClone(r), bkv.RepairOptions{AcceptLoss: true}, nil)
+			r.CloneFrom()
+			cloneEachServer(r)
+		})
+	}
 }
