@@ -63,4 +63,5 @@ These parts need no inference, and remain:
 | case | evidence |
 |---|---|
 | RA6 | A successful and a failed partitioned, compressed `COPY` make the same sequence of `isdir`, `mkdir`, `open`, `write` and finalizers, and both end their streams. The exception follows the last of them. Only the rejected delay, or an undo of a staged value, could use it. A refusal would break the successful `COPY`, which the manual promises. |
+| PY1, and OU3 behind a cache | A cache calls nothing at `open`, and uploads by an ordinary `put`, also after a failure. Replacing its class of files [was undone](bugs/0.5/PY1-YL3-writes-behind-a-cache.md). |
 | OU3, pyarrow's compressor | Its destructor calls `close` after the handler, exactly as a program does that keeps its file. |

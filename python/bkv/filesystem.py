@@ -13,22 +13,21 @@ import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timezone
+from pathlib import Path
 from typing import IO, Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.local import LocalFileSystem, trailing_sep
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import isfilelike, tokenize
 
 from . import copies
-from .caches import GuardedPath, guard_cached_writes
 from .errors import DiscardedWriteError, Error, InvalidError, NotFoundError
 from .repository import STAGED, Entry, FilePath, Repository
 from .transactions import PendingFiles, StagingTransaction, discard_on_failure, find_own_transaction, find_transaction
-from .writer import ValueWriter
+from .writer import ValueWriter, find_failure_of_cached_write
 
 Info = dict[str, Any]
 
@@ -61,10 +60,6 @@ def _join_path(revision: str, key: str, has_slash: bool = False) -> str:
     return f"{revision}:/{key}" if key.startswith("/") or key and has_slash else f"{revision}:{key}"
 
 
-class _SlashedRoot(str):
-    """The root "REV:" of a DirFileSystem, which expects the names below it to start with "REV:/"."""
-
-
 def _is_in_pyarrow_deletion() -> bool:
     return any(
         frame.f_code.co_name == "_delete_dir_contents" and frame.f_globals.get("__name__") == "pyarrow.fs"
@@ -74,8 +69,8 @@ def _is_in_pyarrow_deletion() -> bool:
 
 def _describe_entry(argument: str, entry: Entry) -> Info:
     """Spell the name as REV:KEY or REV:/KEY like `argument`, because fsspec and pyarrow expect a name to start with its directory."""
-    revision, _ = _split_path(name := os.fspath(argument).removeprefix("bkv://"))
-    has_slash = isinstance(argument, _SlashedRoot) or name.startswith(revision + ":/")
+    revision, _ = _split_path(argument := os.fspath(argument).removeprefix("bkv://"))
+    has_slash = argument.startswith(revision + ":/")
     if entry.hash:
         return {"name": _join_path(revision, entry.key, has_slash), "size": entry.size, "type": "file", "hash": entry.hash}
     return {"name": _join_path(revision, entry.key.removesuffix("/"), has_slash), "size": 0, "type": "directory"}
@@ -264,14 +259,6 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
 
     def end_transaction(self) -> None:
         self.transaction.complete()
-
-    @classmethod
-    def _strip_protocol(cls, path: Any) -> Any:
-        if isinstance(path, _SlashedRoot):
-            return path
-        path = super()._strip_protocol(path)
-        is_directory = (caller := sys._getframe().f_back) is not None and caller.f_code is DirFileSystem.__init__.__code__
-        return _SlashedRoot(path) if is_directory and path.endswith(":") and not _split_path(path)[1] else path
 
     @classmethod
     def _parent(cls, path: str) -> str:
@@ -620,7 +607,11 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, maxdepth: int | None = None, **options: Any
     ) -> None:
         """Like `bkv import`, skip metadata, symbolic links and special files below `lpath`, and stage all other files or none."""
-        if isinstance(lpath, list) and lpath and all(isinstance(path, GuardedPath) for path in lpath):
+        if (exception := find_failure_of_cached_write()) is not None:
+            for path in [lpath] if isinstance(lpath, str) else lpath:
+                Path(path).unlink(missing_ok=True)  # The cache would serve it.
+            message = f"bkv: {rpath} is not staged, because its file was closed during the exception {type(exception).__name__}"
+            warnings.showwarning(RuntimeWarning(message), RuntimeWarning, "bkv", 0)
             return
         local = copies.SourceFileSystem()
         plan = copies.plan_copies(local, _convert_local_paths(lpath), copies.convert_paths(rpath), recursive, maxdepth, self.isdir)
@@ -728,6 +719,3 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
                 raise OSError(errno.EBUSY, "The open file is discarded, but the key keeps its earlier value; call rm again", path)
         self.stage_changes([(path, None)])
         self._discard_pending_writers([path])
-
-
-guard_cached_writes(BkvFileSystem)

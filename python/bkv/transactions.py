@@ -5,7 +5,6 @@ import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from pathlib import Path
 from typing import Any
 
 from fsspec.transaction import Transaction
@@ -33,8 +32,6 @@ class PendingFiles:
     def __init__(self, filesystem: Any, parent: "PendingFiles | None", is_block: bool) -> None:
         self.filesystem, self.parent, self.is_block = filesystem, parent, is_block
         self.writers: list[Any] = []
-        self.cached_paths: list[Path] = []
-        """The files in which a cache has the values of `writers`. It would serve them after a rollback."""
         self._owner_pid: int | None = os.getpid()
 
     @property
@@ -51,21 +48,13 @@ class PendingFiles:
         writers = [writer for writer in writers if not writer.is_discarded]
         if not stays_active:
             self._owner_pid = None
-        cached_paths, self.cached_paths = self.cached_paths, []
-        try:
-            if not commit:
-                for writer in writers:
-                    writer.discard()
-                return
-            if self.parent is not None and self.parent.is_active:
-                self.parent.writers.extend(writers)
-                self.parent.cached_paths.extend(cached_paths)
-            elif writers:
-                stage_writers(self.filesystem, writers)
-            cached_paths = []
-        finally:
-            for path in cached_paths:
-                path.unlink(missing_ok=True)
+        if not commit:
+            for writer in writers:
+                writer.discard()
+        elif self.parent is not None and self.parent.is_active:
+            self.parent.writers.extend(writers)
+        elif writers:
+            stage_writers(self.filesystem, writers)
 
 
 _started_transactions: ContextVar[tuple[PendingFiles, ...]] = ContextVar("bkv_transactions", default=())

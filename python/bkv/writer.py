@@ -61,6 +61,22 @@ def _is_propagated_by_open_files(exception: BaseException) -> bool:
     )
 
 
+def find_failure_of_cached_write() -> BaseException | None:
+    """Return the exception that is leaving a `with` block of fsspec or pandas, if that exit is uploading the files of a cache."""
+    is_in_cache = False
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        module = frame.f_globals.get("__name__", "")
+        is_in_cache = is_in_cache or module == "fsspec.implementations.cached"
+        if module.partition(".")[0] not in ("bkv", "fsspec", "pandas"):
+            break
+        if is_in_cache and frame.f_code.co_name == "__exit__":
+            arguments = (*frame.f_locals.values(), *frame.f_locals.get("args", ()))
+            exception = sys.exc_info()[1]
+            is_failure = exception is not None and not _is_normal_termination(exception)
+            return exception if is_failure and any(argument is exception for argument in arguments) else None
+    return None
+
+
 def _compress_file(content: IO[bytes], compressor: Compressor) -> IO[bytes]:
     compressed = tempfile.TemporaryFile()
     # Some compressors close their output, so they get a descriptor of their own.
@@ -137,8 +153,8 @@ class ValueWriter(AbstractBufferedFile):
         else:
             self._stage_if_complete(lambda content: True)
 
-    def is_flushed_by_closed_archive(self) -> bool:
-        """A method `flush` calls this. The module zipfile flushes only after the last record of an archive, but a long `write` does too."""
+    def _is_flushed_by_closed_archive(self) -> bool:
+        """Only `flush` calls this. The module zipfile flushes only after the last record of an archive, but a long `write` does too."""
         caller = sys._getframe(1).f_back
         is_from_zipfile = caller is not None and caller.f_globals.get("__name__") == "zipfile"
         return is_from_zipfile and _is_closing_own_archive() and self._find_new_exception() is None and not self._is_in_finalizer()
@@ -200,7 +216,7 @@ class ValueWriter(AbstractBufferedFile):
     def flush(self, force: bool = False) -> None:
         if not self.is_discarded:  # A wrapper still flushes after a discard.
             super().flush(force)
-            if self.is_flushed_by_closed_archive():
+            if self._is_flushed_by_closed_archive():
                 self.close()
 
     def _dealloc_warn(self, wrapper: object) -> None:

@@ -32,6 +32,7 @@ OPENERS: dict[str, Opener] = {
     "function": lambda files, mode, compression: fsspec.open("bkv://:a", mode, compression=compression, **files.storage_options),
 }
 each_opener = pytest.mark.parametrize("opener", OPENERS.values(), ids=OPENERS.keys())
+fails_behind_a_cache = pytest.mark.xfail(strict=True, reason="a cache calls the file system only to upload a file")
 each_mode = pytest.mark.parametrize("mode", ["wb", "w"])
 each_compression = pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
 
@@ -255,7 +256,7 @@ def test_closed_zip_file_system_is_staged(files: BkvFileSystem) -> None:
         assert files.exists(":b.zip") == is_closed
 
 
-@pytest.mark.parametrize("cache", ["", "simplecache::"])
+@pytest.mark.parametrize("cache", ["", pytest.param("simplecache::", marks=fails_behind_a_cache)])
 def test_zip_file_system_is_staged_by_its_close_and_not_again(files: BkvFileSystem, cache: str) -> None:
     options = {"bkv": files.storage_options} if cache else files.storage_options
     archive = ZipFileSystem(cache + "bkv://:b.zip", "w", target_options=options, skip_instance_cache=True)
@@ -455,6 +456,7 @@ def test_exception_handler_writes_through_a_cache(files: BkvFileSystem) -> None:
     )
 
 
+@fails_behind_a_cache
 def test_failed_write_through_a_cache_without_a_block_is_not_staged(files: BkvFileSystem) -> None:
     with (
         pytest.raises(ZeroDivisionError),
@@ -523,6 +525,7 @@ def cache(files: BkvFileSystem, tmp_path: Path, request: pytest.FixtureRequest) 
 
 @each_mode
 @pytest.mark.parametrize("compression", ["gzip", "bz2", "xz"])
+@fails_behind_a_cache
 def test_file_that_a_cache_leaves_unclosed_is_reported(files: BkvFileSystem, cache: Any, mode: str, compression: str) -> None:
     with cache.open(":a", mode, compression=compression) as file:
         file.write(b"new" if mode == "wb" else "new")
@@ -532,6 +535,7 @@ def test_file_that_a_cache_leaves_unclosed_is_reported(files: BkvFileSystem, cac
     assert cache.cat(":a") == b"complete"
 
 
+@fails_behind_a_cache
 def test_text_of_a_cache_is_staged_only_if_it_is_closed_without_a_failure(files: BkvFileSystem, cache: Any) -> None:
     with pytest.raises(ZeroDivisionError), cache.open(":a", "w") as file:
         file.write("part")
@@ -544,6 +548,7 @@ def test_text_of_a_cache_is_staged_only_if_it_is_closed_without_a_failure(files:
     assert files.cat(":a") == b"new"
 
 
+@fails_behind_a_cache
 def test_failed_parquet_write_through_a_cache_is_not_staged(files: BkvFileSystem, cache: Any) -> None:
     table = pyarrow.table({"gain": [1]})
     with pytest.raises(ZeroDivisionError), pyarrow.parquet.ParquetWriter(":a", table.schema, filesystem=cache) as writer:
@@ -555,6 +560,7 @@ def test_failed_parquet_write_through_a_cache_is_not_staged(files: BkvFileSystem
 
 
 @pytest.mark.parametrize("wrap_file", [io.TextIOWrapper, lambda file: pyarrow.PythonFile(file, "w")], ids=["text", "pyarrow"])
+@fails_behind_a_cache
 def test_file_of_a_cache_that_an_inner_layer_closes_after_a_failure_is_not_staged(files: BkvFileSystem, wrap_file: Any) -> None:
     with pytest.raises(ZeroDivisionError), fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file, wrap_file(file):
         file.write(b"part")
@@ -562,6 +568,7 @@ def test_file_of_a_cache_that_an_inner_layer_closes_after_a_failure_is_not_stage
     expect_nothing_staged(files)
 
 
+@fails_behind_a_cache
 def test_file_of_a_cache_in_an_abandoned_generator_is_not_staged(files: BkvFileSystem) -> None:
     def write_value() -> Generator[int, None, None]:
         with fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file:
@@ -581,9 +588,6 @@ def test_cache_keeps_its_appends_pickled_files_and_transactions(files: BkvFileSy
         file.write(b"pickled")
     with cache.transaction:
         cache.pipe(":c", b"kept")
-        with contextlib.suppress(ZeroDivisionError), cache.open(":f", "wb") as file:
-            file.write(b"part")
-            raise ZeroDivisionError
     with pytest.raises(ZeroDivisionError), cache.transaction:
         cache.pipe(":e", b"failed")
         raise ZeroDivisionError
@@ -591,12 +595,17 @@ def test_cache_keeps_its_appends_pickled_files_and_transactions(files: BkvFileSy
     assert files.cat(":?") == {":a": b"completely", ":b": b"pickled", ":c": b"kept"}
 
 
-@pytest.mark.parametrize("is_transaction_of_cache", [False, True])
-def test_cache_keeps_no_write_of_a_failed_transaction(
-    files: BkvFileSystem, cache: Any, is_transaction_of_cache: bool, request: pytest.FixtureRequest
-) -> None:
-    if is_transaction_of_cache and "filecache" in cache.protocol:
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="filecache uploads each file when it is closed"))
+@pytest.mark.parametrize(
+    ("cache", "is_transaction_of_cache"),
+    [
+        ("filecache", False),
+        pytest.param("filecache", True, marks=fails_behind_a_cache),
+        pytest.param("simplecache", False, marks=fails_behind_a_cache),
+        pytest.param("simplecache", True, marks=fails_behind_a_cache),
+    ],
+    indirect=["cache"],
+)
+def test_cache_keeps_no_write_of_a_failed_transaction(files: BkvFileSystem, cache: Any, is_transaction_of_cache: bool) -> None:
     owner = cache if is_transaction_of_cache else files
     with pytest.raises(ZeroDivisionError), owner.transaction:
         with cache.open(":a", "wb") as file:
@@ -619,25 +628,7 @@ def test_transaction_of_a_cache_stages_a_value_that_it_has_read_back(files: BkvF
     assert files.cat(":a") == b"new"
 
 
-def test_failed_append_after_another_fails_the_transaction_of_a_cache(files: BkvFileSystem) -> None:
-    cache = fsspec.filesystem("simplecache", fs=files)
-    with pytest.raises(bkv.InvalidError, match="earlier write of :a"), cache.transaction:
-        for divisor in (1, 0, 1):
-            with contextlib.suppress(ZeroDivisionError), cache.open(":a", "ab") as file:
-                file.write(bytes(1 // divisor))
-    expect_nothing_staged(files)
-
-
-def test_append_through_a_cache_that_lacks_the_value_of_the_transaction_is_refused(files: BkvFileSystem) -> None:
-    cache = fsspec.filesystem("simplecache", fs=files)
-    with files.transaction:
-        for divisor in (1, 1, 0):
-            with contextlib.suppress(ZeroDivisionError), cache.open(":a", "ab") as file:
-                file.write(b"!" * (1 // divisor))
-        pytest.raises(bkv.InvalidError, cache.open, ":a", "ab")
-    assert files.cat(":a") == cache.cat(":a") == b"complete!!"
-
-
+@fails_behind_a_cache
 def test_transaction_of_a_cache_stages_an_update(files: BkvFileSystem) -> None:
     cache = fsspec.filesystem("simplecache", fs=files)
     with cache.transaction, cache.open(":a", "r+b") as file:
@@ -652,6 +643,7 @@ def test_cache_writes_through_a_directory_file_system(files: BkvFileSystem) -> N
     assert files.cat(":d/a") == b"new"
 
 
+@fails_behind_a_cache
 def test_open_file_fails_the_transaction_of_a_cache(files: BkvFileSystem) -> None:
     cache = fsspec.filesystem("simplecache", fs=files)
     with pytest.raises(bkv.InvalidError, match="still open"), cache.transaction:
@@ -662,7 +654,7 @@ def test_open_file_fails_the_transaction_of_a_cache(files: BkvFileSystem) -> Non
     assert files.cat(":a") == b"new"
 
 
-@pytest.mark.parametrize("has_failure", [False, True])
+@pytest.mark.parametrize("has_failure", [False, pytest.param(True, marks=fails_behind_a_cache)])
 def test_open_files_of_a_cache_that_an_inner_layer_closes(files: BkvFileSystem, has_failure: bool) -> None:
     with (
         contextlib.suppress(ZeroDivisionError),
@@ -672,16 +664,3 @@ def test_open_files_of_a_cache_that_an_inner_layer_closes(files: BkvFileSystem, 
         with io.TextIOWrapper(group[1]) as text:
             text.write(str(1 // (not has_failure)))
     assert files.repository.read_many(key[1:] for key in files.glob(":k*")) == ({} if has_failure else {"k0": b"0", "k1": b"1"})
-
-
-def test_pickled_file_of_another_cache_needs_only_fsspec(tmp_path: Path) -> None:
-    with contextlib.closing(fsspec.filesystem("simplecache", target_protocol="file").open(str(tmp_path / "a"), "wb")) as file:
-        assert b"bkv.caches" not in pickle.dumps(file)
-
-
-def test_cache_of_another_file_system_is_not_guarded(tmp_path: Path) -> None:
-    cache = fsspec.filesystem("simplecache", target_protocol="file")
-    with pytest.raises(ZeroDivisionError), cache.open(str(tmp_path / "a"), "w") as file:
-        file.write("part")
-        raise ZeroDivisionError
-    assert (tmp_path / "a").read_text() == "part"

@@ -132,6 +132,7 @@ def test_open_file_is_pickled_and_block_cached(repository: bkv.Repository, tmp_p
 
 
 @pytest.mark.parametrize("root", ["main:", "main:/", "bkv://main:", ":"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason='DirFileSystem expects the names below "main:" to start with "main:/"')
 def test_directory_file_system_lists_the_root(repository: bkv.Repository, root: str) -> None:
     commit_values(repository, {"gain": b"1", "runs/a": b"2"})
     directory = DirFileSystem(root, BkvFileSystem(repository.path))

@@ -18,11 +18,11 @@ Making `REV:/KEY` the only spelling would also fix `DirFileSystem` at the root, 
 **The rest stays open.** No two histories are claimed. `DirFileSystem` has the fix that is named above, whose cost is the changed names of the results.
 A narrower one to try is to keep the slash of `REV:/` in `_strip_protocol`, so that only a caller of that spelling gets other names. The case of DuckDB's `:KEY` has no recorded argument or test.
 
-## `DirFileSystem`, fixed
+## `DirFileSystem`, tried and open
 
 Keeping the slash of `REV:/` cannot work: `DirFileSystem` joins its root and a name with another slash, and `REV://KEY` names the key `/KEY`.
-Instead, `_strip_protocol` returns a subclass of `str` to the constructor of `DirFileSystem`, and the names below that object have the slash. No other caller gets other names.
-The test is `test_directory_file_system_lists_the_root`.
+In a94da88f, `_strip_protocol` returned a subclass of `str` to the constructor of `DirFileSystem`, and the names below that object had the slash. That passed `test_directory_file_system_lists_the_root`.
+It was undone: it recognized its caller by a private frame of fsspec on every path, which is more risk than a refusal has.
 
 ## DuckDB's `:KEY`, tried and open
 

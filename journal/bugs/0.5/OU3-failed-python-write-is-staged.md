@@ -9,7 +9,8 @@
 **Fix.** `close` discards the value during a newer exception or in a finalizer. An fsspec transaction, `put`, `pipe` and `copy` stage all keys or none.
 See [the design](../../python-failed-writes.md), and docs/known-issues.md for the cases that remain.
 
-**Behind a cache.** `simplecache` and `filecache` upload by an ordinary `put`. A first fix looked for a failing `__exit__` on the stack of that call, and [was replaced](PY1-YL3-writes-behind-a-cache.md).
+**Behind a cache.** `simplecache` and `filecache` upload by an ordinary `put`. That call now discards the files if the nearest `__exit__` on its stack has the active exception among its arguments, and only frames of fsspec and pandas lie between.
+A `close` in a `finally` clause, or by a text wrapper without a Python frame, makes the same calls as a handler that writes a report, so those still stage the partial value. A wider fix [was undone](PY1-YL3-writes-behind-a-cache.md).
 
 **Cost.** A program that never closes its file now gets an error and no value. `copy` needs temporary space for all of its values.
 

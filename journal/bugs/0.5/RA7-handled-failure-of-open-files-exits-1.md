@@ -7,4 +7,4 @@
 - **Test.** The case "handled failure of several files" in `test_discard_reports.py`.
 - **Open.** Libraries that leave a file unclosed after their own failure have the same effect. The finalizer cannot tell that from an omitted `close`. Exempting empty files would silently lose an empty value, so that was not done. `open` checks its text options before it creates a file, so an unknown encoding leaves none.
 
-Two other programs exit 0 and store nothing, with bkv and with fsspec's local file system alike: one removes its open file, and one compresses through the method `open` of `simplecache` (PY1). The second [is now an error](PY1-YL3-writes-behind-a-cache.md).
+Two other programs exit 0 and store nothing, with bkv and with fsspec's local file system alike: one removes its open file, and one compresses through the method `open` of `simplecache` (PY1). An attempt to report the second [was undone](PY1-YL3-writes-behind-a-cache.md).
