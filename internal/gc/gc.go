@@ -43,7 +43,7 @@ type Roots struct {
 	// SavedHeads has, for each remote, the heads that are saved there. URLs are the servers of all remotes.
 	SavedHeads [][]object.Hash
 	URLs       []string
-	// DeferredAncestors is that of backend.SavedState. It leads from a saved head to the saved commits below a deferred history.
+	// DeferredAncestors is that of backend.SavedState. It leads from a head to the commits below a deferred history.
 	DeferredAncestors map[object.Hash]object.Hash
 	// HasCorruption is set if the clone has read corrupt bytes on a server, and so may have the last copy of any commit.
 	HasCorruption bool

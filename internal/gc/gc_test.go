@@ -376,3 +376,29 @@ func TestValuesOfAHeadFromAnOutageAreFreedBelowADeferredHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestExportedValueBelowADeferredHistoryIsFreedAfterAnEarlierCollection(t *testing.T) {
+	remote := startPair(t)
+	writer, lab := remote.OpenClone(false), remote.OpenClone(true, "lab")
+	fetchHead := func() {
+		for index := range 200 {
+			CommitKey(t, writer, "counter", fmt.Sprint(index))
+		}
+		ExpectPush(t, writer, bkv.PushSaved, nil)
+		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"main"}, Lazy: true, DeferHistory: true}))
+	}
+	directory := t.TempDir()
+	for _, size := range []int{1, valueSize} { // the record keeps the tree of its first export
+		CommitRandomValues(t, writer, "calibration", 10, size)
+		fetchHead()
+		MustReturn(MustReturn(lab.OpenSnapshot(t.Context(), "origin/main")).ExportDirectory(t.Context(), directory, bkv.ExportOptions{Prefix: "calibration/"}))
+	}
+	for index := range 10 {
+		CommitKey(t, writer, fmt.Sprint("calibration/", index), "replaced")
+	}
+	fetchHead()
+	expectCollection(t, lab, bkv.GCOptions{}, nil)
+	if result := expectCollection(t, lab, bkv.GCOptions{MaxSize: 1}, nil); result.Size > 3*valueSize {
+		t.Fatalf("gc returned %+v, expected it to free the exported values", result)
+	}
+}

@@ -158,7 +158,7 @@ func newUnreadableError(cause error) error {
 }
 
 // visitCommits calls visit for heads and their stored ancestors. It does not continue beyond a commit for which isVisited is true.
-// visit may add parents.
+// In a lazy clone it also continues below a deferred history.
 func (m *marking) visitCommits(ctx context.Context, heads []object.Hash, isVisited func(index int) bool, visit func(int, *object.Commit) error) error {
 	for pending := slices.Clone(heads); len(pending) > 0; {
 		hash := pending[len(pending)-1]
@@ -176,6 +176,9 @@ func (m *marking) visitCommits(ctx context.Context, heads []object.Hash, isVisit
 			return err
 		}
 		pending = append(pending, commit.Parents...)
+		if ancestor, found := m.roots.DeferredAncestors[hash]; found && m.Objects.IsLazy() {
+			pending = append(pending, ancestor)
+		}
 	}
 	return nil
 }
@@ -196,9 +199,6 @@ func (m *marking) markSaved(ctx context.Context, needsOrder bool) error {
 			counts := &m.inventory[index].Counts
 			if counts[ownerIndex], counts[ownedCount] = int32(remoteIndex+1), counts[ownedCount]+1; int(counts[ownedCount]) == len(m.roots.SavedHeads) {
 				saved = append(saved, commitNode{index, commit.Generation, commit.Tree})
-			}
-			if ancestor, found := m.roots.DeferredAncestors[m.inventory[index].Hash]; found {
-				commit.Parents = append(slices.Clip(commit.Parents), ancestor)
 			}
 			return nil
 		}); err != nil {

@@ -136,6 +136,13 @@ func (w *Worktree) ExportDirectory(ctx context.Context, s *repo.Snapshot, direct
 	if err != nil {
 		return ExportResult{}, err
 	}
+	if !s.CommittedRoot.IsZero() && s.CommittedRoot != s.Root { // the next staged change makes its tree unreachable
+		unpin, err := w.Store.PinObjects(ctx)
+		if err != nil {
+			return ExportResult{}, err
+		}
+		defer unpin()
+	}
 	destination, err := filetree.OpenDestination(directory)
 	if err != nil {
 		return ExportResult{}, err

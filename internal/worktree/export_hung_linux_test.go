@@ -14,12 +14,34 @@ import (
 	"github.com/cuvela/bkv/internal/knownissue"
 )
 
-// A write lease on the lock file of an earlier export blocks its open call, as an unresponsive mount does.
 func TestExportThatHangsAtItsDirectoryDelaysNoCollection(t *testing.T) {
 	w := newWorkingDirectory(t)
 	w.commitValue("notes", "second")
+	finishExport := startHungExport(t, w)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := w.repository.CollectGarbage(ctx, GCOptions{}); err != nil {
+		t.Errorf("gc returned %v beside the hung export", err)
+	}
+	finishExport()
+}
+
+func TestHungExportKeepsItsStagedValues(t *testing.T) {
+	w := newWorkingDirectory(t)
+	mustSucceed(w.repository.PutBytes(t.Context(), "notes", []byte("second")))
+	finishExport := startHungExport(t, w)
+	mustSucceed(w.repository.PutBytes(t.Context(), "notes", []byte("third")))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, _ = w.repository.CollectGarbage(ctx, GCOptions{}) // it waits for the export
+	finishExport()
+}
+
+// startHungExport takes a write lease on the lock file of an earlier export, which blocks the open call as an unresponsive mount does.
+// finishExport expects that the export succeeds, with "second" in notes.
+func startHungExport(t *testing.T, w *workingDirectory) (finishExport func()) {
 	leased := mustReturn(os.Create(filepath.Join(w.path, ".bkv-export-EARLIER")))
-	defer leased.Close()
+	t.Cleanup(func() { leased.Close() })
 	if _, err := unix.FcntlInt(leased.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
 		t.Skipf("the file system has no leases: %v", err)
 	}
@@ -28,14 +50,11 @@ func TestExportThatHangsAtItsDirectoryDelaysNoCollection(t *testing.T) {
 	for mustReturn(unix.FcntlInt(leased.Fd(), unix.F_GETLEASE, 0)) == unix.F_WRLCK {
 		time.Sleep(time.Millisecond)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	if _, err := w.repository.CollectGarbage(ctx, GCOptions{}); err != nil {
-		t.Errorf("gc returned %v beside the hung export", err)
+	return func() {
+		mustSucceed(leased.Close())
+		mustSucceed(<-exportResult)
+		expectFiles(t, w.path, map[string]string{RulesKey: tableRules, "cal.csv": initialTable, "notes": "second"})
 	}
-	mustSucceed(leased.Close())
-	mustSucceed(<-exportResult)
-	expectFiles(t, w.path, map[string]string{RulesKey: tableRules, "cal.csv": initialTable, "notes": "second"})
 }
 
 func TestKnownIssueExportThatHangsAtAFileBlocksACollection(t *testing.T) {
