@@ -28,7 +28,7 @@ func (c *remoteCopy) scrubMembers(ctx context.Context, budget *scrubBudget) erro
 		progress, err := readScrubProgress(ctx, m)
 		// The lost slices are tried again beyond the daily limit. A batch takes half of its budget.
 		retryBudget := &scrubBudget{}
-		for _, address := range progress.Lost {
+		for _, address := range progress.listLost() {
 			retryBudget.limit += 2 * (address.Length + minHashBatchSize)
 		}
 		if retryBudget.limit <= max(budget.getRemaining(), 0) {
@@ -41,7 +41,7 @@ func (c *remoteCopy) scrubMembers(ctx context.Context, budget *scrubBudget) erro
 			return err
 		}
 		progress, err = readScrubProgress(ctx, m)
-		for _, address := range slices.DeleteFunc(progress.Lost, copier.Absent.HasSlice) {
+		for _, address := range slices.DeleteFunc(progress.listLost(), copier.Absent.HasSlice) {
 			c.addProblem(m, getDataPath(m, address), object.Hash{},
 				"%s is corrupt or missing, and was not found intact on the source; run `bkv repair` on the destination in a clone that has its commits", address)
 		}

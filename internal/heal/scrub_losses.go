@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -23,6 +24,11 @@ const lostFileName = "../lost-slices"
 
 // hasLosses reports whether this pass or the previous one has found a slice without an intact copy.
 func (p *scrubProgress) hasLosses() bool { return p.LostCount > 0 || p.LastLostCount > 0 }
+
+// listLost returns the lost slices of both passes.
+func (p *scrubProgress) listLost() []slice.Address {
+	return sliceutil.RemoveDuplicates(slices.Concat(p.Lost, p.LastLost))
+}
 
 // computeLossDigest returns a digest of what p says about the lost slices, or zero without any.
 func (p *scrubProgress) computeLossDigest() codec.ID {
@@ -111,7 +117,7 @@ func (p *scrubProgress) removeLastLost(address slice.Address) {
 // retryReported is retryLost, also for those of the previous pass that absent does not list.
 func (p *scrubProgress) retryReported(absent *catchup.Absent) {
 	earlier := slices.DeleteFunc(slices.Clone(p.LastLost), func(address slice.Address) bool {
-		return absent.HasSlice(address) || slices.Contains(p.Lost, address)
+		return absent.HasSlice(address) || slices.Contains(p.Lost, address) || slices.Contains(p.Pending, address)
 	})
 	p.retryLost()
 	p.Pending, p.IsHashing, p.NeedsRetry = append(p.Pending, earlier...), p.IsHashing || len(earlier) > 0, false

@@ -162,3 +162,30 @@ func TestCollectionRetainsTheLastCopyOfAValueWhoseSliceIsLost(t *testing.T) {
 		}
 	})
 }
+
+func TestCopyRetriesALostSliceOfItsPreviousPass(t *testing.T) {
+	for _, limit := range []int{0, 1 << 20} {
+		for _, failingRunCount := range []int{0, 3} {
+			t.Run(fmt.Sprint("limit=", limit, ",failingRunCount=", failingRunCount), func(t *testing.T) {
+				runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+					author, value := f.saveOldValue()
+					destination := f.newDestination(1)
+					f.copyTo(destination, bkv.CopyOptions{}, bkv.PushSaved, nil)
+					f.corruptValue(0, value)
+					destination.corruptValue(0, value)
+					time.Sleep(8 * 24 * time.Hour)
+					f.copyTo(destination, bkv.CopyOptions{}, bkv.PushUnknown, bkv.ErrCorrupt)
+					destination.setScrubLimit(limit)
+					time.Sleep(8 * 24 * time.Hour) // The next pass is then due.
+					for range failingRunCount {
+						f.copyTo(destination, bkv.CopyOptions{}, bkv.PushUnknown, bkv.ErrCorrupt)
+					}
+					expectRepair(t, author.Repository, bkv.RepairOptions{}, nil)
+					f.copyTo(destination, bkv.CopyOptions{}, bkv.PushUpToDate, nil)
+					destination.expectMissingCommits(false)
+					destination.expectHealed()
+				})
+			})
+		}
+	}
+}

@@ -14,6 +14,9 @@ So the current pass's list is the union of both files, and a slice that only the
 
 Not listing a slice while the other server is silent was rejected too, since a server that never returns would hide the only copy's bit rot.
 
+**YS1, a regression.** I removed the retry at the start of a bounded pass as dead code, since no step reaches it. `remote copy` does, and a tester's copy then exited 0 with a lost slice.
+It now retries and reports the slices of both passes in every run (`TestCopyRetriesALostSliceOfItsPreviousPass`).
+
 **Cost.** One more read for each read of the cursor, in the same round trip.
 
 **Tests.** `TestQuickRepairSettlesALossOfThePreviousPass`, `TestLateWriteOfAStepHidesNoLossThatARepairHasFound`, `TestLateWriteOfAStepRevivesNoLossThatARepairHasSettled`,
