@@ -212,6 +212,35 @@ func TestDateBesideMergesOfOtherBranchesIsAnsweredAfterAServerIsReplaced(t *test
 	})
 }
 
+func TestDateBeforeAMergeOfManyBranchesReadsTheirRecordsConcurrently(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		const labCount, maxRoundTripCount = 50, 40
+		main := f.newLab("main")
+		main.save(1)
+		var labs []*lab
+		for index := range labCount {
+			labs = append(labs, f.newLab(fmt.Sprint("lab/", index)))
+			labs[index].save(1)
+		}
+		main.pushWithout(1)
+		expected, date := MustReturn(main.Resolve(t.Context(), "HEAD")), f.takeDate()
+		f.ReplaceDisk(1, "")
+		f.admit(newOperator(f.Remote), nil)
+		MustReturn(main.Pull(t.Context(), bkv.PullOptions{Branch: "lab/*"}))
+		main.push(nil)
+		for _, next := range labs {
+			next.save(1)
+		}
+		link, delayed := NewFastLink(), *f
+		delayed.Remote = f.WithLinks(link)
+		startTime := time.Now()
+		if head, err := delayed.resolveDate("main", date); head != expected {
+			t.Errorf("the date gives %.12s and the error %v, expected %.12s", head, err, expected)
+		}
+		expectAtMost(t, "the round trips of simulated time", int64(time.Since(startTime)/link.RoundTripTime), maxRoundTripCount)
+	})
+}
+
 // The push cannot link to the move of the server that is down, and sends its commit again.
 func TestDateInASplitThatALaterCommitOfAPartialPushContainsIsRefused(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {

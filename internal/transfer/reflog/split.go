@@ -2,6 +2,7 @@ package reflog
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -104,27 +105,41 @@ type otherMoves struct {
 }
 
 // listSlices returns the new slices of such moves that links name, and of those that precede them. One read of a record gives them all,
-// where their own links would take a round trip for each.
+// where their own links would take a round trip for each. The refs are read concurrently, and share what remains of the limit.
 func (o *otherMoves) listSlices(ctx context.Context, links []slice.Link) (listed []slice.Link, _ error) {
+	sequences, remainingCount := map[commitlog.RefID]int64{}, maxSplitMoveCount-len(o.isListed)
 	for _, link := range links {
 		ref := commitlog.RefID{Digest: link.Ref, IsTag: link.IsTag}
-		if link.Ref.IsZero() || ref == o.found.record.Ref || o.isListed[link.Address] || len(o.isListed) >= maxSplitMoveCount {
-			continue
-		} else if err := o.readForkOrder(ctx); err != nil {
-			return nil, err
-		}
-		for next, err := range o.member.IterateMoves(ctx, ref, link.Sequence) {
-			if err != nil {
-				return nil, err
-			} else if o.isListed[next.Slice] || len(o.isListed) >= maxSplitMoveCount {
-				break
-			} else if o.isListed[next.Slice] = true; next.Order <= *o.forkOrder || next.Kind != commitlog.MovePush {
-				break
-			}
-			listed = append(listed, slice.Link{Address: next.Slice})
+		if !link.Ref.IsZero() && ref != o.found.record.Ref && !o.isListed[link.Address] && (sequences[ref] > 0 || len(sequences) < remainingCount) {
+			sequences[ref] = max(sequences[ref], link.Sequence)
 		}
 	}
-	return listed, nil
+	if len(sequences) == 0 {
+		return nil, nil
+	} else if err := o.readForkOrder(ctx); err != nil {
+		return nil, err
+	}
+	refs := slices.SortedFunc(maps.Keys(sequences), commitlog.RefID.Compare)
+	moves := make([][]commitlog.Move, len(refs))
+	isCandidate := func(next commitlog.Move) bool { return next.Order > *o.forkOrder && next.Kind == commitlog.MovePush }
+	err := replica.RunParallel(ctx, refs, func(ctx context.Context, ref commitlog.RefID) error {
+		own := &moves[slices.Index(refs, ref)]
+		for next, err := range o.member.IterateMoves(ctx, ref, sequences[ref]) {
+			if err != nil || o.isListed[next.Slice] {
+				return err
+			} else if *own = append(*own, next); !isCandidate(next) || len(*own) >= remainingCount/len(refs) {
+				break
+			}
+		}
+		return nil
+	})
+	for _, next := range slices.Concat(moves...) {
+		if !o.isListed[next.Slice] && isCandidate(next) {
+			listed = append(listed, slice.Link{Address: next.Slice})
+		}
+		o.isListed[next.Slice] = true
+	}
+	return listed, err
 }
 
 // readForkOrder sets o.forkOrder to that of the last move up to found.current that is not one-sided, or of the oldest that it reads.

@@ -9,6 +9,7 @@
 - **Cost.** Only such a date pays: a header and a trailer for each of up to 1,024 moves, in up to five batches.
 - **A merge on another branch** is behind a link to that branch. Its author had seen the lost move, so its *order* exceeds that of the last move before the split. The search therefore adds the other ref's moves down to that order, up to 1,024 in all.
   One read of that record lists them, and their headers are read together. Only a date whose moves link to another ref pays. The test is `TestDateInASplitThatAnotherBranchHasMergedIsRefusedAfterAServerIsReplaced`.
+  The first version read those records one after the other, and a tester measured 7.2 s for 150 merged labs (YS2). They are now read concurrently (`TestDateBeforeAMergeOfManyBranchesReadsTheirRecordsConcurrently`).
 - **Still open.** A split can exceed either limit, and a partial push that has not seen the other side on its server leaves neither a link nor a skipped sequence. In a test with 1,024 pushes to the other branch, maintenance had long stored the `recovered/` branches.
 - **A merge during an outage.** An independent tester found that a merge that is pushed while the other server is down sends that side's commits again, and has no link to them. It leaves the bytes of a lab that merges its own unpushed commit.
   So such a push now skips a sequence, as one does behind a silent server that is ahead, and the search refuses a skip without a changed previous head.
