@@ -1,7 +1,6 @@
 package bkv
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -129,7 +128,8 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 		if err := t.downloadPrefixes(ctx, fetched, options); err != nil {
 			return err
 		}
-		return cmp.Or(t.tracker.RestoreUnfetchedHeads(ctx, patterns), t.requireStoredTags(listing, options))
+		t.tracker.RestoreUnfetchedHeads(ctx, patterns)
+		return t.requireStoredTags(listing, options)
 	})
 	result.Add(listingCounters)
 	return result, err

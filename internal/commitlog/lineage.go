@@ -23,6 +23,19 @@ const (
 // sourceSetting of a copy has the settings of its source, as a JSON object. They take effect at a replacement.
 const sourceSetting = "source-settings"
 
+// laterLossSetting marks a copy whose source has had a loss after its first run. It may then have a head that the source had lost.
+const laterLossSetting = "source-has-later-loss"
+
+// InheritLosses adds the losses of source that had no intact peer to s, which is to be a copy of source. A remote that isInUse has its own
+// record of the time after a loss.
+func (s *Snapshot) InheritLosses(source Snapshot, isFirstRun, isInUse bool) {
+	isLater := !isFirstRun && slices.ContainsFunc(source.listLossesMissingFrom(*s), func(loss Loss) bool { return !loss.HadIntactPeer })
+	if !isInUse && (isLater || source.Settings[laterLossSetting] != "") {
+		s.Settings[laterLossSetting] = "true"
+	}
+	s.AddUnhealedLosses(source)
+}
+
 // rebuildSetting marks a new remote from the first write of its replacement to the last. The value is its repository, since release 0.5
 // passes every setting on to a copy.
 const rebuildSetting = "unfinished-rebuild"
@@ -61,17 +74,18 @@ func (s Snapshot) GetCopyTime() (unixTime int64, isCopy bool) {
 }
 
 // ExtendLossesOfCopy returns s.Losses for a read of dates. A copy keeps a head that its source has lost, and never learns when a clone has
-// pushed that back. So each loss lasts until the next replacement from a copy, or for good while s is one.
+// pushed that back. So with laterLossSetting, each loss lasts until the next one that has a StartTime, or else for good. A replacement
+// stores that setting as a loss without a duration.
 func (s Snapshot) ExtendLossesOfCopy() []Loss {
 	losses, endTime := slices.Clone(s.Losses), int64(0)
-	if s.HasCompleteCopy() {
+	if s.HasCompleteCopy() && s.Settings[laterLossSetting] != "" {
 		endTime = math.MaxInt64
 	}
 	for index, loss := range slices.Backward(losses) {
-		if loss.StartTime > 0 {
-			endTime = loss.UnixTime
-		} else {
+		if loss.StartTime == 0 {
 			losses[index].UnixTime = max(loss.UnixTime, endTime)
+		} else if endTime > 0 || loss.StartTime == loss.UnixTime {
+			endTime = loss.UnixTime
 		}
 	}
 	return losses
@@ -162,7 +176,7 @@ func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
 			times[id] = min(unixTime, parseTime(value))
 		} else if id, isReplaced := strings.CutPrefix(name, replacementPrefix); isReplaced {
 			times[id] = unixTime
-		} else if name != sourceSetting && name != rebuildSetting {
+		} else if name != sourceSetting && name != rebuildSetting && name != laterLossSetting {
 			settings[name] = value
 		}
 	}
@@ -189,6 +203,10 @@ func (s *Snapshot) MarkAsReplacement(unixTime, order int64, isComplete bool) {
 	if startTime, isCopy := s.GetCopyTime(); isCopy && !isComplete {
 		s.Losses = append(s.Losses, Loss{StartTime: startTime, UnixTime: unixTime, Order: order})
 	}
+	if s.Settings[laterLossSetting] != "" && len(s.Losses) > 0 { // This loss only ends the others in ExtendLossesOfCopy.
+		s.AddLoss(Loss{StartTime: unixTime, UnixTime: unixTime, Order: s.Losses[len(s.Losses)-1].Order})
+	}
+	delete(s.Settings, laterLossSetting)
 	var settings map[string]string
 	_ = json.Unmarshal([]byte(s.Settings[sourceSetting]), &settings) // a malformed value leaves the defaults
 	for name, value := range settings {

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // admit runs a plain admission, which expectRepair does not.
@@ -208,11 +209,30 @@ func TestRolledBackAloneAdmitsNoEmptyDirectory(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.newLab("main").save(1)
 		f.ReplaceDisk(1, "")
-		_, err := newOperator(f.Remote).Repair(t.Context(), bkv.RepairOptions{RolledBack: true})
-		if expectError(t, "the repair", err, bkv.ErrCorrupt); len(f.GlobFiles(1, "store-*")) > 0 {
-			t.Error("the repair has created a store directory")
+		for _, options := range []bkv.RepairOptions{{RolledBack: true}, {SingleServer: true}} {
+			_, err := newOperator(f.Remote).Repair(t.Context(), options)
+			if expectError(t, "the repair", err, bkv.ErrCorrupt); len(f.GlobFiles(1, "store-*")) > 0 {
+				t.Fatalf("the repair with %+v has created a store directory", options)
+			}
 		}
 		f.admit(newOperator(f.Remote), nil)
 		f.expectHealed()
+	})
+}
+
+func TestAdmissionAdvisesNoWipeOfAnUnknownURL(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.newLab("main").save(1)
+		earlier := f.newDestination(1)
+		f.Options.Remote = getJointOptions(f.Remote, earlier.WithRequestErrors(0, func(transport.Request) error { return transport.ErrNoConnection }))
+		f.Options.Remote.OnWarning = func(message string) {
+			if strings.Contains(message, "wipe") {
+				t.Errorf("the admission has warned: %s", message)
+			}
+		}
+		operator := f.newOperatorAt(earlier.URLs[0], f.URLs[1])
+		MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs...))
+		f.ReplaceDisk(1, "")
+		f.admit(operator, nil)
 	})
 }

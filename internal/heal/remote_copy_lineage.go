@@ -31,7 +31,7 @@ func (c *remoteCopy) checkDirection(ctx context.Context) error {
 	case c.mode == modeBeforeMove && source.Replaces(destination.Repository):
 		return failure.Errorf(failure.ErrInvalid, "the source has replaced the destination; check both arguments, or create the destination with `bkv remote init`")
 	case c.mode == modeReplace && isSourceCopy && !source.HasCompleteCopy() && !c.isDestinationInUse() && !c.source.Config.AllowPartial:
-		return failure.Errorf(failure.ErrInvalid, "the source is a copy that no run has completed, so it may lack any ref; "+
+		return failure.Errorf(failure.ErrInvalid, "the source is a copy of which each run has failed, or has met diverged servers, so it may lack refs; "+
 			"complete it first, or add --allow-partial to rebuild from what it has")
 	case c.mode == modeCopy && !isDestinationCopy && (source.IsCopyOf(destination.Repository) || destination.Replaces(source.Repository)):
 		if isSourceCopy {
@@ -178,7 +178,7 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 	next.RequiredFeatures = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.RequiredFeatures, source.RequiredFeatures))))
 	next.MarkAsCopy(source, unixTime)
 	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.
-	next.AddUnhealedLosses(source)
+	next.InheritLosses(source, !isRelated, c.isDestinationInUse())
 	if _, now := c.session.GetTimeBounds(); replaces {
 		var order int64
 		for _, ref := range c.refs {

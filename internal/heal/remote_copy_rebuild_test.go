@@ -333,3 +333,65 @@ func TestCopyRefusesTheDatesAtWhichItsSourceHadLostAHead(t *testing.T) {
 		}
 	})
 }
+
+func TestMoveKeepsTheDatesAfterARestoreUnlessItsCopyHadBegun(t *testing.T) {
+	for _, hasBegun := range []bool{false, true} {
+		t.Run(fmt.Sprintf("hasBegun=%t", hasBegun), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				main, successor := f.newLab("main"), f.newDestination(2)
+				restored := main.saveHourly(1)[0]
+				backups := []string{f.BackUp(0), f.BackUp(1)}
+				if hasBegun {
+					main.saveHourly(1)
+					f.copyTo(successor, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				}
+				f.restoreBackups(backups...)
+				f.admit(newOperator(f.Remote), nil)
+				time.Sleep(time.Hour)
+				restored.date = time.Now()
+				time.Sleep(time.Hour)
+				MustReturn(main.Sync(t.Context(), bkv.SyncOptions{}))
+				later := main.saveHourly(2)
+				f.copyTo(successor, bkv.CopyOptions{RetireSource: true}, bkv.PushSaved, nil)
+				successor.expectDates([]datedHead{restored}, hasBegun)
+				successor.expectDates(later, false)
+			})
+		})
+	}
+}
+
+// returnAfterRestore restores both servers, runs a routine copy, and returns the lost data. The result is the head after that restore.
+func (f *fixture) returnAfterRestore(losesPush bool) datedHead {
+	main, offsite := f.newLab("main"), f.newDestination(1)
+	restored := main.saveHourly(1)[0]
+	backups, status := []string{f.BackUp(0), f.BackUp(1)}, bkv.PushUpToDate
+	if losesPush {
+		main.saveHourly(1)
+		status = bkv.PushSaved
+	}
+	f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+	f.restoreBackups(backups...)
+	f.admit(newOperator(f.Remote), nil)
+	time.Sleep(time.Hour)
+	restored.date = time.Now()
+	time.Sleep(time.Hour)
+	f.newLab("other").save(1)
+	f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+	offsite.copyTo(f, bkv.CopyOptions{Replace: true}, status, nil)
+	return restored
+}
+
+func TestReturnKeepsTheDatesOfAnIdleBranch(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) { f.expectDates([]datedHead{f.returnAfterRestore(false)}, false) })
+}
+
+func TestKnownIssueReturnedHeadCountsForTheDatesAtWhichItWasLost(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		var failure error
+		restored := f.returnAfterRestore(true)
+		if head, err := f.resolveDate("main", restored.date); err == nil && head != restored.head {
+			failure = errors.New("the date gives a head that the servers had lost")
+		}
+		knownissue.ExpectFailure(t, "returned head", "had lost", failure)
+	})
+}

@@ -178,6 +178,7 @@ func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (a
 			m.markStale(&next.Members[index], commitlog.StaleLoss)
 		}
 	}
+	var replacedDirectory string
 	for _, m := range admitted {
 		index := next.FindMember(m.Files.GetDirectory()) // The snapshot of a renamed directory can name one that has lost its own.
 		isNamed := index >= 0
@@ -185,8 +186,8 @@ func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (a
 			index = s.findVacancy(next)
 		}
 		vacant := &next.Members[index]
-		if s.former.url != "" && s.former.directory == "" && len(admitted) == 1 && len(s.Members) == 2 {
-			s.former.directory = vacant.Directory
+		if len(admitted) == 1 && len(s.Members) == 2 {
+			replacedDirectory = vacant.Directory
 		}
 		*vacant = commitlog.Membership{Directory: m.Files.GetDirectory(), Epoch: s.GenerateID(), EpochCount: vacant.EpochCount, StaleReasons: commitlog.StaleAdmission}
 		if isNamed || errors.Is(m.GetError(), ErrRetired) {
@@ -202,12 +203,12 @@ func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (a
 	if err := cmp.Or(context.Cause(ctx), s.requireAllWritten(ctx)); err != nil {
 		return admitted, err
 	}
-	s.retireFormerServer(ctx, admitted)
+	s.retireFormerServer(ctx, admitted, replacedDirectory)
 	return admitted, nil
 }
 
 // formerServer is the one that the clone's last change of URLs has removed from a pair, while the other stayed. Only the clone's
-// own configuration supplies url, never a file of the remote. directory is empty until an admission if the clone had stored none.
+// own configuration supplies url, never a file of the remote. directory is empty if the clone had stored none.
 type formerServer struct{ url, directory string }
 
 func (s *serverState) hasRetirementNotice() bool {
@@ -216,10 +217,11 @@ func (s *serverState) hasRetirementNotice() bool {
 
 // retireFormerServer follows a new snapshot for successors. If one of them has taken the place of the former server, and that still
 // answers, it gets a snapshot that does not count. It then serves nobody, even if the other member loses the admission in a restore.
-func (s *Session) retireFormerServer(ctx context.Context, successors []*Member) {
-	former, newest := s.former, s.GetSnapshot()
+// If the clone has stored no directory of it, only replacedDirectory at its URL shows that.
+func (s *Session) retireFormerServer(ctx context.Context, successors []*Member, replacedDirectory string) {
+	former, newest := formerServer{s.former.url, cmp.Or(s.former.directory, replacedDirectory)}, s.GetSnapshot()
 	isCopied := slices.ContainsFunc(successors, func(m *Member) bool { return m.Files.GetDirectory() == former.directory })
-	if former.directory == "" || slices.Contains(s.Config.URLs, former.url) || (newest.FindMember(former.directory) >= 0 && !isCopied) {
+	if former.url == "" || former.directory == "" || slices.Contains(s.Config.URLs, former.url) || (newest.FindMember(former.directory) >= 0 && !isCopied) {
 		return
 	}
 	config := s.Config
@@ -242,7 +244,8 @@ func (s *Session) retireFormerServer(ctx context.Context, successors []*Member) 
 		notice.Generation, notice.Members[index].Directory = max(notice.Generation, newest.Generation)+1, commitlog.RetiredPrefix+directory
 		err = m.writeSnapshot(ctx, logView{}, notice, func(commitlog.Snapshot) bool { return true })
 	}
-	if err != nil {
+	// The URL may be an earlier one of the intact server.
+	if err != nil && (s.former.directory != "" || directory == former.directory) {
 		m.Files.Warnf("cannot mark this server as replaced, so wipe its disk before it starts again: %v", err)
 	}
 }

@@ -17,18 +17,25 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	if err := s.queueIncompleteHeads(ctx); err != nil {
 		return err
 	}
-	return s.RestoreUnfetchedHeads(ctx, nil)
-}
-
-// RestoreUnfetchedHeads is RestoreLostHeads after a Fetch of fetched, which has handled the heads that it selects. It does not try an
-// incomplete head again.
-func (s *Session) RestoreUnfetchedHeads(ctx context.Context, fetched backend.Patterns) error {
 	state, err := s.Store.Local.GetState()
-	if err != nil || slices.Contains(fetched, "*") {
+	if err != nil {
 		return err
 	}
+	return s.restoreHeadsExcept(ctx, nil, pendingHeads.listHeads(state, s.RemoteName))
+}
+
+// RestoreUnfetchedHeads is RestoreLostHeads after a Fetch of fetched, which has handled the heads that it selects. It does not try a
+// pending or incomplete head again. The caller's work is done, so a failure is a warning.
+func (s *Session) RestoreUnfetchedHeads(ctx context.Context, fetched backend.Patterns) {
+	if slices.Contains(fetched, "*") {
+		return
+	} else if err := s.restoreHeadsExcept(ctx, fetched, nil); err != nil && ctx.Err() == nil {
+		s.Warn(err.Error())
+	}
+}
+
+func (s *Session) restoreHeadsExcept(ctx context.Context, fetched backend.Patterns, pending []backend.Head) error {
 	isFetched := fetched.NewMatcher()
-	pending := slices.DeleteFunc(pendingHeads.listHeads(state, s.RemoteName), func(head backend.Head) bool { return isFetched(head.Name) })
 	expected, err := ListHeads(s.Store.Local, s.RemoteName)
 	if err != nil {
 		return err

@@ -3,10 +3,13 @@ package recovery_test
 import (
 	"context"
 	"maps"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/tracking"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 func TestFetchOrPullOfOneBranchRestoresTheOtherRefs(t *testing.T) {
@@ -50,5 +53,52 @@ func TestFetchOrPullOfOneBranchRestoresTheOtherRefs(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestPullOfOneBranchSucceedsBesideAnIncompleteHead(t *testing.T) {
+	ctx, servers := t.Context(), startRemote(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	restoreBackups := servers.TakeBackups()
+	MustSucceed(SwitchTo(ctx, lab, "lab", "main"))
+	pushVersions(t, lab, "result")
+	analyst := servers.CloneLazily()
+	restoreBackups()
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
+	later := SaveNewCommit(t, servers.CloneFrom(), "later")
+
+	analyst = reopenClone(servers, analyst)
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "main"}))
+	ExpectRevision(t, analyst, "main", later)
+	if heads := MustReturn(tracking.ListIncompleteHeads(GetStore(analyst).Local, bkv.DefaultRemote)); len(heads) != 1 {
+		t.Errorf("the clone has the incomplete heads %v, expected that of the lab", heads)
+	}
+}
+
+func TestFetchOfOneBranchTriesAnotherLostHeadOnce(t *testing.T) {
+	ctx, servers := t.Context(), startRemote(t, 1)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	restoreBackups := servers.TakeBackups()
+	MustSucceed(SwitchTo(ctx, lab, "lab", "main"))
+	SaveNewCommit(t, lab, "result")
+	var isReadOnly atomic.Bool
+	var writeCount atomic.Int64
+	reader := servers.WithRequestErrors(0, func(request transport.Request) error {
+		if isReadOnly.Load() && IsWrite(request) {
+			writeCount.Add(1)
+			return transport.ErrRejected
+		}
+		return nil
+	}).CloneFrom()
+	restoreBackups()
+	expectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Admit: true}, nil)
+	isReadOnly.Store(true)
+	for _, expectsWrites := range []bool{true, false} {
+		MustReturn(reader.Fetch(ctx, bkv.FetchOptions{Branches: []string{"main"}}))
+		if count := writeCount.Swap(0); (count > 0) != expectsWrites {
+			t.Errorf("the fetch has sent %d writes, expected any to be %t", count, expectsWrites)
+		}
 	}
 }
