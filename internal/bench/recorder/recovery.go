@@ -27,7 +27,7 @@ func (c *client) recoverFromLoss(ctx context.Context, fault *history.Operation) 
 	if fault.Kind == history.KindBitRot {
 		return c.repairFromClones(ctx)
 	}
-	return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin", "--rolled-back") // It also admits a new directory.
+	return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin", "--admit", "--rolled-back")
 }
 
 // runFromNewRepository repeats a command in a new, empty repository until it succeeds.
