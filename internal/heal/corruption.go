@@ -49,9 +49,9 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 	c, err := t.getCopier(ctx, m)
 	unreadable := map[replica.Corruption][]slice.Address{}
 	for _, corruption := range list {
-		addresses := []slice.Address{corruption.Address}
-		if err == nil && corruption.Address.Length == 0 {
-			addresses, err = t.findSlices(ctx, corruption.Address)
+		var addresses []slice.Address
+		if err == nil {
+			addresses, err = t.listCorruptSlices(ctx, corruption)
 		}
 		if err != nil {
 			return err
@@ -86,6 +86,14 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 		}
 	}
 	return err
+}
+
+// listCorruptSlices returns the whole addresses that corruption may name.
+func (t *task) listCorruptSlices(ctx context.Context, corruption replica.Corruption) ([]slice.Address, error) {
+	if corruption.Address.Length == 0 {
+		return t.findSlices(ctx, corruption.Address)
+	}
+	return []slice.Address{corruption.Address}, nil
 }
 
 // isUnbounded reports whether t is a repair or a complete step. A task beside a transfer has no duration either.

@@ -81,7 +81,8 @@ func getRepairID(snapshot commitlog.Snapshot, m *replica.Member) codec.ID {
 }
 
 // retryLost makes p visit its lost slices again, which another client may be able to restore.
-func (p *hashPass) retryLost() {
+func (p *scrubProgress) retryLost() {
+	p.keepLost()
 	p.IsHashing = p.IsHashing || len(p.Lost) > 0
 	p.Pending, p.Lost, p.LostCount = append(p.Pending, p.Lost...), nil, p.LostCount-len(p.Lost)
 }

@@ -93,9 +93,8 @@ func (p scrubProgress) adaptToEpoch(m *replica.Member) scrubProgress {
 		return p
 	} else if !isStale(m) && p.IsInService {
 		next.Lost, next.LostCount, next.NeedsRetry = p.Lost, p.LostCount, p.NeedsRetry
-		if next.LastLost, next.LastLostCount = p.LastLost, p.LastLostCount; p.LostCount > p.LastLostCount {
-			next.LastLost, next.LastLostCount = slices.Clone(p.Lost), p.LostCount
-		}
+		next.LastLost, next.LastLostCount = p.LastLost, p.LastLostCount
+		next.keepLost()
 	}
 	return next
 }
@@ -105,6 +104,13 @@ func (p *scrubProgress) updateLastLost() {
 	if !p.IsHashing && !p.HashStart.IsZero() {
 		p.LastLost, p.LastLostCount = slices.Clone(p.Lost), p.LostCount
 	}
+}
+
+// keepLost adds the lost slices to those of the previous pass. It precedes a new pass or a retry, which may be interrupted before them.
+func (p *scrubProgress) keepLost() {
+	unlistedCount := max(p.LostCount-len(p.Lost), p.LastLostCount-len(p.LastLost), 0)
+	p.LastLost = p.listLost()
+	p.LastLostCount = len(p.LastLost) + unlistedCount
 }
 
 // removeLastLost ends the previous pass's report of address, which is intact.

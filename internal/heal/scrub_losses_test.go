@@ -189,3 +189,49 @@ func TestCopyRetriesALostSliceOfItsPreviousPass(t *testing.T) {
 		}
 	}
 }
+
+func TestCollectionRetainsTheLastCopyOfAValueThatItsCloneHasFoundCorrupt(t *testing.T) {
+	for _, serverCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("serverCount=", serverCount), func(t *testing.T) {
+			runOnRemote(t, serverCount, func(t *testing.T, f *fixture) {
+				f.newLab("main").save(1)
+				winner, loser, operator := f.newLab("main"), f.newLab("main"), newOperator(f.Remote)
+				value := winner.getValue(winner.save(1))
+				f.corruptValue(0, value)
+				CommitKey(t, loser.Repository, "copy", string(value))
+				ExpectPush(t, loser.Repository, bkv.PushRefused, bkv.ErrRefused)
+				_, err := operator.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{})
+				expectError(t, "VerifyRemote", err, bkv.ErrCorrupt)
+				sizeBefore := f.sumSizes(0, ".data")
+				MustReturn(operator.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{}))
+				if isRetained := f.sumSizes(0, ".data") == sizeBefore; isRetained != (serverCount == 1) {
+					t.Errorf("the refused upload is retained: %t, expected that only without an intact peer", isRetained)
+				}
+				f.repair(bkv.RepairOptions{}, nil)
+				f.expectHealed()
+			})
+		})
+	}
+}
+
+func TestInterruptedRepairKeepsALossOfAnUnfinishedPass(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		_, _ = f.saveOldValue()
+		author := f.newLab("main")
+		f.corruptValue(0, author.getValue(author.save(1)))
+		f.beginNextPass()
+		for stepCount := 0; stepCount < 3 && f.readProgress(0).MissingCommitCount == 0; stepCount++ {
+			f.runSteps()
+		}
+		if progress := f.readProgress(0); progress.MissingCommitCount == 0 || progress.ScrubbedPercent == 100 {
+			t.Fatalf("the progress is %+v, expected a loss in an unfinished pass", progress)
+		}
+		for range 6 { // The next pass begins with these.
+			author.commit(10, 100<<10)
+			author.push(nil)
+		}
+		f.interruptRepair(t, 2)
+		f.expectMissingCommits(true)
+		f.repair(bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
+	})
+}

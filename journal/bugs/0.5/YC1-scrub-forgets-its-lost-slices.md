@@ -17,6 +17,10 @@ Not listing a slice while the other server is silent was rejected too, since a s
 **YS1, a regression.** I removed the retry at the start of a bounded pass as dead code, since no step reaches it. `remote copy` does, and a tester's copy then exited 0 with a lost slice.
 It now retries and reports the slices of both passes in every run (`TestCopyRetriesALostSliceOfItsPreviousPass`).
 
+**Two remainders,** from the same tester. A repair dropped the list of an unfinished pass, so its interruption ended the report (YS4). A repair's pass and a retry now keep it as that of the previous pass.
+`remote gc` ignored what `verify` had found in its own clone (YS5). It hashes those slices again, and retains if no member has one intact. The collection of another clone knows only what the scrub has found.
+The tests are `TestInterruptedRepairKeepsALossOfAnUnfinishedPass` and `TestCollectionRetainsTheLastCopyOfAValueThatItsCloneHasFoundCorrupt`.
+
 **Cost.** One more read for each read of the cursor, in the same round trip.
 
 **Tests.** `TestQuickRepairSettlesALossOfThePreviousPass`, `TestLateWriteOfAStepHidesNoLossThatARepairHasFound`, `TestLateWriteOfAStepRevivesNoLossThatARepairHasSettled`,
