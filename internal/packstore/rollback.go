@@ -40,7 +40,12 @@ func (s Store) RollBack(ctx context.Context, packID codec.ID, start int64) (remo
 		length, err = s.findRollbackLength(ctx, packID, start, info.Size)
 	}
 	if err == nil && length < info.Size {
-		err = s.Client.Truncate(ctx, dataPath, length)
+		// A restore in place can have removed the seal, so that those reads have seen an append which counts.
+		if _, err = s.Client.Stat(ctx, s.GetPackPath(packID, SealSuffix)); errors.Is(err, fs.ErrNotExist) {
+			return 0, nil
+		} else if err == nil {
+			err = s.Client.Truncate(ctx, dataPath, length)
+		}
 	}
 	if err != nil {
 		return 0, fmt.Errorf("roll back pack %s: %w", packID, err)

@@ -1,0 +1,14 @@
+# A rollback truncated a reached slice after a restore had removed its seal
+
+**Found by** the simulation, seed 9000220000862.
+
+**How it showed.** A single server lost a slice that a move reached, although no fault had removed it.
+
+**Cause.** A rollback seals a pack, reads its end, and truncates an unfinished slice. A disk snapshot was restored in place between the seal and those reads, and removed the seal.
+A copy of the clone then appended to the pack, and saw no seal. The rollback took that append for the unfinished slice, and truncated it.
+
+**Fix.** The rollback reads the seal's metadata again after its reads, and truncates nothing if the seal is gone. A restore after that request is the limit KB15.
+
+**Cost.** One round trip for each rollback that truncates.
+
+**Test.** `TestRollbackTruncatesNothingAfterARestoreHasRemovedItsSeal`.
