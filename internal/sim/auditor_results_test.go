@@ -246,16 +246,19 @@ type withdrawnHead struct {
 	savedHead
 	process   *process
 	syncCount int64
+	// warningTime is when the sync's error said that the commit may still be merged, or zero if it did not.
+	warningTime time.Time
 }
 
-// checkWithdrawals checks that no leader publishes the offer of a sync that has reported a conflict (promise 5). It precedes the
-// recording of move.
+// checkWithdrawals checks that no leader publishes the offer of a sync that has reported a conflict (promise 5), unless the error
+// has said so, and that leader was running then. It precedes the recording of move.
 func (w *world) checkWithdrawals(move acceptedMove) {
 	for _, head := range w.history.withdrawn {
 		author := head.process.client
 		hasHead := func(other acceptedMove) bool { return w.history.containsCommit(other.Head, head.commit) }
 		isCopy := func(c *client) bool { return c != author && c.branch == author.branch }
-		if head.name == move.name && move.sender.client != author && author.syncCount.Load() == head.syncCount && hasHead(move) {
+		isAnnounced := move.sender.startTime.Before(head.warningTime)
+		if head.name == move.name && move.sender.client != author && author.syncCount.Load() == head.syncCount && hasHead(move) && !isAnnounced {
 			w.require(slices.ContainsFunc(w.history.moves, hasHead) || slices.ContainsFunc(w.clients, isCopy),
 				"promise 5: %s has merged %.8s into %s, although the sync of %s has ended with a conflict", move.sender.name, head.commit, head.name, head.process.name)
 		}

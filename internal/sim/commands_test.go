@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/backend"
@@ -225,7 +226,10 @@ func syncBranch(p *process, r *bkv.Repository) error {
 	})
 	current, err := r.GetCurrentBranch()
 	if errors.Is(syncErr, bkv.ErrConflict) {
-		head := withdrawnHead{savedHead{backend.BranchPrefix + current.Name, current.Commit}, p, syncCount}
+		head := withdrawnHead{savedHead: savedHead{backend.BranchPrefix + current.Name, current.Commit}, process: p, syncCount: syncCount}
+		if strings.Contains(syncErr.Error(), "another sync may still merge") {
+			head.warningTime = time.Now()
+		}
 		p.addCheck(func() { p.world.history.withdrawn = append(p.world.history.withdrawn, head) })
 	}
 	// After a failed pull, the status is that of a push of an earlier commit.
