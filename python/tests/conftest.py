@@ -15,6 +15,11 @@ def run_program(repository: bkv.Repository, code: str) -> subprocess.CompletedPr
     return subprocess.run([sys.executable, "-c", code], cwd=repository.path, capture_output=True, text=True, check=False, timeout=300)
 
 
+def expect_failure(message: str, reason: str, raises: type[BaseException] = AssertionError) -> pytest.MarkDecorator:
+    """Mark the test of a known issue. It must raise `raises` with a text that matches the pattern `message`."""
+    return pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(raises, match=message), reason=reason)
+
+
 def commit_values(repository: bkv.Repository, values: dict[str, bytes], message: str = "Change values") -> str:
     with repository.transaction(message) as transaction:
         for key, value in values.items():

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import bkv
 import pytest
-from conftest import run_program
+from conftest import expect_failure, run_program
 
 PRELUDE = "import atexit, bkv, fsspec, gzip, multiprocessing, os, sys, threading, time\nfiles = fsspec.filesystem('bkv')\n"
 GENERATOR = "def write_value():\n with files.open(':a', 'w') as file: yield file.write('x')\ngenerator = write_value(); next(generator)\n"
@@ -107,14 +107,18 @@ def test_pool_task_with_a_discarded_file_fails(repository: bkv.Repository, metho
     assert [entry.key for entry in repository.list_entries()] == ["closed"]
 
 
-@pytest.mark.xfail(strict=True, reason="a later task may still close the file, and the pool ends its worker by a signal")
+@expect_failure("assert 0 == 1", "a later task may still close the file, and the pool ends its worker by a signal")
 def test_pool_whose_worker_keeps_an_unclosed_file_fails(repository: bkv.Repository) -> None:
     code = "kept = []\ndef save(): kept.append(files.open(':a', 'w'))\n"
     code += "with multiprocessing.get_context('fork').Pool(1) as pool: pool.apply(save)"
-    assert run_program(repository, PRELUDE + code).returncode == 1
+    result = run_program(repository, PRELUDE + code)
+    assert result.returncode == 1
+    assert ":a is not staged" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the failed call leaves its file to the garbage collector, as a program that omits close does")
+@expect_failure(
+    "DiscardedWriteError: :b is not staged", "the failed call leaves its file to the garbage collector, as a program that omits close does"
+)
 def test_handled_failure_that_leaves_a_file_unclosed_succeeds(repository: bkv.Repository) -> None:
     call = "pyarrow.parquet.write_table(pyarrow.table({'gain': [1]}), ':b', compression='unknown', filesystem=files)"
     result = run_program(repository, PRELUDE + f"import pyarrow.parquet\ntry: {call}\nexcept Exception: pass\nfiles.pipe(':a', b'x')")

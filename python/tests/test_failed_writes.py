@@ -20,7 +20,7 @@ import pandas
 import pyarrow.parquet
 import pytest
 from bkv.filesystem import BkvFileSystem
-from conftest import commit_values
+from conftest import commit_values, expect_failure
 from fsspec.implementations.zip import ZipFileSystem
 
 pytestmark = pytest.mark.usefixtures("recwarn")  # No filter hides the warnings of discarded files.
@@ -32,9 +32,12 @@ OPENERS: dict[str, Opener] = {
     "function": lambda files, mode, compression: fsspec.open("bkv://:a", mode, compression=compression, **files.storage_options),
 }
 each_opener = pytest.mark.parametrize("opener", OPENERS.values(), ids=OPENERS.keys())
-fails_behind_a_cache = pytest.mark.xfail(strict=True, reason="a cache calls the file system only to upload a file")
 each_mode = pytest.mark.parametrize("mode", ["wb", "w"])
 each_compression = pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
+
+
+def fails_behind_a_cache(message: str, raises: type[BaseException] = AssertionError) -> pytest.MarkDecorator:
+    return expect_failure(message, "a cache calls the file system only to upload a file", raises)
 
 
 class Unprintable:
@@ -53,7 +56,8 @@ def files(repository: bkv.Repository) -> BkvFileSystem:
 
 def expect_nothing_staged(files: BkvFileSystem) -> None:
     gc.collect()
-    assert files.repository.diff("HEAD", bkv.STAGED) == []
+    sizes = {change.key: change.new_size for change in files.repository.diff("HEAD", bkv.STAGED)}
+    assert not sizes, f"the staged sizes are {sizes}"
 
 
 def expect_reported_discard(files: BkvFileSystem, path: str) -> None:
@@ -121,9 +125,7 @@ def test_unclosed_files_of_a_failed_duckdb_copy_are_not_staged(files: BkvFileSys
     expect_nothing_staged(files)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=bkv.DiscardedWriteError, reason="the finalizer of a text wrapper ends a gzip stream as its method close does"
-)
+@expect_failure(":b is not staged", "the finalizer of a text wrapper ends a gzip stream as its method close does", bkv.DiscardedWriteError)
 def test_closed_compressor_stages_its_unclosed_file(files: BkvFileSystem) -> None:
     with gzip.open(files.open(":b", "wb"), "wt") as stream:
         stream.write("complete")
@@ -256,13 +258,14 @@ def test_closed_zip_file_system_is_staged(files: BkvFileSystem) -> None:
         assert files.exists(":b.zip") == is_closed
 
 
-@pytest.mark.parametrize("cache", ["", pytest.param("simplecache::", marks=fails_behind_a_cache)])
+@pytest.mark.parametrize("cache", ["", pytest.param("simplecache::", marks=fails_behind_a_cache(":b.zip is not staged by close"))])
 def test_zip_file_system_is_staged_by_its_close_and_not_again(files: BkvFileSystem, cache: str) -> None:
     options = {"bkv": files.storage_options} if cache else files.storage_options
     archive = ZipFileSystem(cache + "bkv://:b.zip", "w", target_options=options, skip_instance_cache=True)
     archive.pipe("gain", b"1")
     assert not files.exists(":b.zip")
     archive.close()
+    assert files.exists(":b.zip"), ":b.zip is not staged by close"
     assert ZipFileSystem(files.open(":b.zip")).cat("gain") == b"1"
     files.pipe(":b.zip", b"later")
     del archive
@@ -400,9 +403,7 @@ def test_put_reads_a_file_whose_size_is_unknown(files: BkvFileSystem) -> None:
     assert files.cat(":a") == Path("/proc/version").read_bytes()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="DuckDB completes the streams after its failure, and does not remove the files of partitions"
-)
+@expect_failure("sizes are {'runs/lab=", "DuckDB completes the streams after its failure, and does not remove the files of partitions")
 def test_failed_partitioned_duckdb_copy_is_not_staged(files: BkvFileSystem) -> None:
     database = duckdb.connect()
     database.register_filesystem(files)
@@ -456,7 +457,7 @@ def test_exception_handler_writes_through_a_cache(files: BkvFileSystem) -> None:
     )
 
 
-@fails_behind_a_cache
+@fails_behind_a_cache("sizes are {'a': 4}")
 def test_failed_write_through_a_cache_without_a_block_is_not_staged(files: BkvFileSystem) -> None:
     with (
         pytest.raises(ZeroDivisionError),
@@ -467,7 +468,7 @@ def test_failed_write_through_a_cache_without_a_block_is_not_staged(files: BkvFi
     expect_nothing_staged(files)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the destructor of pyarrow's compressor calls close, and has no Python frame")
+@expect_failure("sizes are {'a'", "the destructor of pyarrow's compressor calls close, and has no Python frame")
 def test_unclosed_pyarrow_compressor_is_not_staged(files: BkvFileSystem) -> None:
     pyarrow.CompressedOutputStream(pyarrow.PythonFile(files.open(":a", "wb"), mode="w"), "gzip").write(b"part")
     expect_nothing_staged(files)
@@ -525,7 +526,7 @@ def cache(files: BkvFileSystem, tmp_path: Path, request: pytest.FixtureRequest) 
 
 @each_mode
 @pytest.mark.parametrize("compression", ["gzip", "bz2", "xz"])
-@fails_behind_a_cache
+@fails_behind_a_cache("DID NOT RAISE.*DiscardedWriteError", pytest.fail.Exception)
 def test_file_that_a_cache_leaves_unclosed_is_reported(files: BkvFileSystem, cache: Any, mode: str, compression: str) -> None:
     with cache.open(":a", mode, compression=compression) as file:
         file.write(b"new" if mode == "wb" else "new")
@@ -535,32 +536,41 @@ def test_file_that_a_cache_leaves_unclosed_is_reported(files: BkvFileSystem, cac
     assert cache.cat(":a") == b"complete"
 
 
-@fails_behind_a_cache
-def test_text_of_a_cache_is_staged_only_if_it_is_closed_without_a_failure(files: BkvFileSystem, cache: Any) -> None:
+@fails_behind_a_cache("sizes are {'a': 4}")
+def test_failed_text_of_a_cache_is_not_staged(files: BkvFileSystem, cache: Any) -> None:
     with pytest.raises(ZeroDivisionError), cache.open(":a", "w") as file:
         file.write("part")
         raise ZeroDivisionError
+    expect_nothing_staged(files)
+
+
+@fails_behind_a_cache("DID NOT RAISE.*DiscardedWriteError", pytest.fail.Exception)
+def test_unclosed_text_of_a_cache_is_reported(files: BkvFileSystem, cache: Any) -> None:
     cache.open(":a", "w").write("unclosed")
     expect_reported_discard(files, ":a")
     expect_nothing_staged(files)
+
+
+def test_complete_writes_through_a_cache_are_staged(files: BkvFileSystem, cache: Any) -> None:
     with cache.open(":a", "w") as file:
         file.write("new")
     assert files.cat(":a") == b"new"
+    table = pyarrow.table({"gain": [1]})
+    table.to_pandas().to_parquet("simplecache::bkv://:a", storage_options={"bkv": files.storage_options})
+    assert pyarrow.parquet.read_table(":a", filesystem=files) == table
 
 
-@fails_behind_a_cache
+@fails_behind_a_cache("sizes are {'a'")
 def test_failed_parquet_write_through_a_cache_is_not_staged(files: BkvFileSystem, cache: Any) -> None:
     table = pyarrow.table({"gain": [1]})
     with pytest.raises(ZeroDivisionError), pyarrow.parquet.ParquetWriter(":a", table.schema, filesystem=cache) as writer:
         writer.write_table(table)
         raise ZeroDivisionError
     expect_nothing_staged(files)
-    table.to_pandas().to_parquet("simplecache::bkv://:a", storage_options={"bkv": files.storage_options})
-    assert pyarrow.parquet.read_table(":a", filesystem=files) == table
 
 
 @pytest.mark.parametrize("wrap_file", [io.TextIOWrapper, lambda file: pyarrow.PythonFile(file, "w")], ids=["text", "pyarrow"])
-@fails_behind_a_cache
+@fails_behind_a_cache("sizes are {'a': 4}")
 def test_file_of_a_cache_that_an_inner_layer_closes_after_a_failure_is_not_staged(files: BkvFileSystem, wrap_file: Any) -> None:
     with pytest.raises(ZeroDivisionError), fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file, wrap_file(file):
         file.write(b"part")
@@ -568,7 +578,7 @@ def test_file_of_a_cache_that_an_inner_layer_closes_after_a_failure_is_not_stage
     expect_nothing_staged(files)
 
 
-@fails_behind_a_cache
+@fails_behind_a_cache("DID NOT RAISE.*DiscardedWriteError", pytest.fail.Exception)
 def test_file_of_a_cache_in_an_abandoned_generator_is_not_staged(files: BkvFileSystem) -> None:
     def write_value() -> Generator[int, None, None]:
         with fsspec.open("simplecache::bkv://:a", "wb", bkv=files.storage_options) as file:
@@ -599,9 +609,9 @@ def test_cache_keeps_its_appends_pickled_files_and_transactions(files: BkvFileSy
     ("cache", "is_transaction_of_cache"),
     [
         ("filecache", False),
-        pytest.param("filecache", True, marks=fails_behind_a_cache),
-        pytest.param("simplecache", False, marks=fails_behind_a_cache),
-        pytest.param("simplecache", True, marks=fails_behind_a_cache),
+        pytest.param("filecache", True, marks=fails_behind_a_cache("sizes are {'a': 6}")),
+        pytest.param("simplecache", False, marks=fails_behind_a_cache("b'failed' == b'complete'")),
+        pytest.param("simplecache", True, marks=fails_behind_a_cache("b'failed' == b'complete'")),
     ],
     indirect=["cache"],
 )
@@ -620,6 +630,47 @@ def test_cache_keeps_no_write_of_a_failed_transaction(files: BkvFileSystem, cach
     assert files.cat(":a") == b"new"
 
 
+@pytest.mark.parametrize("is_transaction_of_cache", [False, True])
+def test_transaction_defers_the_writes_of_simplecache(files: BkvFileSystem, is_transaction_of_cache: bool) -> None:
+    cache = fsspec.filesystem("simplecache", fs=files)
+    with (cache if is_transaction_of_cache else files).transaction:
+        with cache.open(":a", "wb") as file:
+            file.write(b"new")
+        expect_nothing_staged(files)
+    assert files.cat(":a") == b"new"
+
+
+@fails_behind_a_cache("sizes are {'f': 4}")
+def test_transaction_of_a_cache_omits_its_failed_file(files: BkvFileSystem) -> None:
+    cache = fsspec.filesystem("simplecache", fs=files)
+    with cache.transaction, contextlib.suppress(ZeroDivisionError), cache.open(":f", "wb") as file:
+        file.write(b"part")
+        raise ZeroDivisionError
+    expect_nothing_staged(files)
+
+
+@pytest.mark.parametrize(
+    "is_transaction_of_cache",
+    [
+        pytest.param(False, marks=fails_behind_a_cache("b'complete2' ==")),
+        pytest.param(True, marks=fails_behind_a_cache("b'complete1failed2' ==")),
+    ],
+)
+def test_failed_append_through_a_cache_keeps_the_other_appends(files: BkvFileSystem, is_transaction_of_cache: bool) -> None:
+    cache = fsspec.filesystem("simplecache", fs=files)
+    try:
+        with (cache if is_transaction_of_cache else files).transaction:
+            for data in (b"1", b"failed", b"2"):
+                with contextlib.suppress(ZeroDivisionError), cache.open(":a", "ab") as file:
+                    file.write(data)
+                    if data == b"failed":
+                        raise ZeroDivisionError
+    except bkv.InvalidError:  # A refusal loses nothing silently.
+        expect_nothing_staged(files)
+    else:
+        assert files.cat(":a") == b"complete12"
+
+
 def test_transaction_of_a_cache_stages_a_value_that_it_has_read_back(files: BkvFileSystem, cache: Any) -> None:
     with cache.transaction:
         with cache.open(":a", "wb") as file:
@@ -628,7 +679,7 @@ def test_transaction_of_a_cache_stages_a_value_that_it_has_read_back(files: BkvF
     assert files.cat(":a") == b"new"
 
 
-@fails_behind_a_cache
+@fails_behind_a_cache("b'complete' == b'Complete'")
 def test_transaction_of_a_cache_stages_an_update(files: BkvFileSystem) -> None:
     cache = fsspec.filesystem("simplecache", fs=files)
     with cache.transaction, cache.open(":a", "r+b") as file:
@@ -643,7 +694,7 @@ def test_cache_writes_through_a_directory_file_system(files: BkvFileSystem) -> N
     assert files.cat(":d/a") == b"new"
 
 
-@fails_behind_a_cache
+@fails_behind_a_cache("DID NOT RAISE.*InvalidError", pytest.fail.Exception)
 def test_open_file_fails_the_transaction_of_a_cache(files: BkvFileSystem) -> None:
     cache = fsspec.filesystem("simplecache", fs=files)
     with pytest.raises(bkv.InvalidError, match="still open"), cache.transaction:
@@ -654,7 +705,7 @@ def test_open_file_fails_the_transaction_of_a_cache(files: BkvFileSystem) -> Non
     assert files.cat(":a") == b"new"
 
 
-@pytest.mark.parametrize("has_failure", [False, pytest.param(True, marks=fails_behind_a_cache)])
+@pytest.mark.parametrize("has_failure", [False, pytest.param(True, marks=fails_behind_a_cache("{'k1': b''} == {}"))])
 def test_open_files_of_a_cache_that_an_inner_layer_closes(files: BkvFileSystem, has_failure: bool) -> None:
     with (
         contextlib.suppress(ZeroDivisionError),
@@ -664,3 +715,11 @@ def test_open_files_of_a_cache_that_an_inner_layer_closes(files: BkvFileSystem, 
         with io.TextIOWrapper(group[1]) as text:
             text.write(str(1 // (not has_failure)))
     assert files.repository.read_many(key[1:] for key in files.glob(":k*")) == ({} if has_failure else {"k0": b"0", "k1": b"1"})
+
+
+def test_cache_of_another_file_system_is_not_guarded(tmp_path: Path) -> None:
+    cache = fsspec.filesystem("simplecache", target_protocol="file")
+    with pytest.raises(ZeroDivisionError), cache.open(str(tmp_path / "a"), "w") as file:
+        file.write("part")
+        raise ZeroDivisionError
+    assert (tmp_path / "a").read_text() == "part"

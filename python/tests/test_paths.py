@@ -8,7 +8,7 @@ import fsspec
 import pandas
 import pytest
 from bkv.filesystem import BkvFileSystem
-from conftest import commit_values, run_bkv
+from conftest import commit_values, expect_failure, run_bkv
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
@@ -132,7 +132,7 @@ def test_open_file_is_pickled_and_block_cached(repository: bkv.Repository, tmp_p
 
 
 @pytest.mark.parametrize("root", ["main:", "main:/", "bkv://main:", ":"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason='DirFileSystem expects the names below "main:" to start with "main:/"')
+@expect_failure("^$", 'DirFileSystem expects the names below "main:" to start with "main:/"')
 def test_directory_file_system_lists_the_root(repository: bkv.Repository, root: str) -> None:
     commit_values(repository, {"gain": b"1", "runs/a": b"2"})
     directory = DirFileSystem(root, BkvFileSystem(repository.path))
@@ -152,7 +152,7 @@ def test_directory_file_system_lists_the_root(repository: bkv.Repository, root: 
         pytest.param(
             ":gain",
             "format csv",
-            marks=pytest.mark.xfail(strict=True, raises=duckdb.IOException, reason="DuckDB opens the local path bkv:/tmp_:gain"),
+            marks=expect_failure("bkv:/tmp_:gain", "DuckDB opens the temporary file on the local disk", duckdb.IOException),
         ),
     ],
 )

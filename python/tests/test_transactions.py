@@ -16,7 +16,7 @@ import pandas
 import pyarrow.dataset
 import pytest
 from bkv.filesystem import BkvFileSystem
-from conftest import run_bkv
+from conftest import expect_failure, run_bkv
 
 
 @pytest.fixture
@@ -325,7 +325,7 @@ def test_transaction_includes_each_path_of_its_clone(files: BkvFileSystem, tmp_p
     assert (read_values(files), read_values(BkvFileSystem("inner"))) == ({}, {"kept": b"1"})
 
 
-@pytest.mark.xfail(strict=True, raises=bkv.InvalidError, reason="DuckDB leaves the file open, and also ends its stream after a failure")
+@expect_failure("gains.csv.* is still open", "DuckDB leaves the file open, and also ends its stream after a failure", bkv.InvalidError)
 @pytest.mark.parametrize("suffix", ["gz", "zst"])
 def test_compressed_duckdb_copy_is_part_of_the_transaction(files: BkvFileSystem, suffix: str) -> None:
     database = duckdb.connect()
