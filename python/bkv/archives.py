@@ -15,6 +15,8 @@ _ZSTD_RUN_LENGTH_BLOCK = 1
 _ZSTD_SIZE_FLAGS = 0xE0
 _EMPTY_ZSTD_FRAME = _ZSTD_MAGIC + b"\x20\x00\x01\x00\x00"
 _GZIP_HEADER_SIZE = 10
+_ZIP_END_MAGIC = b"PK\x05\x06"
+_ZIP_END_RECORD_SIZE = 22
 # DuckDB's EXPORT DATABASE writes each of these scripts by one call.
 _EXPORT_SCRIPT_PATTERN = re.compile(r"[:/](schema|load)\.sql$")
 
@@ -48,6 +50,16 @@ def _is_complete_zstd(content: IO[bytes]) -> bool:
     return False
 
 
+def _is_complete_zip(content: IO[bytes]) -> bool:
+    """The module zipfile accepts any end record in the last 64 KiB, even that of a member which is an archive itself."""
+    try:
+        with zipfile.ZipFile(content) as archive:
+            content.seek(-_ZIP_END_RECORD_SIZE - len(archive.comment), io.SEEK_END)
+            return content.read(4) == _ZIP_END_MAGIC and any(member.header_offset == 0 for member in archive.infolist())
+    except zipfile.BadZipFile:
+        return False
+
+
 def find_completeness_check(path: str, first_write: memoryview) -> Callable[[IO[bytes]], bool] | None:
     """Return the function that tells whether the file `path` that starts with `first_write` is complete, if its end is known."""
     if _EXPORT_SCRIPT_PATTERN.search(path):
@@ -59,4 +71,4 @@ def find_completeness_check(path: str, first_write: memoryview) -> Callable[[IO[
         return _is_complete_gzip
     if start[:4] == _ZSTD_MAGIC and (len(start) > 4 and not start[4] & _ZSTD_SIZE_FLAGS or start == _EMPTY_ZSTD_FRAME):
         return _is_complete_zstd
-    return zipfile.is_zipfile if start[:4] == b"PK\x03\x04" else None
+    return _is_complete_zip if start[:4] == b"PK\x03\x04" else None
