@@ -837,3 +837,44 @@ With the pair's base tree in `isCoincidental`, both seeds and 2,999 of 3,000 new
 | A late request | None, by reading. An unacknowledged connection stays only with pending stats, is not leased before their replies, and closes after 4 s. A partly sent request still closes it, with a reset |
 | A data race | None, by reading and in one run of the three packages with `-race` |
 | Needless delays | The timeout of the probe includes the lookup of the host name, so a lookup of over 0.15 s costs the recovery time. That time does not end when the host answers on another connection. Neither was run |
+
+## From 21fe9c81 on
+
+A model that wrote none of these changes read each diff of an existing test or checker. The verdicts are model-labelled, and come from reading unless they have a figure.
+Tests that only gained cases, and expected failures that became ordinary tests with their scenarios, are left out.
+
+| check | change | verdict |
+|---|---|---|
+| The recorder's repair after a disk loss (bf848b4c) | `--admit --rolled-back` instead of `--rolled-back` | As strict: the repair gets the same request as before 14b36ea5. It is not the manual's command, which is `--admit` alone for an empty or renamed directory, and was not before either. The runs with `SelfHeal` admit without `--rolled-back` |
+| The audit of a watcher's export (c6bd7ccd) | It ends the watcher first | Right. It still counts every file, and now also requires a run of the new watcher, and its exit after SIGINT |
+| The auditor's comparison of slices (6498a47d) | A standalone record may differ if it decodes to its hash | Right. A new test flips each bit, and requires that a client accepts whatever the auditor does |
+| The auditor's I3 (4ad13862) | An unsynced side file counts after the writeback delay | Right, and narrow: a process from before the last loss must have created it, and an earlier disk must have had the slice |
+| `checkWithdrawals` (c82734e3) | A merge may follow a conflict whose error has announced it | Right. Release 0.5 has that exception in its promise, and the checker is narrower, since the leader must already have been running |
+| The expected failure of a forgotten split (77eacfbb) | Another scenario | Right. The earlier one is the first case of an ordinary test |
+| The expected failures of XO4 and XO12 (0b5ea52b, 63261087) | Ordinary tests, without their remedies | Stricter. The limit on bytes is 100,000 instead of 500,000 |
+| DuckDB's compressed `COPY` in a transaction (5021df01) | An expected failure | Right. Its fix was undone, the manual says so, and a new test guards the reason |
+| The tests behind fsspec's caches (782ac9a9) | Expected failures, since their fix was undone | The cache tests of 0ae622d0 pass, so that is no weaker than before the fix. But see the next table |
+
+### Weaker, and now restored
+
+| fault | evidence | repair |
+|---|---|---|
+| The mark `fails_behind_a_cache`, and two others, accepted any exception | Without an installed package, seven cases counted as expected although they had failed with `Protocol not known` | Each expected failure in Python names its exception and a pattern of its text |
+| An expected failure ended three tests before their checks of successful writes | No test ran a text write, `to_parquet` or a deferred write through `simplecache` | Those checks are ordinary tests |
+| Three cases were deleted as tests of the removed class, although they test behaviour | A failed file in a cache's transaction is staged. After a failed append between two others, the value is `complete2` in `files.transaction`, and `complete1failed2` in the cache's | They are expected failures. The test of another file system's cache is back too, and passes |
+
+### Remainders that only the journal had
+
+| remainder | verdict |
+|---|---|
+| TS15, CN6 with a read-only directory, YR3, and seeds 8000052000174 and 9000210001623 | Each reproduces, and has an expected failure and a row. That of TS15 tests only the decision of the stat cache |
+| CN6 with a restored copy or a repeated run | No bug. The first has the bytes of a new file, and the manual states the second |
+| RA1 | No bug. The manual says that a name of under 7 digits selects its ref |
+| YO4 | No bug. The manual promises the notice only from a clone that has fetched from the old URL, and otherwise says to wipe that disk |
+
+### Two claims that no fix exists
+
+| claim | verdict |
+|---|---|
+| N18 in `import`, `revert` and `cherry-pick` | **Not accepted.** The values are equal in the two cases, but the histories are not, and a merge already tells them apart. It is an open bug |
+| N26 | Accepted. Before a pull, the import has the inputs of a new edit. After one, a commit does not say which directory it came from, so the search that was tried refused users whose declaration was true. CN6 needs no false declaration, and so is a bug |

@@ -118,7 +118,7 @@ No commit or note of this round fixes or attempts these.
 
 ### The arguments that no fix is possible
 
-**No second reader has accepted an argument of this round for a whole bug.**
+**A second reader has accepted an argument of this round for only one whole bug, N26.**
 
 | ids | second reading |
 |---|---|
@@ -126,7 +126,8 @@ No commit or note of this round fixes or attempts these.
 | N14, N22, N43, N57 | Accepted for one case each: no other lab has pushed; a move while an append is in transit; a server without any protection; two entries with one name, and exchanged rows. The rest stays open, and the fix that the reader named was then tried, except AppArmor. |
 | N11, N13, N16, OU12 | Not accepted. Each had a further attempt. For N11 and N16, a rebuild of the key indexes of release 0.5 at the upgrade is untried. |
 | N24, N25, N34 | Not accepted. The reader's fixes are untried: a stored host key for each member, a digest of the author's URLs in each entry, and evidence from other labs' pushes. Commit 49c109b8 has the first two. |
-| N18, N26 | None is recorded, although the known issues list them as limits. |
+| N26 | [Accepted](fault-test-review.md#two-claims-that-no-fix-exists). |
+| N18 | Not accepted, so it is an open bug. |
 | N17, N35, and the later arguments for N24, N25 and N57 | None is recorded. The known issues list them as open bugs. |
 
 ### Fixed, with a test
@@ -298,7 +299,7 @@ None of these has an expected failure or an attempt of its own.
 | note | remainder |
 |---|---|
 | [TS15](bugs/0.5/TS15-long-write-is-never-saved.md) | One direct write below 1 MiB/s, by a process that the watcher cannot see, can be saved incomplete. `CAP_LEASE` ends that on a local disk. |
-| [seed 9000210001623](bugs/0.5/seed-9000210001623-resent-commit-gets-its-descendant.md) | An accepted loss can still infer wrong parents for a resent commit that nothing dates. No seed has shown one. |
+| [seed 9000210001623](bugs/0.5/seed-9000210001623-resent-commit-gets-its-descendant.md) | An accepted loss can still infer wrong parents for a resent commit that nothing dates. A test with constructed uploads shows it. |
 | [seed 8000052000174](bugs/0.5/seed-8000052000174-cache-outlives-a-rollback.md) | A cached head can outlive a rollback to the same second as the previous note. |
 | [seed 8000102000645](bugs/0.5/seed-8000102000645-loss-behind-the-comparison.md) | In a large store, a file that is shortened during a return to service is left to the scrub. |
 | [quick repair](bugs/0.5/quick-repair-misses-a-pack-of-a-single-server.md) | It misses a pack that both servers of a pair lack. |
@@ -349,7 +350,7 @@ Release 0.5 behaved in the same way. Most come from its [contradictions](promise
 | Exit 2 and exit 4 mean that nothing has changed. | The message of a `sync` can say that its commit may be published. | Another client can merge its offer. |
 | Readers never wait; formatting never conflicts; a lazy clone answers as a full one. | Readers take no lock; a move of rows or columns without a key can conflict; a lazy `status` can differ in its count of unsaved commits. | Other pages already had those exceptions. |
 | An upgrade needs 0.8 GB of memory. | About 1 GB. | It took 898 MiB. |
-| No such limit was stated. | If every server also loses the mark of a push, only clones know of that push. N18 and N26 are listed as limits. | They were unstated. |
+| No such limit was stated. | If every server also loses the mark of a push, only clones know of that push. N26 is listed as a limit. | They were unstated. |
 
 ### Changed
 

@@ -1,6 +1,7 @@
 package worktree_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	. "github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -60,4 +62,24 @@ func TestReadOnlyDirectoryCanBeRecreatedIfItIsExclusive(t *testing.T) {
 		recreate("monday")
 		w.importReadOnly(options, "result:conflict")
 	}
+}
+
+// Nobody has declared the directory exclusive. The second clone cannot replace its marker, which the first one then trusts.
+func TestKnownIssueImportDuringAReadOnlyPeriodLeavesTheMarkerValid(t *testing.T) {
+	urls, ctx := mustInitRemote(t), t.Context()
+	first := &workingDirectory{t, mustClone(t, urls), createDirectory(t, map[string]string{"gain": "1.00"})}
+	first.importFiles(ImportOptions{CommitMessage: "first"})
+	mustReturn(first.repository.Push(ctx, PushOptions{}))
+	second := &workingDirectory{t, mustClone(t, urls), first.path}
+	second.writeFile("gain", "9.80")
+	second.importReadOnly(ImportOptions{Force: true, CommitMessage: "second"})
+	mustReturn(second.repository.Revert(ctx, "HEAD", PickOptions{}))
+	mustReturn(second.repository.Push(ctx, PushOptions{}))
+	mustReturn(first.repository.Pull(ctx, PullOptions{}))
+	_, _ = first.repository.ImportDirectory(ctx, first.path, ImportOptions{}) // a conflict would be ErrIncomplete
+	var failure error
+	if content := readAllValues(t, first.repository, Staged)["gain"]; content != "1.00" {
+		failure = fmt.Errorf("the import staged the reverted edit %q", content)
+	}
+	knownissue.ExpectFailure(t, "CN6", "staged the reverted edit", failure)
 }

@@ -8,5 +8,5 @@
   durable in the clone before it is written, so a kill does not make it look foreign.
 - **Rejected.** Comparing modification times, since `cp -r` of a backup gives new ones. The same rule for `bkv import`, whose user can pass `--force`.
 - **What remains.** A restored copy without markers replaces the key if no import has ever read that content, as it does if it is copied over the file. A run that repeats the exact bytes of an earlier, but not the last, run conflicts until the next run. The search reads a tree path for each commit that has written the key.
-  Another clone that imports a directory while it is read-only for both leaves no sign.
+  Another clone that imports a directory while it is read-only for both leaves no sign. `TestKnownIssueImportDuringAReadOnlyPeriodLeavesTheMarkerValid` is expected to fail.
 - **Test.** `TestRecreatedDirectoryConflictsOnlyIfItWouldUndoAChange`, `TestLogContinuesAfterItsDiskWasMountedLate`, `TestEditAfterOneFailedMarkerNeedsNoDeclaration`.

@@ -38,7 +38,7 @@ Neither change was kept. `TestKnownIssueDeletionAfterEqualWritesDependsOnTheMerg
 - **Fix.** `refuseDroppedMoves` makes a conflict if the runs of two heads have moved records, and the result reverses such a move. It reads the history only if the result lacks some side's order, and the smaller side first.
   One head's move against an order from merges stays formatting, since a conflict there would stop labs that only append.
 - **Cost.** Below the noise: 12 labs that append to a log of 5,000 lines and merge daily took 93 and 103 s of CPU for 12 days, against 96 to 100 s in three runs.
-- **What remains.** `import`, `revert` and `cherry-pick` apply the rule without a history. `TestKnownIssueLogKeepsOneOfTwoMoves` shows that.
+- **What remains.** `import`, `revert` and `cherry-pick` apply the rule without a history. `TestKnownIssueLogKeepsOneOfTwoMoves` shows that. It is a bug, and no limit, by the argument above: those commands could read the history too.
 - **Test.** `TestTwoMovesInALogConflictUnlessMergesHaveMadeThem`.
 - **A gap in that fix,** found by the test of 2c5cb288: it counted only the commits that exactly one head has, so a merge of three heads reversed a move that two of them shared.
   It now compares the two sides of each step. The same test has those cases.

@@ -11,5 +11,5 @@
 - **That was a regression under the unit,** where every file is another user's: three saved files of 50 MiB cost 8.6 GB of reads in 35 s, and were listed as unsaved. The unit now has `CAP_LEASE`, so the kernel answers.
   Without an answer, the file gets a provisional entry, which `status` ignores, and is read only once more, when that time has passed.
 - **Older entries.** A stat cache of release 0.5 may have such a file, so none of its entries matches. The first scan after the upgrade reads every file.
-- **What remains.** One direct write below 1 MiB/s that outlasts `min-age`, by a process that the watcher cannot see. `CAP_LEASE` ends that on a local disk.
+- **What remains.** One direct write below 1 MiB/s that outlasts `min-age`, by a process that the watcher cannot see. `CAP_LEASE` ends that on a local disk. `TestKnownIssueSlowWriteOfAnInvisibleWriterIsCachedAsComplete` is expected to fail.
 - **Tests.** `TestFileWithoutAVisibleWriterMayBeInAWriteThatItsSizeAllows`, `TestWaitForWritesOutlastsAWriteThatHasChangedTheTimes`, `TestFileThatItsWriterChangesWithoutItsTimesIsImportedAgain`.

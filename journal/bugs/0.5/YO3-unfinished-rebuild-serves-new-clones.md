@@ -8,7 +8,7 @@
 - **Cost.** One setting, and no request. A clone of release 0.5 ignores it: a required feature would have stopped those labs during the rebuild of their own remote, and only an upgrade may add one.
   Between `remote init` and the first write the pair is an empty remote. A push then makes the rebuild exit 2 before it has copied anything.
 - **The same on the other side.** A rebuild from a copy whose first run had been killed exited 0 with nothing copied. It now needs `--allow-partial` unless the copy has a time. A return to servers in use does not, since it removes nothing.
-  A run that meets a diverged branch stores no time either, so a copy that has had only such runs needs the flag although it is complete (YR3). The message says so.
+  A run that meets a diverged branch stores no time either, so a copy that has had only such runs needs the flag although it is complete (YR3). The message says so. `TestKnownIssueRebuildRefusesACopyWhoseRunsHaveAllMetASplit` is expected to fail.
 - **Tests.** `TestUnfinishedRebuildServesNoNewClone`, `TestRebuildFromAnUnfinishedCopyNeedsAllowPartial`.
 
 | other option | why not |

@@ -8,4 +8,4 @@
 
 **Fix.** An entry whose note may follow the cursor stays outdated until a second read. After notes, that is an entry behind the last noted base, which the next fetch would read anyway. After a listing, it is a move that is dated after the file time of its feed. That misses a push in the same second as the previous note of the feed, if the restored state is from that second too. Reading the feeds again after the listing would be exact, but costs every clone a round trip and 16 requests for each server.
 
-**Test.** `TestRollbackRemovesACachedEntryWhoseNoteFollowedTheCursor`.
+**Test.** `TestRollbackRemovesACachedEntryWhoseNoteFollowedTheCursor`. `TestKnownIssueRollbackToTheSecondOfAListingLeavesACachedEntry` is expected to fail.

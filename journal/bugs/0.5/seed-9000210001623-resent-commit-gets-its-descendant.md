@@ -11,6 +11,6 @@ In the first seed the head was lost too, and every lost commit counted as older.
 
 **Cost.** If a push has set a branch to the parent through the same slice, that parent is no longer inferred from the upload. No request is added.
 
-**What remains.** An upload of an old commit that no move names, and whose commits no push or readable child dates, can still be misread. No seed has shown one.
+**What remains.** An upload of an old commit that no move names, and whose commits no push or readable child dates, can still be misread. No seed has shown one, but constructed uploads do: `TestKnownIssueResentCommitWithoutAMoveGetsItsDescendantAsAParent`.
 
 **Test.** `TestCloneAfterTheAcceptedLossOfAResentCommitAndItsChild`.
