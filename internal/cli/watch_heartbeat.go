@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 )
 
@@ -16,15 +17,19 @@ const (
 
 // heartbeat has the facts whose change is reported at once.
 type heartbeat struct {
-	branch        string
-	exitCode      int
-	hasFailingJob bool
+	branch   string
+	exitCode int
+	// jobFailure names the first unhealthy job and its state. It omits the details, which can differ in each run.
+	jobFailure string
 }
 
 // sendHeartbeat follows a sync or a poll. It lets `remote status --branches` tell an idle lab from a stopped or failing one.
 func (w *watcher) sendHeartbeat(ctx context.Context, branch string, syncErr error) {
 	jobErr := w.service.GetJobError()
-	next := heartbeat{branch: branch, hasFailingJob: jobErr != nil}
+	next := heartbeat{branch: branch}
+	if jobErr != nil {
+		next.jobFailure, _, _ = strings.Cut(jobErr.Error(), ": ")
+	}
 	if syncErr != nil {
 		next.exitCode = getExitCode(syncErr)
 	}

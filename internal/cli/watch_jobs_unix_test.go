@@ -88,6 +88,19 @@ func TestWatcherFollowsEditsOfItsConfigAndReportsFailingImports(t *testing.T) {
 	shell.waitForOutput(printHeartbeatError, "0\n")
 }
 
+func TestHeartbeatFollowsTheFailingJobWhileTheWatcherStaysUnhealthy(t *testing.T) {
+	t.Parallel()
+	shell := newLabShell(t, `min-age = "0s"`)
+	const printFailingJob = `bkv -C admin remote status origin --branches --json | grep -o '"error":"the [a-z]* of [^ ]* fails' | cut -d ' ' -f 2`
+	shell.runScript("echo 1 > runs/a.csv; echo not a directory > instrument")
+	shell.startWatchProcess("lab", 200*time.Millisecond)
+	shell.waitForOutput(printFailingJob, "export\n")
+	shell.runScript("ln -s .. runs/link")
+	shell.waitForOutput(printFailingJob, "import\n")
+	shell.runScript("rm runs/link")
+	shell.waitForOutput(printFailingJob, "export\n")
+}
+
 func TestWatcherSharesItsStateWithTheGroupOfItsClone(t *testing.T) {
 	t.Parallel()
 	shell := newLabShell(t, `min-age = "0s"`)
