@@ -73,6 +73,8 @@ type Copier struct {
 	AfterWindow func(ctx context.Context, missedCount int64)
 	// EditMoves, if not nil, is called concurrently with the next moves of a ref, before their entries. Its error is the source's.
 	EditMoves func(context.Context, commitlog.RefID, []commitlog.Move) error
+	// EditEntry, if not nil, is called concurrently with the moves of each entry of a branch. It must not lengthen their encoding.
+	EditEntry func([]commitlog.Move)
 	// ShouldStop, if not nil, is called concurrently before each run of slices, and after each window. It counts only once the call
 	// has made progress, so that any series of calls ends.
 	ShouldStop func() bool
@@ -475,7 +477,9 @@ func (c *Copier) appendMoves(ctx context.Context, b *backlog, moves []commitlog.
 				if last := &moves[len(moves)-1]; last.Kind == commitlog.MovePush && last.LatestTime == 0 { // its author was killed
 					last.BoundTime(c.session.GetArrivalTime(*last, false))
 				}
-				next = NewUpdate(b.name, head.Sequence, moves)
+				if next = NewUpdate(b.name, head.Sequence, moves); c.EditEntry != nil && !b.ref.IsTag {
+					c.EditEntry(next.Moves)
+				}
 			}
 			if next != nil && c.target.GetError() != nil && !current.Base.IsZero() && mayDropCommit(head, next.Moves) {
 				return next, c.fenceReturn(ctx)

@@ -385,13 +385,76 @@ func TestReturnKeepsTheDatesOfAnIdleBranch(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) { f.expectDates([]datedHead{f.returnAfterRestore(false)}, false) })
 }
 
-func TestKnownIssueReturnedHeadCountsForTheDatesAtWhichItWasLost(t *testing.T) {
+func TestReturnRefusesTheDatesAtWhichItsHeadWasLost(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
-		var failure error
 		restored := f.returnAfterRestore(true)
-		if head, err := f.resolveDate("main", restored.date); err == nil && head != restored.head {
-			failure = errors.New("the date gives a head that the servers had lost")
+		f.expectDates([]datedHead{restored}, true)
+		if _, err := f.resolveDate("main", restored.date); err != nil && !strings.Contains(err.Error(), "restore") {
+			t.Errorf("the refusal does not name the restore: %v", err)
 		}
-		knownissue.ExpectFailure(t, "returned head", "had lost", failure)
+	})
+}
+
+func TestReturnKeepsTheDatesOutsideOfEachLoss(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main, offsite := f.newLab("main"), f.newDestination(1)
+		restored := main.saveHourly(1)[0]
+		backups := [][]string{{f.BackUp(0), f.BackUp(1)}, {f.BackUp(0), f.BackUp(1)}}
+		var answered, lost []datedHead
+		for index, pair := range backups {
+			if index > 0 { // The push back gets the sequence of the lost move, so the copy's record has no gap.
+				MustReturn(main.Sync(t.Context(), bkv.SyncOptions{}))
+				answered = main.saveHourly(2)
+			}
+			main.saveHourly(1)
+			f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+			f.restoreBackups(pair...)
+			f.admit(newOperator(f.Remote), nil)
+			time.Sleep(time.Hour)
+			lost = append(lost, datedHead{date: time.Now(), head: restored.head})
+			time.Sleep(time.Hour)
+		}
+		f.newLab("other").save(1)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		offsite.copyTo(f, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		time.Sleep(time.Hour)
+		answered = append(answered, datedHead{date: time.Now(), head: MustReturn(main.Resolve(t.Context(), "HEAD"))})
+		time.Sleep(time.Hour)
+		for range 2 {
+			f.expectDates(lost, true)
+			f.expectDates(answered, false)
+			answered = append(answered, main.saveHourly(1)...)
+		}
+	})
+}
+
+func TestInterruptedReturnRefusesTheDatesOfItsLastEntry(t *testing.T) {
+	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
+		main, offsite := f.newLab("main"), f.newDestination(1)
+		restored, backup := main.saveHourly(1)[0], f.BackUp(0)
+		main.save(100) // more moves than one entry holds
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		f.restoreBackups(backup)
+		f.admit(newOperator(f.Remote), nil)
+		time.Sleep(time.Hour)
+		restored.date = time.Now()
+		time.Sleep(time.Hour)
+
+		ctx, kill := context.WithCancel(t.Context())
+		defer kill()
+		killed := f.WithRequestHook(0, func(_ context.Context, request transport.Request, send func(transport.Request) error) error {
+			if request.Operation == transport.OperationAppend && strings.Contains(request.Path, "/heads/") && len(request.Data) > 1000 {
+				defer kill()
+			}
+			return send(request)
+		})
+		_, err := bkv.CopyRemote(ctx, offsite.URLs, f.URLs, bkv.CopyOptions{Replace: true}, getJointOptions(offsite.Remote, killed))
+		expectError(t, "the killed return", err, context.Canceled)
+		later := &lab{f.OpenClone(false), f, "main"}
+		if head := MustReturn(later.Resolve(t.Context(), "HEAD")); head == restored.head || head == MustReturn(main.Resolve(t.Context(), "HEAD")) {
+			t.Fatalf("the head is %.12s, expected one between the restored and the last", head)
+		}
+		later.save(1)
+		f.expectDates([]datedHead{restored}, true)
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
@@ -181,4 +182,22 @@ func (c *remoteCopy) selectLackingEntries(ctx context.Context, m *replica.Member
 		found, _ := isFound.Load(cmp.Or(entry.Object, entry.Commit))
 		return found == true
 	}), err
+}
+
+// extendReturnedMoves raises to now the latest time of the moves that the destination may have lost: those before a restore, and those
+// with the last head, since no other entry may follow. The destination then refuses the dates at which its readers got an older head.
+func (c *remoteCopy) extendReturnedMoves(moves []commitlog.Move) {
+	_, now := c.session.GetTimeBounds()
+	losses, isLost := c.source.GetSnapshot().Losses, true
+	for index, move := range slices.Backward(moves) {
+		if index+1 < len(moves) {
+			next := moves[index+1]
+			isLost = isLost && move.Head == next.Head || slices.ContainsFunc(losses, func(lost commitlog.Loss) bool {
+				return !lost.HadIntactPeer && lost.StartTime == 0 && move.Order <= lost.Order && lost.Order < next.Order
+			})
+		}
+		if isLost && move.LatestTime != 0 {
+			moves[index].LatestTime = max(move.LatestTime, now)
+		}
+	}
 }

@@ -265,6 +265,9 @@ func (r Reader) combineEstimates(ctx context.Context, estimates []*estimate, dat
 		candidates, err := r.listEarlierCandidates(ctx, estimates, current.Head, date.earliest)
 		if err != nil {
 			return current.Head, result, err
+		} else if len(candidates) > 1 && r.isReturned(current.Move) {
+			result.addCandidates(gapCause, candidates...)
+			result.candidates = append(result.candidates, "an earlier commit")
 		} else if len(candidates) > 1 {
 			result.addCandidates(clockCause, candidates...)
 		}
@@ -283,6 +286,13 @@ func (r Reader) combineEstimates(ctx context.Context, estimates []*estimate, dat
 		return object.Hash{}, result, nil
 	}
 	return current.Head, result, nil
+}
+
+// isReturned reports whether a restore lies within the interval of stored, as after a return of lost data.
+func (r Reader) isReturned(stored commitlog.Move) bool {
+	return slices.ContainsFunc(r.session.GetSnapshot().Losses, func(loss commitlog.Loss) bool {
+		return !loss.HadIntactPeer && stored.EarliestTime <= loss.UnixTime && loss.UnixTime <= stored.LatestTime
+	})
 }
 
 // listEarlierCandidates returns the heads from the last that has certainly preceded date up to head. An entry that a repeat follows
