@@ -563,11 +563,24 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             writer.is_discarded = True  # An open one still accepts writes.
 
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
-        if isinstance(path, dict) and not options and not self._intrans:
-            self.stage_changes((name, memoryview(content).tobytes()) for name, content in path.items())
-        else:
+        if not isinstance(path, dict) or self._intrans:
             with discard_on_failure(self, path if isinstance(path, dict) else []):
                 super().pipe(path, value, **options)
+        elif options:
+            self._stage_written_files(path.items(), lambda files, name, content: files.pipe_file(name, content, **options))
+        else:
+            self.stage_changes((name, memoryview(content).tobytes()) for name, content in path.items())
+
+    def _stage_written_files(self, sources: Iterable[tuple[str, Any]], write_file: Callable[["BkvFileSystem", str, Any], None]) -> None:
+        """Stage all or none of the files that `write_file` writes, one for each path and source of `sources`."""
+        # A transaction of this object would also take the files of other threads, and keep a descriptor for each file.
+        files = type(self)(**self.storage_options)
+        with files.transaction, self.repository.transaction(None) as transaction:
+            for target, source in sources:
+                write_file(files, target, source)
+                if files.transaction.files:  # It is empty with the option autocommit=True.
+                    with files.transaction.files.pop().content as content:
+                        transaction.put(self._get_staged_key(target), content)
 
     def _plan_copies(
         self, source: Any, destination: copies.Paths, recursive: bool, maxdepth: int | None, is_directory: Callable[[str], bool]
@@ -629,13 +642,8 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
                 for target, source in callback.wrap(sources_by_target.items()):
                     self.put_file(source, target, **options)
         elif options:
-            # A transaction of this object would also take the files of other threads, and keep a descriptor for each file.
-            files = type(self)(**self.storage_options)
-            with files.transaction, self.repository.transaction(None) as transaction:
-                for target, source in callback.wrap(sources_by_target.items()):
-                    files.put_file(source, target, **options)
-                    with files.transaction.files.pop().content as content:
-                        transaction.put(self._get_staged_key(target), content)
+            sources = callback.wrap(sources_by_target.items())
+            self._stage_written_files(sources, lambda files, target, source: files.put_file(source, target, **options))
         else:
             paths_by_key = {self._get_staged_key(target): source for target, source in sources_by_target.items()}
             self.repository._stage_files(paths_by_key, callback.relative_update)
@@ -714,7 +722,7 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             raise _create_absence_error(path)
         if (writer := self._find_open_writer(path)) is not None and not writer.is_discarded:
             writer.is_discarded = True  # As on a disk, it still accepts writes.
-            if self._get_type(path) == "file":
+            if self._list_pending_writers([path]) or self._get_type(path) == "file":
                 # A failed COPY of DuckDB makes this call to remove its output, which has not replaced the value. It ignores the error.
                 raise OSError(errno.EBUSY, "The open file is discarded, but the key keeps its earlier value; call rm again", path)
         self.stage_changes([(path, None)])

@@ -107,11 +107,10 @@ class ValueWriter(AbstractBufferedFile):
         self._owner_pid = os.getpid()
         register_writer(self)
 
-    def _initiate_upload(self) -> None:
-        self.content = tempfile.TemporaryFile()
-
     def _upload_chunk(self, final: bool = False) -> bool:
         try:
+            if not self.offset:  # After a failure of `_initiate_upload`, fsspec would leave the file closed, as after a success.
+                self.content = tempfile.TemporaryFile()
             self.content.write(self.buffer.getbuffer())
             self.content.flush()  # A forked process would write the buffered bytes again.
             if final and self._compressor:
