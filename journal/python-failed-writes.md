@@ -62,6 +62,23 @@ These parts need no inference, and remain:
 
 | case | evidence |
 |---|---|
-| RA6 | A successful and a failed partitioned, compressed `COPY` make the same sequence of `isdir`, `mkdir`, `open`, `write` and finalizers, and both end their streams. The exception follows the last of them. Only the rejected delay, or an undo of a staged value, could use it. A refusal would break the successful `COPY`, which the manual promises. |
+| RA6 | A successful and a failed partitioned, compressed `COPY` make the same sequence of `isdir`, `mkdir`, `open`, `write` and finalizers, and both end their streams. The exception follows the last of them. Neither a delay nor an undo of the staged value can use it, as the next section shows. A refusal would break the successful `COPY`, which the manual promises. |
 | PY1, and OU3 behind a cache | A cache calls nothing at `open`, and uploads by an ordinary `put`, also after a failure. Replacing its class of files [was undone](bugs/0.5/PY1-YL3-writes-behind-a-cache.md). |
 | OU3, pyarrow's compressor | Its destructor calls `close` after the handler, exactly as a program does that keeps its file. |
+
+### A delay and an undo, tried for RA6 and pyarrow's compressor
+
+Both were built as prototypes. The *delay* held each closed file until the exit, and dropped it if an exception had ended the program. The *undo* staged at once, noted the instructions that the main
+thread was running, and restored the key at the exit if the traceback had the same ones. Each program ran with a partitioned, compressed `COPY`, and with a pyarrow compressor that only a success closes.
+
+| program | now | delay | undo |
+|---|---|---|---|
+| succeeds | right | right | right |
+| fails, unhandled | partial value with DuckDB | right | right |
+| fails, and handles that, with or without `sys.exit(1)` | partial value | partial value | partial value |
+| succeeds, and then dies of another exception | right | **complete value lost** | right |
+| a loop whose second write fails | partial value with DuckDB | **first value lost** | **first value lost** with DuckDB |
+| succeeds, and runs `bkv commit` | right | **the commit lacks the value** | right |
+
+Neither was kept. A handled exception leaves no trace at the next request or the exit, so both tests would still fail, and pyarrow gains nothing. The one case that they end already exits 1 with a traceback,
+and each of them loses complete values in exchange. To see a handled exception needs the interpreter's events, which is the inference that was undone above.
