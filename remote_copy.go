@@ -41,7 +41,7 @@ func CopyRemote(ctx context.Context, sourceURLs, destinationURLs []string, optio
 	if healer := heal.New(sessions[1]); options.RetireSource {
 		copied, err = healer.MoveFrom(ctx, sessions[0])
 	} else if copied, err = healer.CopyFrom(ctx, sessions[0], options.Replace); err == nil && options.Replace {
-		if _, isCopy := sessions[0].GetSnapshot().GetCopyTime(); !isCopy {
+		if _, isCopy := sessions[0].GetSnapshot().GetCopyTime(); !isCopy && !sessions[0].HasIgnoredMoveNotice() {
 			remoteOptions.warn("the source still accepts pushes, which the destination will lack; to complete a move, repeat the command with --retire-source")
 		}
 	}

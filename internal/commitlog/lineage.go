@@ -36,7 +36,7 @@ func (s *Snapshot) InheritLosses(source Snapshot, isFirstRun, isInUse bool) {
 	s.AddUnhealedLosses(source)
 }
 
-// rebuildSetting marks a new remote from the first write of its replacement to the last. The value is its repository, since release 0.5
+// rebuildSetting marks an unused remote from the first write of its replacement to the last. The value is its repository, since release 0.5
 // passes every setting on to a copy.
 const rebuildSetting = "unfinished-rebuild"
 
@@ -219,4 +219,10 @@ func (s *Snapshot) MarkAsReplacement(unixTime, order int64, isComplete bool) {
 			s.Settings[replacementPrefix+id] = formatTime(unixTime)
 		}
 	}
+}
+
+// UndoReplacement precedes MarkAsCopy for a successor. Its predecessors' clones then refuse it. It also loses its ordinary settings, which
+// MarkAsReplacement has taken from the source.
+func (s *Snapshot) UndoReplacement() {
+	maps.DeleteFunc(s.Settings, func(name, _ string) bool { return !strings.HasPrefix(name, copyPrefix) && name != laterLossSetting })
 }

@@ -205,6 +205,22 @@ func TestAdmissionMarksAReplacedServerThatItsRepositoryHasNeverStored(t *testing
 	}
 }
 
+func TestRepeatedAdmissionMarksTheReplacedServer(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		spares := f.newSuccessor()
+		spares.ReplaceDisk(1, "")
+		operator := f.newLab("main")
+		operator.save(1)
+		MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs[0], spares.URLs[1]))
+		for _, isDown := range []bool{true, false} {
+			f.Servers[1].IsDown.Store(isDown)
+			MustReturn(operator.Repair(t.Context(), bkv.RepairOptions{Admit: true, Start: true}))
+		}
+		_, err := bkv.ListRemote(t.Context(), f.URLs[1:], f.Options.Remote)
+		expectError(t, "ListRemote of the earlier URL", err, replica.ErrRetired)
+	})
+}
+
 func TestRolledBackAloneAdmitsNoEmptyDirectory(t *testing.T) {
 	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
 		f.newLab("main").save(1)

@@ -38,6 +38,8 @@ func (c *remoteCopy) checkDirection(ctx context.Context) error {
 			return errDestinationInUse
 		}
 		return c.checkUnusedSuccessor(ctx)
+	case c.mode == modeCopy && !destination.HasCompleteCopy(): // The run would count as a complete one.
+		return c.source.CheckRebuildFinished()
 	}
 	return nil
 }
@@ -174,7 +176,12 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 	if !isRelated {
 		next.RequiredFeatures = nil
 	}
-	next.SetUnfinishedRebuild(c.mode.replaces() && !replaces && (!isRelated || current.IsUnfinishedRebuild()))
+	_, isCopy := current.GetCopyTime()
+	if c.mode == modeCopy && !isCopy && current.Replaces(source.Repository) { // checkUnusedSuccessor has passed.
+		next.UndoReplacement()
+	}
+	isUnused := !isRelated || current.IsUnfinishedRebuild() || isCopy && !c.isDestinationInUse() && !source.Replaces(current.Repository)
+	next.SetUnfinishedRebuild(c.mode != modeCopy && !replaces && isUnused)
 	next.RequiredFeatures = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.RequiredFeatures, source.RequiredFeatures))))
 	next.MarkAsCopy(source, unixTime)
 	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.

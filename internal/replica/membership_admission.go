@@ -145,6 +145,9 @@ func (s *Session) admit(ctx context.Context, isExplicit, isSingleServer bool) (a
 	}
 	switch {
 	case len(admitted) == 0:
+		if isExplicit && len(s.Members) == len(next.Members) { // An earlier admission may have ended before this step.
+			s.retireFormerServer(ctx, nil, "")
+		}
 		return nil, nil
 	case next.Repository.IsZero():
 		return nil, s.GetFailure(ctx)

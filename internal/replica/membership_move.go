@@ -14,11 +14,17 @@ import (
 // operation, and the session must then write no other snapshot.
 func (s *Session) IgnoreMoveNotices() { s.ignoresMoveNotices = true }
 
+// HasIgnoredMoveNotice reports whether the session has read a retired server. The remote then saves no push.
+func (s *Session) HasIgnoredMoveNotice() bool { return s.hasIgnoredMoveNotice.Load() }
+
 // decodeSnapshot returns the snapshot in entry as the session sees it.
 func (s *Session) decodeSnapshot(entry commitlog.Entry) (commitlog.Snapshot, error) {
 	snapshot, err := decodeSnapshot(entry)
 	if s.ignoresMoveNotices {
-		snapshot = snapshot.UndoMoveNotice()
+		storedID := snapshot.ID
+		if snapshot = snapshot.UndoMoveNotice(); snapshot.ID != storedID {
+			s.hasIgnoredMoveNotice.Store(true)
+		}
 	}
 	return snapshot, err
 }
@@ -34,7 +40,7 @@ func (s *Session) RetireAll(ctx context.Context) error {
 		}
 		// A member without a snapshot of its own has none to retire.
 		if index := slices.IndexFunc(s.Members, func(m *Member) bool { return m.HasFailed() || !m.hasCountingSnapshot() }); index >= 0 {
-			return fmt.Errorf("cannot retire %w", s.Members[index].GetError())
+			return fmt.Errorf("cannot retire %w; if that server is lost for good, use --replace --allow-partial instead", s.Members[index].GetError())
 		}
 		bases := make([]logView, len(s.Members))
 		for index, m := range s.Members {

@@ -67,7 +67,8 @@ type Session struct {
 	former            formerServer
 	forbidsFlags      bool
 	// ignoresMoveNotices is set by IgnoreMoveNotices.
-	ignoresMoveNotices bool
+	ignoresMoveNotices   bool
+	hasIgnoredMoveNotice atomic.Bool
 	// attempt has the background requests of the current attempt at an operation, and writes those that outlive it.
 	attempt, writes *taskGroup
 

@@ -4,7 +4,7 @@
 - **How it showed.** During a rebuild at the old URLs, a new clone exited 0, and `get` of a saved key exited 7. Its sync to `main` exited 0. Each repeat of the rebuild then exited 3, so no lab ever accepted the pair.
 - **Cause.** Only the repository ID kept clients away from the pair, and a new clone knows none.
 - **Fix.** A replacement of a new destination stores `unfinished-rebuild` in the snapshot that precedes its first slice. While that is set, a push and a read of heads exit 6.
-  `--allow-partial` still reads, since the source may be lost before the rebuild ends. `remote status`, `verify` and `repair` work as before.
+  `--allow-partial` still reads, since the source may be lost before the rebuild ends. [ZO1](ZO1-interrupted-move-serves-old-values.md) and [ZO2](ZO2-unfinished-rebuild-passes-the-checks.md) extend this.
 - **Cost.** One setting, and no request. A clone of release 0.5 ignores it: a required feature would have stopped those labs during the rebuild of their own remote, and only an upgrade may add one.
   Between `remote init` and the first write the pair is an empty remote. A push then makes the rebuild exit 2 before it has copied anything.
 - **The same on the other side.** A rebuild from a copy whose first run had been killed exited 0 with nothing copied. It now needs `--allow-partial` unless the copy has a time. A return to servers in use does not, since it removes nothing.

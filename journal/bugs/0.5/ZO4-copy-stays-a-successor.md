@@ -1,0 +1,8 @@
+# ZO4: a successor that became a copy again kept its role and its settings
+
+- **Found by** an independent tester of the operator's tools.
+- **How it showed.** After a move was given up, existing clones accepted the outdated copy, read old values and pushed there. A second move kept the settings of the first.
+- **Cause.** The plain copy left `replaces-ID`, and the settings that the replacement had taken from the source.
+- **Fix.** The run that makes an unused successor a copy deletes both.
+- **Cost.** Nothing records which settings were taken, so the copy also loses its own. Clones accept it until a plain copy brings a new head.
+- **Test.** `TestSuccessorThatBecomesACopyServesNoLabAndDropsItsSettings`.
