@@ -29,23 +29,25 @@ func (s Store) RollBack(ctx context.Context, packID codec.ID, start int64) (remo
 		return 0, fmt.Errorf("seal pack %s: %w", packID, err)
 	}
 	dataPath := s.GetPackPath(packID, DataSuffix)
+	// A restore in place can remove the seal, so that a read sees an append which counts. So each read is followed by statSeal.
+	statSeal := transport.Request{Operation: transport.OperationStat, Path: s.GetPackPath(packID, SealSuffix), IsOptional: true}
 	// The slice at start is usually the incomplete one, so its marker saves a round trip.
 	replies, err := s.Client.RunBatch(ctx, 0, transport.Request{Operation: transport.OperationStat, Path: dataPath, IsOptional: true},
-		transport.Request{Operation: transport.OperationRead, Path: dataPath, Offset: start, Length: slice.MarkerSize, IsOptional: true, ZeroesBadSectors: true})
+		transport.Request{Operation: transport.OperationRead, Path: dataPath, Offset: start, Length: slice.MarkerSize, IsOptional: true, ZeroesBadSectors: true}, statSeal)
 	if err != nil {
 		return 0, err
 	}
 	info, length := replies[0].Info, start
 	if first, isValid := slice.DecodeMarker(replies[1].Data); !isValid || first.Pack != packID || first.Offset != start || first.GetEnd() <= info.Size {
-		length, err = s.findRollbackLength(ctx, packID, start, info.Size)
+		if length, err = s.findRollbackLength(ctx, packID, start, info.Size); err == nil && length < info.Size {
+			replies, err = s.Client.RunBatch(ctx, 0, statSeal)
+		}
 	}
 	if err == nil && length < info.Size {
-		// A restore in place can have removed the seal, so that those reads have seen an append which counts.
-		if _, err = s.Client.Stat(ctx, s.GetPackPath(packID, SealSuffix)); errors.Is(err, fs.ErrNotExist) {
+		if replies[len(replies)-1].IsAbsent {
 			return 0, nil
-		} else if err == nil {
-			err = s.Client.Truncate(ctx, dataPath, length)
 		}
+		err = s.Client.Truncate(ctx, dataPath, length)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("roll back pack %s: %w", packID, err)

@@ -31,7 +31,9 @@ func TestChecksCatchEachMutation(t *testing.T) {
 			{"slice: trust an acknowledged append without its checks", "^I[235]: ",
 				packs + "write.go", "if len(replies) > len(checks)+1 {", "if len(replies) > 0 { return group.Wait() }"},
 			{"rollback: truncate without a seal", "^I2: .* not durably sealed",
-				packs + "rollback.go", "func Seal", "return nil"},
+				packs + "rollback.go", "func RollBack", `if info, err := s.Client.Stat(ctx, s.GetPackPath(packID, DataSuffix)); err == nil {
+				if length, err := s.findRollbackLength(ctx, packID, start, info.Size); err == nil && length < info.Size {
+					return 0, s.Client.Truncate(ctx, s.GetPackPath(packID, DataSuffix), length) } }`},
 			{"rollback: truncate the whole pack", "^I2: .* which an accepted move reaches",
 				packs + "rollback.go", "func RollBack", `if s.Seal(ctx, packID) == nil { return 0, s.Client.Truncate(ctx, s.GetPackPath(packID, DataSuffix), 0) }`},
 			{"push: move to a diverged head", "^promise 3: .* drops a commit",

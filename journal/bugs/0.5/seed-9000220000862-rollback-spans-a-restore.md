@@ -9,6 +9,7 @@ A copy of the clone then appended to the pack, and saw no seal. The rollback too
 
 **Fix.** The rollback reads the seal's metadata again after its reads, and truncates nothing if the seal is gone. A restore after that request is the limit KB15.
 
-**Cost.** One round trip for each rollback that truncates.
+**Cost.** One request. The first version sent it alone, which gave a push with a reset a sixth round trip, and failed `TestRoundTripCountAfterAResetDuringAnAppend`.
+It is now the last request of the batch that reads the marker, and is repeated only after further reads. A server without pipelines can reorder that batch, which adds its duration to the window of KB15.
 
 **Test.** `TestRollbackTruncatesNothingAfterARestoreHasRemovedItsSeal`.
