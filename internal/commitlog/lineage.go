@@ -124,8 +124,9 @@ func (s Snapshot) Succeeds(known Snapshot) bool {
 	for name, value := range known.SelectReplacementSettings() {
 		if name == replacementPrefix+s.Repository.String() {
 			isAdmitted := !slices.ContainsFunc(s.Members, func(m Membership) bool { return m.StaleReasons&StaleAdmission == 0 })
-			// Each restore is admitted, which raises the generation. A copy only inherits the loss.
-			if s.Generation > 1 && (isAdmitted || hasRestoreBetween(parseTime(value), math.MaxInt64)) {
+			// Each restore is admitted, which raises the generation, or is upgraded from an old format. A copy only inherits the loss.
+			_, isCopy := s.GetCopyTime()
+			if (s.Generation > 1 && isAdmitted) || ((s.Generation > 1 || !isCopy) && hasRestoreBetween(parseTime(value), math.MaxInt64)) {
 				return true
 			}
 		} else if s.Repository != known.Repository && s.Settings[name] != "" && hasRestoreBetween(parseTime(value), parseTime(s.Settings[name])) {
