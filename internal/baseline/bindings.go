@@ -105,6 +105,10 @@ func (x *Index) checkDirectories(ctx context.Context, mapping Mapping, names *fi
 		hash := sha256.Sum256([]byte(getPortablePath(mapping.repositoryDirectory, status.path)))
 		status.bindingKey = bindingPrefix + hex.EncodeToString(hash[:])
 		status.DirectoryState, status.exists = filetree.ReadDirectoryState(status.path)
+		// The directory would count as replaced, and lose its versions. One that was inaccessible from the start stops no command.
+		if _, wasAccessed := mapping.Directories.GetState(status.path); wasAccessed && status.StatErr != nil {
+			return nil, fmt.Errorf("cannot record the versions of the files: %s; run the command again", status.StatErr.Error())
+		}
 		statuses[index], keys[index] = status, status.bindingKey
 	}
 	// A concurrent command may have replaced a marker after Root was read. It has stored the new one before.

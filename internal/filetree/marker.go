@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/vfs"
@@ -29,12 +30,16 @@ const markerFileName = temporaryPrefix + "import.marker"
 type DirectoryState struct {
 	Info   fs.FileInfo
 	Marker Marker
+	// StatErr is set if the path could not be examined, so that a directory may still be there.
+	StatErr error
 }
 
 // ReadDirectoryState returns false if path is not a directory. An unreadable or malformed marker is zero.
 func ReadDirectoryState(path string) (state DirectoryState, exists bool) {
 	info, err := os.Stat(path)
-	if err != nil || !info.IsDir() {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		return DirectoryState{StatErr: err}, false
+	} else if err != nil || !info.IsDir() {
 		return state, false
 	}
 	os.SameFile(info, info) // on Windows, the first comparison reads the file index by path

@@ -193,6 +193,8 @@ type baselineOptions struct {
 	// dropsCorrupt replaces a corrupt record by a new one.
 	dropsCorrupt bool
 	isExclusive  bool
+	// directories, if not nil, has the directories whose files the command has read.
+	directories *filetree.DirectoryLog
 }
 
 // openBaseline reads the record of the files under directory whose keys start with prefix. root is the
@@ -227,7 +229,7 @@ func (w *Worktree) openBaseline(ctx context.Context, directory, prefix string, r
 	if err != nil {
 		return nil, explainCorruptBaseline(err)
 	}
-	mapping.IsExclusive = options.isExclusive
+	mapping.IsExclusive, mapping.Directories = options.isExclusive, options.directories
 	opened := &directoryBaseline{mapping: mapping, index: index}
 	if opened.stored, err = index.ReadRecord(ctx, mapping, root); err == nil {
 		opened.unmarked, err = index.ForgetReplacedDirectories(ctx, &opened.stored, mapping)

@@ -124,12 +124,12 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 	}
 	// Another command may have changed the record while the files were read.
 	earlierFiles := d.record.Files
-	d.directoryBaseline, err = d.worktree.openBaseline(ctx, directory, d.options.Prefix, d.target.Root, baselineOptions{isExclusive: d.options.Exclusive})
+	d.directoryBaseline, err = d.worktree.openBaseline(ctx, directory, d.options.Prefix, d.target.Root,
+		baselineOptions{isExclusive: d.options.Exclusive, directories: &d.directories})
 	if err != nil {
 		return err
 	}
 	d.batch.mayReplaceImports = true
-	d.mapping.Directories = &d.directories
 	var warning sync.Once
 	d.mapping.ReportUnmarked = func(path string, err error) {
 		warning.Do(func() {
