@@ -30,7 +30,9 @@ const (
 // findRecreated sets isRecreated in each of statuses.
 func (x *Index) findRecreated(ctx context.Context, statuses []directoryStatus, isExclusive bool) error {
 	isReplaced := func(status directoryStatus) bool {
-		return status.exists && status.token == filetree.Marker{} && !isLegacyEntry(status.entry) &&
+		// A directory that has replaced the accessed one just before the write of a marker has that marker.
+		isMarkedInstead := status.entry == unboundEntry && status.token == status.Marker
+		return status.exists && (status.token == filetree.Marker{} || isMarkedInstead) && !isLegacyEntry(status.entry) &&
 			(status.binding != binding{} || !status.entry.IsZero()) // it was replaced during its first import, or its name has another form
 	}
 	isForeign, err := x.selectForeignMarkers(ctx, statuses, isReplaced)

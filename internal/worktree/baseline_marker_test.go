@@ -328,6 +328,40 @@ func TestDirectoryThatIsRecreatedWhileItIsMarkedCountsAsRecreated(t *testing.T) 
 	w.expectValue("b/result", "second run")
 }
 
+func TestDirectoryThatGetsTheMarkerOfItsPredecessorCountsAsRecreated(t *testing.T) {
+	t.Parallel()
+	w, ctx := &workingDirectory{t, mustInit(t), t.TempDir()}, t.Context()
+	options := ImportOptions{AcceptRecreated: true, CommitMessage: "scan"}
+	for _, content := range []string{"first run", "second run"} {
+		for _, name := range []string{"new", "restored", "shared"} {
+			w.writeFile(name, content)
+		}
+		w.importFiles(options)
+	}
+	mapping := mustReturn(baseline.NewMapping(w.repository.Directory(), w.path, ""))
+	mapping.Directories = &filetree.DirectoryLog{}
+	mapping.Directories.AddDirectory(mustReturn(filetree.ResolveDirectory(w.path)))
+	mustSucceed(getWorktree(w.repository).WriteBaseline(ctx, func(index *baseline.Index) error {
+		writeAhead := index.WriteAhead
+		index.WriteAhead = func(edits iter.Seq2[tree.Entry, error]) error {
+			mustSucceed(errors.Join(os.Rename(w.path, filepath.Join(t.TempDir(), "earlier")), os.Mkdir(w.path, 0o777)))
+			return writeAhead(edits)
+		}
+		files := mustReturn(index.ReadRecord(ctx, mapping, tree.EmptyRoot)).Files
+		imported := baseline.Import{
+			Versions: files, Committed: files, Commit: mustReturn(w.repository.Resolve(ctx, "HEAD")), Merged: tree.EmptyRoot, MergeInputs: tree.EmptyRoot,
+		}
+		// The first edit marks the new directory, and the second notices the replacement.
+		return errors.Join(index.StageImport(ctx, mapping, imported), index.StageImport(ctx, mapping, imported))
+	}))
+	w.commitValue("shared", "corrected")
+	w.writeFile("new", "third run")
+	w.writeFile("restored", "first run")
+	w.writeFile("shared", "third run")
+	w.importFiles(options, "restored:conflict", "shared:conflict")
+	w.expectValue("new", "third run")
+}
+
 func TestDirectoryThatIsRecreatedDuringItsFirstImportCountsAsRecreated(t *testing.T) {
 	t.Parallel()
 	w := &workingDirectory{t, mustInit(t), t.TempDir()}
