@@ -29,11 +29,27 @@ const laterLossSetting = "source-has-later-loss"
 // InheritLosses adds the losses of source that had no intact peer to s, which is to be a copy of source. A remote that isInUse has its own
 // record of the time after a loss.
 func (s *Snapshot) InheritLosses(source Snapshot, isFirstRun, isInUse bool) {
-	isLater := !isFirstRun && slices.ContainsFunc(source.listLossesMissingFrom(*s), func(loss Loss) bool { return !loss.HadIntactPeer })
+	missing := source.listLossesMissingFrom(*s)
+	isLater := !isFirstRun && slices.ContainsFunc(missing, func(loss Loss) bool { return !loss.HadIntactPeer })
 	if !isInUse && (isLater || source.Settings[laterLossSetting] != "") {
 		s.Settings[laterLossSetting] = "true"
 	}
 	s.AddUnhealedLosses(source)
+	// A replacement from an older copy than s has lost heads that s has, as a restore would.
+	for _, loss := range missing {
+		isFromOtherCopy := loss.StartTime > 0 && parseTime(source.Settings[replacementPrefix+s.Repository.String()]) < loss.UnixTime
+		if !isFirstRun && !isInUse && isFromOtherCopy && loss.StartTime < min(loss.UnixTime, s.getNewestCopyTime()) {
+			s.AddLossOfKeptHeads(loss.UnixTime, max(loss.Order, loss.UnixTime*1000-1))
+		}
+	}
+}
+
+// AddLossOfKeptHeads records in a copy that its source has lost heads of the copy, up to order, by unixTime or later.
+func (s *Snapshot) AddLossOfKeptHeads(unixTime, order int64) {
+	if loss := (Loss{UnixTime: unixTime, Order: order}); !slices.Contains(s.Losses, loss) {
+		s.AddLoss(loss)
+		s.Settings[laterLossSetting] = "true"
+	}
 }
 
 // rebuildSetting marks an unused remote from the first write of its replacement to the last. The value is its repository, since release 0.5
@@ -93,13 +109,15 @@ func (s Snapshot) ExtendLossesOfCopy() []Loss {
 
 // HasCompleteCopy reports whether s is that of a copy with a complete run. A return of lost data marks a remote in use as a copy too, but
 // with the time 0.
-func (s Snapshot) HasCompleteCopy() bool {
+func (s Snapshot) HasCompleteCopy() bool { return s.getNewestCopyTime() > 0 }
+
+func (s Snapshot) getNewestCopyTime() (unixTime int64) {
 	for name, value := range s.Settings {
-		if strings.HasPrefix(name, copyPrefix) && parseTime(value) > 0 {
-			return true
+		if strings.HasPrefix(name, copyPrefix) {
+			unixTime = max(unixTime, parseTime(value))
 		}
 	}
-	return false
+	return unixTime
 }
 
 // Replaces reports whether s is that of a successor of repository.

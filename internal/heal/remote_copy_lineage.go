@@ -10,8 +10,10 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/catchup"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
@@ -167,6 +169,54 @@ func (c *remoteCopy) isComplete() bool {
 	return c.source.IsEveryServerCompared() && len(c.failures)+len(c.sourceSplits) == 0
 }
 
+// findDiscardedMoves sets c.discardedMoves. A copy skips a move to an ancestor of its head, so its record does not show that
+// `repair --accept-loss` has moved a branch of the source back.
+func (c *remoteCopy) findDiscardedMoves(ctx context.Context) error {
+	if source := c.source.GetSnapshot(); len(c.refs) == 0 || c.isDestinationInUse() || source.CollectionCount+int64(len(source.Losses)) == 0 {
+		return nil
+	}
+	var discarded [2][]loss.Entry
+	if err := c.runOnSource(ctx, c.source.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		absent, err := catchup.ReadAbsent(ctx, m)
+		if err != nil {
+			return err
+		}
+		discarded[m.GetIndex()] = slices.DeleteFunc(absent.ListEntries(), func(entry loss.Entry) bool {
+			_, isChanged := slices.BinarySearchFunc(c.refs, commitlog.GetRefID(entry.Ref), commitlog.RefID.Compare)
+			return !isChanged || !strings.HasPrefix(entry.Ref, backend.BranchPrefix)
+		})
+		return nil
+	}); err != nil {
+		return err
+	}
+	entries := slices.Concat(discarded[0], discarded[1])
+	refs := sliceutil.RemoveDuplicates(sliceutil.Map(entries, func(entry loss.Entry) commitlog.RefID { return commitlog.GetRefID(entry.Ref) }))
+	slices.SortFunc(refs, commitlog.RefID.Compare)
+	var kept []replica.Record
+	if err := c.session.RunFirst(ctx, func(ctx context.Context, m *replica.Member) (err error) {
+		kept, err = readRecords(ctx, m, refs)
+		return err
+	}); err != nil {
+		return err
+	}
+	var moves [2][]commitlog.Move
+	err := c.runOnSource(ctx, c.source.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		for _, own := range kept {
+			move := own.GetMove()
+			if !slices.ContainsFunc(entries, func(entry loss.Entry) bool { return entry.Commit == move.Head && entry.Ref == own.Name }) {
+				continue
+			} else if record, err := m.ReadRecord(ctx, own.Ref); err != nil {
+				return err
+			} else if move.Sequence < record.GetMove().Sequence {
+				moves[m.GetIndex()] = append(moves[m.GetIndex()], move)
+			}
+		}
+		return nil
+	})
+	c.discardedMoves = slices.Concat(moves[0], moves[1])
+	return err
+}
+
 // updateLineage records on the destination that it has every push of the source up to unixTime, and what the source has lost.
 func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces bool) error {
 	current, source := c.session.GetSnapshot(), c.source.GetSnapshot()
@@ -186,6 +236,9 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 	next.MarkAsCopy(source, unixTime)
 	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.
 	next.InheritLosses(source, !isRelated, c.isDestinationInUse())
+	for _, move := range c.discardedMoves {
+		next.AddLossOfKeptHeads(move.EarliestTime, move.Order)
+	}
 	if _, now := c.session.GetTimeBounds(); replaces {
 		var order int64
 		for _, ref := range c.refs {

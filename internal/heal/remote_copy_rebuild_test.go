@@ -458,3 +458,58 @@ func TestInterruptedReturnRefusesTheDatesOfItsLastEntry(t *testing.T) {
 		f.expectDates([]datedHead{restored}, true)
 	})
 }
+
+func TestCopyRefusesTheDatesAtWhichItsSourceHadDiscardedAHead(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRestored=%t", isRestored), func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				main, offsite, rebuilt := f.newLab("main"), f.newDestination(1), f.newDestination(2)
+				earlier := main.saveHourly(2)
+				value := main.getValue(main.save(1))
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				f.corruptValue(0, value)
+				f.corruptValue(1, value)
+				f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+				time.Sleep(time.Hour)
+				lost := []datedHead{{time.Now(), earlier[1].head}}
+				if time.Sleep(time.Hour); isRestored {
+					expectRepair(t, main.Repository, bkv.RepairOptions{}, nil)
+					MustReturn(main.Sync(t.Context(), bkv.SyncOptions{}))
+				}
+				f.newLab("other").save(1)
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				offsite.copyTo(rebuilt, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+				for _, remote := range []*fixture{offsite, rebuilt} {
+					remote.expectDates(lost, true)
+					remote.expectDates(earlier[:1], false)
+				}
+			})
+		})
+	}
+}
+
+func TestCopyRefusesTheDatesAfterARebuildFromAnOlderCopy(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		successor, older, newer := f.newSuccessor(), f.newDestination(1), f.newDestination(1)
+		main := f.newLab("main")
+		lost := main.saveHourly(1)
+		f.copyTo(older, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		main.saveHourly(1)
+		f.copyTo(newer, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		older.copyTo(successor, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		time.Sleep(time.Hour)
+		lost[0].date = time.Now()
+		time.Sleep(time.Hour)
+		(&lab{successor.OpenClone(true, "other"), successor, "other"}).save(1)
+		successor.copyTo(older, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		older.expectDates(lost, false)
+
+		MustSucceed(main.SetRemoteURLs(t.Context(), bkv.DefaultRemote, successor.URLs...))
+		MustReturn(main.Sync(t.Context(), bkv.SyncOptions{}))
+		later := main.saveHourly(2)
+		successor.sendHeartbeat()
+		successor.copyTo(newer, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		newer.expectDates(lost, true)
+		newer.expectDates(later, false)
+	})
+}
