@@ -21,6 +21,8 @@ const (
 	minSettledDispute = time.Minute
 	// clockTick exceeds the resolution of file times in SFTP.
 	clockTick = 1100 * time.Millisecond
+	// peerClockTimeout bounds measurePeerClock.
+	peerClockTimeout = 5 * time.Second
 )
 
 // clockOffset bounds a server's clock minus the client's. That clock can exceed high by the resolution of its file times.
@@ -111,6 +113,19 @@ func (m *Member) HasImpreciseClock() bool {
 func (m *Member) MeasureClock(ctx context.Context) error {
 	_, err := m.readClock(ctx)
 	return err
+}
+
+// measurePeerClock observes the other server's clock if that is unknown, and none agrees with the client's. A push reads both clocks
+// through its appends, but healing dates a move on one server. A failure leaves the dispute to the clocks that are known.
+func (m *Member) measurePeerClock(ctx context.Context) {
+	peer := m.GetPeer()
+	if peer == nil || peer.HasFailed() || m.session.isTimeConfirmed() {
+		return
+	} else if _, isKnown := peer.getClock(); !isKnown {
+		ctx, cancel := context.WithTimeout(ctx, peerClockTimeout)
+		defer cancel()
+		_ = peer.MeasureClock(ctx)
+	}
 }
 
 func (m *Member) readClock(ctx context.Context) (time.Time, error) {

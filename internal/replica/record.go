@@ -334,6 +334,7 @@ func (m *Member) commit(ctx context.Context, base Record, update commitlog.Updat
 	update.Epoch = m.GetMembership().Epoch
 	isUndated := update.GetLastMove().Kind == commitlog.MoveHealing && update.GetLastMove().LatestTime == 0
 	if isUndated && update.GetLastMove().EarliestTime == 0 {
+		m.measurePeerClock(ctx)
 		update.Moves = slices.Clone(update.Moves)
 		update.Moves[len(update.Moves)-1].EarliestTime, _ = m.session.GetTimeBounds() // the base has observed the server's clock
 	}
