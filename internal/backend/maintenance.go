@@ -48,6 +48,8 @@ type Step struct {
 	Duration time.Duration
 	// MayWait is set if no user waits for the step, which may then wait for the lock timeout.
 	MayWait bool
+	// SeriesStart is the time, on the monotonic clock, at which the series of this step began. It is zero outside a series.
+	SeriesStart time.Time
 	// LeaseContext is that of the lease's requests. Unlike the step's context, it does not end when the step yields to a transfer.
 	LeaseContext context.Context
 	// KeptLease, if not nil, gets the lease from a step that has more to copy, or has yielded while it copied. The caller passes it to the

@@ -66,7 +66,8 @@ func (r *Runner) ServeRequest(ctx context.Context) error {
 func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 	err = r.runExclusively(ctx, func(ctx context.Context, session backend.Session) error {
 		defer r.lease.Release()
-		hasMore, err = r.repeatStep(ctx, r.bindStep(ctx, session, backend.Step{Duration: backgroundDuration, MayWait: true, KeptLease: &r.lease}))
+		step := backend.Step{Duration: backgroundDuration, MayWait: true, SeriesStart: time.Now(), KeptLease: &r.lease}
+		hasMore, err = r.repeatStep(ctx, r.bindStep(ctx, session, step))
 		return err
 	})
 	return hasMore, err
