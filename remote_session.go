@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -198,6 +199,8 @@ type transfer struct {
 	repository *Repository
 	remote     Remote
 	tracker    *tracking.Session
+	// isMerging is set once a pull or sync has begun to merge the fetched heads.
+	isMerging bool
 }
 
 func (r *remoteAccess) newTracker(session backend.Session, remoteName string) *tracking.Session {
@@ -214,10 +217,20 @@ func (r *remoteAccess) lockRemote(ctx context.Context, remoteName string) (unloc
 // runTransfer calls run once the remote's other transfers have ended, and returns what it moved,
 // including what a lazy clone downloaded on demand meanwhile.
 //
-// A full clone repairs a single server that has lost a push which it has fetched, and then calls run again.
+// A full clone repairs a single server that has lost a push which it has fetched, and then calls run again. So does a lazy clone
+// after a step that heals a pair, if its merge has missed an object of a head that may be unsaved.
 func (r *Repository) runTransfer(ctx context.Context, remoteName string, run func(context.Context, *transfer) error) (TransferCounters, error) {
-	counters, err := r.runTransferOnce(ctx, remoteName, run)
-	if !errors.Is(err, backend.ErrFetchedEntryLost) || r.objects.IsLazy() {
+	needsHealing := false
+	counters, err := r.runTransferOnce(ctx, remoteName, func(ctx context.Context, t *transfer) error {
+		err := run(ctx, t)
+		needsHealing = t.hasMissedUnsavedObject(err)
+		return err
+	})
+	if needsHealing && r.remotes.runSession(ctx, remoteName, agent.Foreground, runHealingStep) == nil {
+		repeated, err := r.runTransferOnce(ctx, remoteName, run)
+		repeated.Add(counters)
+		return repeated, err
+	} else if !errors.Is(err, backend.ErrFetchedEntryLost) || r.objects.IsLazy() {
 		return counters, err
 	}
 	r.options.Remote.warn("the server has lost a push that this clone has fetched, so this clone checks the server and pushes it back")
@@ -227,6 +240,25 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	}
 	return r.runTransferOnce(ctx, remoteName, run)
 }
+
+// hasMissedUnsavedObject reports whether err is that of a lazy merge which has found no intact copy of an object, while the heads of the
+// servers differ. A full clone meets that loss in its fetch, and then uses the other server.
+func (t *transfer) hasMissedUnsavedObject(err error) bool {
+	if !t.isMerging || !errors.Is(err, failure.ErrNoIntactCopy) || !t.repository.objects.IsLazy() {
+		return false
+	}
+	seen := t.GetSeenState().Servers
+	return len(seen) == 2 && !maps.Equal(seen[0], seen[1])
+}
+
+// runHealingStep takes a server out of service if it cannot serve a head that only it has, and begins its return.
+func runHealingStep(ctx context.Context, session backend.Session) error {
+	_, err := session.RunStep(ctx, backend.Step{Kind: backend.StepHealing, Duration: healingStepDuration})
+	return err
+}
+
+// healingStepDuration is about how long each part of runHealingStep may use the link.
+const healingStepDuration = 3 * time.Second
 
 func (r *Repository) runTransferOnce(ctx context.Context, remoteName string, run func(context.Context, *transfer) error) (TransferCounters, error) {
 	target, err := r.GetRemote(remoteName)

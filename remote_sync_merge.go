@@ -33,6 +33,7 @@ func (s *syncMerger) fetchBranch(ctx context.Context) (err error) {
 
 // mergeBranch is branchsync.Request.Merge.
 func (s *syncMerger) mergeBranch(ctx context.Context) (mayOffer bool, err error) {
+	s.isMerging = true
 	err = s.mergeOrRestore(ctx, s.listing)
 	// A leader creates a merge commit, also of unrelated histories. The caller must permit that. It needs no resolutions:
 	// the offered commit has applied them, and an offer with a new conflict is left to its author.
