@@ -38,7 +38,7 @@ func (s *Snapshot) InheritLosses(source Snapshot, isFirstRun, isInUse bool) {
 	// A replacement from an older copy than s has lost heads that s has, as a restore would.
 	for _, loss := range missing {
 		isFromOtherCopy := loss.StartTime > 0 && parseTime(source.Settings[replacementPrefix+s.Repository.String()]) < loss.UnixTime
-		if !isFirstRun && !isInUse && isFromOtherCopy && loss.StartTime < min(loss.UnixTime, s.getNewestCopyTime()) {
+		if !isFirstRun && !isInUse && isFromOtherCopy && loss.StartTime < min(loss.UnixTime, s.GetNewestCopyTime()) {
 			s.AddLossOfKeptHeads(loss.UnixTime, max(loss.Order, loss.UnixTime*1000-1))
 		}
 	}
@@ -46,7 +46,10 @@ func (s *Snapshot) InheritLosses(source Snapshot, isFirstRun, isInUse bool) {
 
 // AddLossOfKeptHeads records in a copy that its source has lost heads of the copy, up to order, by unixTime or later.
 func (s *Snapshot) AddLossOfKeptHeads(unixTime, order int64) {
-	if loss := (Loss{UnixTime: unixTime, Order: order}); !slices.Contains(s.Losses, loss) {
+	isCovered := slices.ContainsFunc(s.ExtendLossesOfCopy(), func(other Loss) bool {
+		return !other.HadIntactPeer && other.StartTime == 0 && other.UnixTime == math.MaxInt64 && other.Order >= order
+	})
+	if loss := (Loss{UnixTime: unixTime, Order: order}); !isCovered && !slices.Contains(s.Losses, loss) {
 		s.AddLoss(loss)
 		s.Settings[laterLossSetting] = "true"
 	}
@@ -109,9 +112,10 @@ func (s Snapshot) ExtendLossesOfCopy() []Loss {
 
 // HasCompleteCopy reports whether s is that of a copy with a complete run. A return of lost data marks a remote in use as a copy too, but
 // with the time 0.
-func (s Snapshot) HasCompleteCopy() bool { return s.getNewestCopyTime() > 0 }
+func (s Snapshot) HasCompleteCopy() bool { return s.GetNewestCopyTime() > 0 }
 
-func (s Snapshot) getNewestCopyTime() (unixTime int64) {
+// GetNewestCopyTime returns the latest time up to which s has every push of any repository, or 0.
+func (s Snapshot) GetNewestCopyTime() (unixTime int64) {
 	for name, value := range s.Settings {
 		if strings.HasPrefix(name, copyPrefix) {
 			unixTime = max(unixTime, parseTime(value))

@@ -217,6 +217,58 @@ func (c *remoteCopy) findDiscardedMoves(ctx context.Context) error {
 	return err
 }
 
+// findLostPartialPushes adds to c.discardedMoves the unsaved pushes that the source has lost with one server. It searches only while
+// a member of the source is stale, or if one has returned to service since the time of the copy.
+func (c *remoteCopy) findLostPartialPushes(ctx context.Context) error {
+	copyTime := c.session.GetSnapshot().GetNewestCopyTime()
+	hasLoss := !c.source.IsEveryServerUsable() || slices.ContainsFunc(c.source.GetSnapshot().Losses, func(lost commitlog.Loss) bool {
+		return lost.HadIntactPeer && lost.UnixTime >= copyTime
+	})
+	if !hasLoss || copyTime == 0 || len(c.refs) == 0 || c.isDestinationInUse() || !c.source.IsEveryServerCompared() {
+		return nil
+	}
+	var records []replica.Record
+	if err := c.session.RunFirst(ctx, func(ctx context.Context, m *replica.Member) (err error) {
+		records, err = listRecords(ctx, m)
+		return err
+	}); err != nil {
+		return err
+	}
+	records = slices.DeleteFunc(records, func(own replica.Record) bool {
+		return own.Ref.IsTag || own.IsConfirmed || own.GetMove().Kind != commitlog.MovePush
+	})
+	var isKept sync.Map
+	err := c.runOnSource(ctx, c.source.ListUsable(), func(ctx context.Context, m *replica.Member) error {
+		return replica.RunParallel(ctx, records, func(ctx context.Context, own replica.Record) error {
+			record, err := m.ReadRecord(ctx, own.Ref)
+			if err != nil || record.Name == "" {
+				return err
+			}
+			// A later push of the same head has a higher order.
+			for entry, err := range m.Files.IterateEntries(ctx, own.Ref, record.Entry) {
+				if err != nil {
+					return err
+				}
+				for _, move := range slices.Backward(entry.Moves) {
+					if move.Order <= own.GetMove().Order {
+						if move.Generation >= own.GetMove().Generation {
+							isKept.Store(own.Ref, true)
+						}
+						return nil
+					}
+				}
+			}
+			return nil
+		})
+	})
+	for _, own := range records {
+		if _, found := isKept.Load(own.Ref); !found && err == nil && c.source.IsEveryServerCompared() {
+			c.discardedMoves = append(c.discardedMoves, own.GetMove())
+		}
+	}
+	return err
+}
+
 // updateLineage records on the destination that it has every push of the source up to unixTime, and what the source has lost.
 func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces bool) error {
 	current, source := c.session.GetSnapshot(), c.source.GetSnapshot()
@@ -236,8 +288,9 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 	next.MarkAsCopy(source, unixTime)
 	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.
 	next.InheritLosses(source, !isRelated, c.isDestinationInUse())
-	for _, move := range c.discardedMoves {
-		next.AddLossOfKeptHeads(move.EarliestTime, move.Order)
+	if len(c.discardedMoves) > 0 { // One loss serves them all, since each is the last of its branch.
+		last := slices.MaxFunc(c.discardedMoves, func(a, b commitlog.Move) int { return cmp.Compare(a.Order, b.Order) })
+		next.AddLossOfKeptHeads(last.EarliestTime, last.Order)
 	}
 	if _, now := c.session.GetTimeBounds(); replaces {
 		var order int64

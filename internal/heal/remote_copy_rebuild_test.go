@@ -513,3 +513,51 @@ func TestCopyRefusesTheDatesAfterARebuildFromAnOlderCopy(t *testing.T) {
 		newer.expectDates(later, false)
 	})
 }
+
+func TestCopyRefusesTheDatesOfAnUnsavedHeadThatItsSourceHasLost(t *testing.T) {
+	for _, name := range []string{"lost", "pushed again", "on the survivor"} {
+		t.Run(name, func(t *testing.T) {
+			runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+				main, offsite := f.newLab("main"), f.newDestination(1)
+				expected, replacedIndex := main.saveHourly(1)[0], 0
+				f.Servers[1].IsDown.Store(true)
+				main.commit(1, 10)
+				main.push(bkv.ErrPartial)
+				f.Servers[1].IsDown.Store(false)
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				if name == "on the survivor" {
+					expected.head, replacedIndex = MustReturn(main.Resolve(t.Context(), "HEAD")), 1
+				}
+				f.ReplaceDisk(replacedIndex, "")
+				f.admit(newOperator(f.Remote), nil)
+				time.Sleep(time.Hour)
+				expected.date = time.Now()
+				if time.Sleep(time.Hour); name == "pushed again" {
+					main.push(nil)
+				}
+				f.newLab("other").save(1)
+				f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+				offsite.expectDates([]datedHead{expected}, replacedIndex == 0)
+			})
+		})
+	}
+}
+
+func TestReturnRestoresSeveralAcceptedLosses(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main, offsite := f.newLab("main"), f.newDestination(1)
+		var values [][]byte
+		for range 20 {
+			values = append(values, main.getValue(main.save(1)))
+		}
+		main.save(1)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		for _, value := range values {
+			f.corruptValue(0, value)
+			f.corruptValue(1, value)
+		}
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		offsite.copyTo(f, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		f.expectHealed()
+	})
+}

@@ -3,7 +3,6 @@ package heal
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -148,14 +147,18 @@ func (c *remoteCopy) canRestoreAny(ctx context.Context, m *replica.Member, entri
 	if err != nil {
 		return false, err
 	}
-	errFound := errors.New("the source has the object")
+	var isFound atomic.Bool // An error would cancel the other reads, and c.reader would report that as a failure of the source.
 	err = replica.RunParallel(ctx, entries, func(ctx context.Context, entry loss.Entry) error {
-		if _, _, err := c.reader.readObject(ctx, entry.Object); !failure.IsUnavailable(err) {
-			return cmp.Or(err, errFound)
+		if isFound.Load() {
+			return nil
 		}
-		return nil
+		_, _, err := c.reader.readObject(ctx, entry.Object)
+		if isFound.CompareAndSwap(false, err == nil); failure.IsUnavailable(err) {
+			return nil
+		}
+		return err
 	})
-	return errors.Is(err, errFound), failure.Ignore(err, errFound)
+	return isFound.Load() && err == nil, err
 }
 
 // selectLackingEntries returns those of entries whose object, or else whose discarded commit, the moves on m do not reach.

@@ -3,7 +3,7 @@
 - **Found by** an independent tester of the operator's tools.
 - **How it showed.** The copy had a head whose value then rotted on both servers, and a repair moved the branch back. For a later date the pair gave the parent, and the copy that head, both with exit 0.
 - **Cause.** A copy skips a move to an ancestor, and such a repair records no loss that it could [inherit](copy-gives-a-lost-head-for-a-date.md).
-- **Fix.** Before it copies, a run compares its heads with those that the source's `absent` lists as discarded. For each it records a loss with that move's order, which lasts like a restore.
+- **Fix.** Before it copies, a run compares its heads with those that the source's `absent` lists as discarded. It records one loss with the highest order of those moves, which lasts like a restore.
 - **Cost.** The copy refuses the dates of every branch that has had no push since that head, until its next one. After a return from that copy, the pair refuses their dates up to that head. A run with new pushes reads `absent` again if the source has had a loss or a collection.
 - **Test.** `TestCopyRefusesTheDatesAtWhichItsSourceHadDiscardedAHead`.
 
