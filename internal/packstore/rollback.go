@@ -43,6 +43,9 @@ func (s Store) RollBack(ctx context.Context, packID codec.ID, start int64) (remo
 			replies, err = s.Client.RunBatch(ctx, 0, statSeal)
 		}
 	}
+	if err == nil && length < info.Size && len(replies) > 1 && !s.Client.CanPipeline() { // Only a pipeline sends the two stats in order.
+		replies, err = s.Client.RunBatch(ctx, 0, statSeal)
+	}
 	if err == nil && length < info.Size {
 		if replies[len(replies)-1].IsAbsent {
 			return 0, nil

@@ -8,6 +8,15 @@ import (
 
 // The restore removes the seal of a rollback, whose reads then meet the unfinished append of a copy of the clone.
 func TestRollbackTruncatesNothingAfterARestoreHasRemovedItsSeal(t *testing.T) {
+	checkRestoredSeal(t, false)
+}
+
+// A server without pipelines can answer the stat of the seal before the reads of its batch.
+func TestRollbackTruncatesNothingIfTheStatOfItsSealOvertakesItsReads(t *testing.T) {
+	checkRestoredSeal(t, true)
+}
+
+func checkRestoredSeal(t *testing.T, isReordered bool) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		w.runUntilIdle()
@@ -19,6 +28,9 @@ func TestRollbackTruncatesNothingAfterARestoreHasRemovedItsSeal(t *testing.T) {
 			return r.operation == operationStat && strings.HasSuffix(r.path, ".data") && s.disk[strings.TrimSuffix(r.path, "data")+"sealed"] != nil
 		}
 		stat := w.holdRequest(p, isRollbackStat)
+		if isReordered {
+			w.runFor(200 * time.Millisecond)
+		}
 		w.pauseProcess(p, time.Second)
 		s.replaceDisk(backup, 0)
 		rival := w.startPush(twin, 1)

@@ -10,6 +10,6 @@ A copy of the clone then appended to the pack, and saw no seal. The rollback too
 **Fix.** The rollback reads the seal's metadata again after its reads, and truncates nothing if the seal is gone. A restore after that request is the limit KB15.
 
 **Cost.** One request. The first version sent it alone, which gave a push with a reset a sixth round trip, and failed `TestRoundTripCountAfterAResetDuringAnAppend`.
-It is now the last request of the batch that reads the marker, and is repeated only after further reads. A server without pipelines can reorder that batch, which adds its duration to the window of KB15.
+It is now the last request of the batch that reads the marker, and is repeated after further reads. It is also repeated on a server without pipelines, which can reorder that batch: a second reader showed that my version without that had the bug again.
 
 **Test.** `TestRollbackTruncatesNothingAfterARestoreHasRemovedItsSeal`.
