@@ -125,11 +125,12 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 		if err := t.requireMatches(options.Branches, fetched); err != nil {
 			return err
 		}
+		tagErr := t.requireStoredTags(listing, options) // It depends on the servers that the fetch has used.
 		if err := t.downloadPrefixes(ctx, fetched, options); err != nil {
 			return err
 		}
 		t.tracker.RestoreUnfetchedHeads(ctx, patterns)
-		return t.requireStoredTags(listing, options)
+		return tagErr
 	})
 	result.Add(listingCounters)
 	return result, err
@@ -159,7 +160,7 @@ func (r *Repository) runRead(ctx context.Context, name string, run func(context.
 		if err != nil && !errors.Is(err, ErrRevisionNotFound) {
 			return err
 		}
-		return errors.Join(err, t.CheckReadComplete())
+		return errors.Join(err, t.partialErr)
 	})
 }
 
@@ -210,7 +211,7 @@ func (t *transfer) requireStoredTags(listing RemoteListing, options FetchOptions
 			!slices.ContainsFunc(listing.Branches, func(branch RemoteRef) bool { return branch.Name == tag.Name })
 		local, found := state.GetRef(tagNamespace + tag.Name)
 		isEmptied := backend.Head{Name: tagNamespace + tag.Name, Commit: tag.Commit}.IsEmptiedTag() // a repair can restore it
-		// The next fetch from every server replaces a tag that this clone has never published.
+		// The next fetch that compares every server replaces a tag that this clone has never published.
 		mayBeReplaced := !t.IsEveryServerUsable() && tracking.IsUnpublished(state, tagNamespace+tag.Name)
 		if (options.Tags || isNamed) && found && !isEmptied && !mayBeReplaced && local != tag.Commit && local != tag.SplitCommit {
 			err = errors.Join(err, failure.Errorf(ErrRefused, "tag %q is at commit %.12s in this clone, and at %s on remote %s; "+
@@ -231,7 +232,7 @@ func (t *transfer) warnOfUnmatchedGlobs(names []string, branches []RemoteRef) {
 	}
 }
 
-// fetch is tracking.Session.Fetch, and also returns the branches that moved.
+// fetch is tracking.Session.Fetch, and also returns the branches that moved. It sets t.partialErr.
 func (t *transfer) fetch(ctx context.Context, patterns backend.Patterns) (listing RemoteListing, updated []RemoteRef, err error) {
 	before, err := t.repository.store.GetState()
 	if err != nil {
@@ -242,7 +243,13 @@ func (t *transfer) fetch(ctx context.Context, patterns backend.Patterns) (listin
 	if updated, err = t.selectUpdated(listing.Branches, before); len(updated) > 0 {
 		t.repository.objects.RenewSessions() // A killed push has no note, so only its seen head leads to its objects.
 	}
-	return listing, updated, errors.Join(fetchErr, err)
+	if err = errors.Join(fetchErr, err); err != nil {
+		return listing, updated, err
+	}
+	if err = t.CheckReadComplete(); errors.Is(err, ErrPartial) {
+		t.partialErr, err = err, nil
+	}
+	return listing, updated, err
 }
 
 // selectUpdated returns the branches whose tracking refs have changed since the state before.

@@ -201,6 +201,8 @@ type transfer struct {
 	tracker    *tracking.Session
 	// isMerging is set once a pull or sync has begun to merge the fetched heads.
 	isMerging bool
+	// partialErr is set if fetch has read only one server of a pair. A server that fails afterwards does not change it.
+	partialErr error
 }
 
 func (r *remoteAccess) newTracker(session backend.Session, remoteName string) *tracking.Session {

@@ -108,3 +108,23 @@ func TestSavedTagReplacesARefusedOne(t *testing.T) {
 	ExpectRevision(t, lab, "kept/origin/tags/v1-"+refused.String()[:12], refused)
 	MustReturn(lab.Push(t.Context(), bkv.PushOptions{Tags: true, Branches: []string{"v1"}}))
 }
+
+func TestSavedTagReplacesARefusedOneWhileAServerIsOutOfService(t *testing.T) {
+	for staleIndex := range 2 {
+		t.Run(fmt.Sprint("server ", staleIndex), func(t *testing.T) {
+			pair := StartLocal(t, 2)
+			first := pair.CloneFrom()
+			SaveNewCommit(t, first, "base")
+			second := pair.CloneFrom()
+			saved, refused := PushTag(t, first, "saved", nil), PushTag(t, second, "refused", bkv.ErrRefused)
+			pair.ReplaceDisk(staleIndex, "")
+			MustReturn(first.Repair(t.Context(), bkv.RepairOptions{Admit: true, Start: true}))
+
+			MustReturn(second.Fetch(t.Context(), bkv.FetchOptions{Tags: true}))
+			ExpectRevision(t, second, "v1", saved)
+			ExpectRevision(t, second, "kept/origin/tags/v1-"+refused.String()[:12], refused)
+			ExpectRepair(t, first, bkv.RepairOptions{}, nil)
+			expectTagAfterFetch(t, second, saved)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync/atomic"
 	"testing"
@@ -99,6 +100,51 @@ func TestFetchOfOneBranchTriesAnotherLostHeadOnce(t *testing.T) {
 		MustReturn(reader.Fetch(ctx, bkv.FetchOptions{Branches: []string{"main"}}))
 		if count := writeCount.Swap(0); (count > 0) != expectsWrites {
 			t.Errorf("the fetch has sent %d writes, expected any to be %t", count, expectsWrites)
+		}
+	}
+}
+
+func TestReadOfOneBranchSucceedsIfServersFailInTheComparisonOfTheOtherRefs(t *testing.T) {
+	for _, failedCount := range []int{1, 2} {
+		for _, command := range []string{"fetch", "pull"} {
+			t.Run(fmt.Sprint(command, " with failed servers: ", failedCount), func(t *testing.T) {
+				ctx, servers := t.Context(), startRemote(t, 2)
+				lab := servers.CloneFrom()
+				SaveNewCommit(t, lab, "first")
+				MustReturn(lab.CreateTag(ctx, "v1", "HEAD"))
+				MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
+				var fetchedHead atomic.Pointer[bkv.Hash]
+				var analyst *bkv.Repository
+				var failureCount atomic.Int64
+				servers.Options.Remote.AllowPartial = false
+				hooked := servers
+				for index := range failedCount {
+					hooked = hooked.WithRequestErrors(index, func(transport.Request) error {
+						if expected := fetchedHead.Load(); expected != nil {
+							if head, _, _ := GetStore(analyst).Local.GetRef(tracking.GetPrefix(bkv.DefaultRemote) + "main"); head == *expected {
+								failureCount.Add(1)
+								return transport.ErrRejected
+							}
+						}
+						return nil
+					})
+				}
+				analyst = hooked.CloneFrom()
+				next := SaveNewCommit(t, lab, "second")
+				servers.ReplaceDisk(1, "")
+				expectRepair(t, lab, bkv.RepairOptions{Admit: true}, nil)
+
+				fetchedHead.Store(&next)
+				if command == "pull" {
+					MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "main"}))
+					ExpectRevision(t, analyst, "main", next)
+				} else {
+					MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{Branches: []string{"main"}}))
+				}
+				if failureCount.Load() == 0 {
+					t.Error("no request has followed the fetch")
+				}
+			})
 		}
 	}
 }
