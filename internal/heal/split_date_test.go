@@ -252,3 +252,31 @@ func TestDateInASplitThatALaterCommitOfAPartialPushContainsIsRefused(t *testing.
 		expectError(t, "checkDatesAfterReplacement", s.checkDatesAfterReplacement(), nil)
 	})
 }
+
+// With 210 merged labs, the search first reads 4 moves of relay. It then has links to the move before those, and to a later one.
+func TestDateInASplitThatOneOfManyBranchesHasMergedIsRefusedAfterAServerIsReplaced(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		f.newLab("main").save(1)
+		labs := f.newLab("main")
+		for index := range 210 {
+			MustSucceed(SwitchTo(ctx, labs.Repository, fmt.Sprint("lab/", index), "main"))
+			SaveNewCommit(t, labs.Repository, fmt.Sprint("lab", index))
+		}
+		s := f.createSplit(t, 1)
+		relay, other, analyst := f.newLab("main"), f.newLab("main"), f.newLab("main")
+		MustReturn(relay.Pull(ctx, bkv.PullOptions{}))
+		MustReturn(relay.SwitchToNewBranch(ctx, "lab/relay", "HEAD"))
+		for index := range 5 {
+			SaveNewCommit(t, relay.Repository, fmt.Sprint("relay", index))
+		}
+		MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*"}))
+		SaveNewCommit(t, relay.Repository, "last")
+		MustReturn(other.SwitchToNewBranch(ctx, "other", "HEAD"))
+		MustReturn(other.Pull(ctx, bkv.PullOptions{Branch: "lab/relay"}))
+		SaveNewCommit(t, other.Repository, "other")
+		MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "other"}))
+		analyst.push(nil)
+		expectError(t, "checkDatesAfterReplacement", s.checkDatesAfterReplacement(), nil)
+	})
+}

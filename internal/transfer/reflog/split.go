@@ -121,13 +121,18 @@ func (o *otherMoves) listSlices(ctx context.Context, links []slice.Link) (listed
 	}
 	refs := slices.SortedFunc(maps.Keys(sequences), commitlog.RefID.Compare)
 	moves := make([][]commitlog.Move, len(refs))
+	// lastSequences has the last move that was read of each ref, or 0 if no earlier one is needed.
+	lastSequences := make([]int64, len(refs))
 	isCandidate := func(next commitlog.Move) bool { return next.Order > *o.forkOrder && next.Kind == commitlog.MovePush }
 	err := replica.RunParallel(ctx, refs, func(ctx context.Context, ref commitlog.RefID) error {
-		own := &moves[slices.Index(refs, ref)]
+		index := slices.Index(refs, ref)
 		for next, err := range o.member.IterateMoves(ctx, ref, sequences[ref]) {
+			if lastSequences[index] = next.Sequence; next.Order <= *o.forkOrder {
+				lastSequences[index] = 0
+			}
 			if err != nil || o.isListed[next.Slice] {
 				return err
-			} else if *own = append(*own, next); !isCandidate(next) || len(*own) >= remainingCount/len(refs) {
+			} else if moves[index] = append(moves[index], next); !isCandidate(next) || len(moves[index]) >= remainingCount/len(refs) {
 				break
 			}
 		}
@@ -139,7 +144,15 @@ func (o *otherMoves) listSlices(ctx context.Context, links []slice.Link) (listed
 		}
 		o.isListed[next.Slice] = true
 	}
-	return listed, err
+	if err != nil {
+		return nil, err
+	}
+	// A link to an earlier move may be the only one that continues a previous read of that ref.
+	earlier, err := o.listSlices(ctx, slices.DeleteFunc(slices.Clone(links), func(link slice.Link) bool {
+		index := slices.Index(refs, commitlog.RefID{Digest: link.Ref, IsTag: link.IsTag})
+		return index < 0 || link.Sequence >= lastSequences[index]
+	}))
+	return append(listed, earlier...), err
 }
 
 // readForkOrder sets o.forkOrder to that of the last move up to found.current that is not one-sided, or of the oldest that it reads.
