@@ -299,7 +299,6 @@ None of these has an expected failure or an attempt of its own.
 | note | remainder |
 |---|---|
 | [TS15](bugs/0.5/TS15-long-write-is-never-saved.md) | One direct write below 1 MiB/s, by a process that the watcher cannot see, can be saved incomplete. `CAP_LEASE` ends that on a local disk. |
-| [seed 9000210001623](bugs/0.5/seed-9000210001623-resent-commit-gets-its-descendant.md) | An accepted loss can still infer wrong parents for a resent commit that nothing dates. A test with constructed uploads shows it. |
 | [seed 8000052000174](bugs/0.5/seed-8000052000174-cache-outlives-a-rollback.md) | A cached head can outlive a rollback to the same second as the previous note. |
 | [seed 8000102000645](bugs/0.5/seed-8000102000645-loss-behind-the-comparison.md) | In a large store, a file that is shortened during a return to service is left to the scrub. |
 | [quick repair](bugs/0.5/quick-repair-misses-a-pack-of-a-single-server.md) | It misses a pack that both servers of a pair lack. |

@@ -290,19 +290,26 @@ func (h *history) inferAncestors(moves map[*salvagedRef][]commitlog.Move) {
 	for hash := range h.salvage.commits {
 		fullHashes[slice.Abbreviate(hash)] = hash
 	}
-	pushes := map[object.Hash][]commitlog.Move{}
+	pushes, heads := map[object.Hash][]commitlog.Move{}, map[slice.Address][]object.Hash{}
 	for _, ref := range h.refs {
 		for _, move := range moves[ref] {
-			if move.Kind == commitlog.MovePush {
+			if heads[move.Slice] = append(heads[move.Slice], move.Head); move.Kind == commitlog.MovePush {
 				pushes[move.Head] = append(pushes[move.Head], move)
 			}
 		}
 	}
+	var unproven []object.Hash
 	for _, address := range slices.SortedFunc(maps.Keys(h.salvage.damaged), catchup.CompareLocations) {
-		lost, parents, witness := h.inferParents(address, fullHashes, pushes)
+		lost, parents, witness := h.inferParents(address, heads[address], fullHashes, pushes)
 		if !lost.IsZero() && !h.gaps[lost].IsGap() && (!witness.IsZero() || h.gaps[lost].Witness.IsZero()) {
-			h.gaps[lost].Ancestors, h.gaps[lost].Witness = parents, witness
+			if h.gaps[lost].Ancestors, h.gaps[lost].Witness = parents, witness; len(heads[address]) == 0 {
+				unproven = append(unproven, lost)
+			}
 		}
+	}
+	// Without a move, a resent commit can pass for the head of its upload. A cycle does not show which of its parents is wrong.
+	for _, lost := range slices.DeleteFunc(unproven, func(lost object.Hash) bool { return !h.isOwnAncestor(lost) }) {
+		h.gaps[lost].Ancestors, h.gaps[lost].Witness = nil, object.Hash{}
 	}
 	// A push is a fast-forward. If only one lost commit can lie between its two heads, the earlier head is an ancestor of that one.
 	for _, ref := range h.refs {
@@ -332,6 +339,14 @@ func (h *history) inferAncestors(moves map[*salvagedRef][]commitlog.Move) {
 	}
 }
 
+func (h *history) isOwnAncestor(hash object.Hash) (found bool) {
+	h.walkAncestors(h.getParents(hash), func(ancestor object.Hash) bool {
+		found = found || ancestor == hash
+		return !found
+	})
+	return found
+}
+
 // listLinearCommits returns the commits of the damaged upload of move if each of them descends from the head of previous. That is so if
 // the upload links only to that head, and has one commit for each generation between the two: the longest path then needs them all.
 func (h *history) listLinearCommits(move, previous commitlog.Move) []object.Hash {
@@ -346,8 +361,9 @@ func (h *history) listLinearCommits(move, previous commitlog.Move) []object.Hash
 }
 
 // inferParents returns the only lost commit of the damaged upload at address, with its parents and its loss.Entry.Witness. Each commit and
-// link of an upload, except for its head, has a child there. If no readable commit is that child, the lost one is. pushes has the moves to each head.
-func (h *history) inferParents(address slice.Address, fullHashes map[codec.ID]object.Hash, pushes map[object.Hash][]commitlog.Move,
+// link of an upload, except for its head, has a child there. If no readable commit is that child, the lost one is, unless it was sent again.
+// heads are those of the moves that name address, and pushes has the moves to each head.
+func (h *history) inferParents(address slice.Address, heads []object.Hash, fullHashes map[codec.ID]object.Hash, pushes map[object.Hash][]commitlog.Move,
 ) (lost object.Hash, parents []object.Hash, witness object.Hash) {
 	damaged := h.salvage.damaged[address]
 	link, isLinked := h.salvage.links[address]
@@ -368,6 +384,14 @@ func (h *history) inferParents(address slice.Address, fullHashes map[codec.ID]ob
 			}
 		}
 		hasMerge = hasMerge || len(h.salvage.commits[member].Parents) > 1
+	}
+	// The head of an upload descends from each new commit within that upload, and no link names a new commit.
+	if len(heads) == 0 && isLinked {
+		heads = []object.Hash{fullHashes[link.Commit]}
+	}
+	if len(heads) > 0 && !slices.ContainsFunc(heads, func(head object.Hash) bool { return isDescendant[head] }) ||
+		slices.ContainsFunc(damaged.header.Links, func(link slice.Link) bool { return link.Commit == slice.Abbreviate(lost) }) {
+		return object.Hash{}, nil, witness
 	}
 	if witness = lost; hasMerge { // A parent of lost may have another child, which a walk from newest then reaches.
 		witness = newest

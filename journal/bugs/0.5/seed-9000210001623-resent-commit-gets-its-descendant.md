@@ -11,6 +11,11 @@ In the first seed the head was lost too, and every lost commit counted as older.
 
 **Cost.** If a push has set a branch to the parent through the same slice, that parent is no longer inferred from the upload. No request is added.
 
-**What remains.** An upload of an old commit that no move names, and whose commits no push or readable child dates, can still be misread. No seed has shown one, but constructed uploads do: `TestKnownIssueResentCommitWithoutAMoveGetsItsDescendantAsAParent`.
+**Second fix.** A reviewer reproduced the same cycle with an upload that no move names. The new commit of a resending upload could become the parent too, and a commit that was sent again with its child was recorded as having no parent.
+An upload now proves nothing if it links to the lost commit, or if the head that its moves, or else a link, name does not descend from that commit within the upload.
+A link can also name the resent commit itself, so the parents from an upload without a move are dropped if they form a cycle.
+Dropping only the parent that closes a cycle was rejected: which one that is depends on the order of the packs, and the wrong one can stay.
+This costs the parents of a lost commit whose upload has no move, if the one link that the repair keeps names an older commit.
+Wrong parents without a cycle are still conceivable if a link names the resent commit, and its children are lost with unknown parents. That was not reproduced.
 
-**Test.** `TestCloneAfterTheAcceptedLossOfAResentCommitAndItsChild`.
+**Tests.** `TestCloneAfterTheAcceptedLossOfAResentCommitAndItsChild`, and those of `internal/heal/losstest/resent_without_move_test.go`.
