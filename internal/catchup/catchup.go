@@ -305,10 +305,13 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 	b := &backlog{ref: ref, name: record.Name, head: head.Head, generation: head.Generation, last: last, readSequence: head.Sequence, moveSequence: head.Sequence}
 	b.isDropped = map[int64]bool{}
 	var isBehind, isAhead bool
+	// A push that keeps the head sends lost values back, and need not link to a rival. Its confirmation shows only that the target had that head.
+	hasLaterSlice := last.Head == head.Head && last.Slice != head.Slice && last.Sequence > head.Sequence
+	isRestoringPush := hasLaterSlice && !ref.IsTag && last.Kind == commitlog.MovePush && last.Previous == slice.Abbreviate(last.Head)
 	switch {
-	case last.Head == head.Head && last.Kind == commitlog.MoveHealing && last.Slice != head.Slice && last.Sequence > head.Sequence:
+	case hasLaterSlice && last.Kind == commitlog.MoveHealing:
 		isBehind, b.moves, b.readSequence = true, []commitlog.Move{last}, last.Sequence // It reaches what a repair has restored.
-	case last.Head == head.Head:
+	case last.Head == head.Head && !isRestoringPush:
 		isAhead = true
 	case head.Head.IsZero() || head.Kind == commitlog.MoveRemoval:
 		if b.generation = 0; !head.Head.IsZero() {
@@ -349,7 +352,7 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 			return c.planRef(ctx, ref)
 		}
 	}
-	if c.ReportsLoss && isBehind && record.IsConfirmed && head.Kind != commitlog.MoveHealing && c.target.GetError() == nil {
+	if c.ReportsLoss && isBehind && !isRestoringPush && record.IsConfirmed && head.Kind != commitlog.MoveHealing && c.target.GetError() == nil {
 		return c.target.ReportLoss(commitlog.StaleLoss, "%s lacks the saved commit %.12s", b.name, last.Head)
 	}
 	if err == nil && isAhead {
