@@ -174,7 +174,7 @@ func (t *task) reassemble(ctx context.Context, members []*replica.Member, addres
 			return nil
 		})
 	}
-	if err := reader.Read(ctx, extents); err != nil {
+	if err := reader.Read(ctx, selectStoredExtents(ctx, members, extents)); err != nil {
 		return nil, nil, err
 	}
 	for index, entry := range entries {
@@ -183,6 +183,30 @@ func (t *task) reassemble(ctx context.Context, members []*replica.Member, addres
 		}
 	}
 	return data, lost, reader.GetFailure()
+}
+
+// maxUnlistedExtentCount is the number of extents that reassemble requests without listing their pack. Each absent one takes three requests.
+const maxUnlistedExtentCount = 64
+
+// selectStoredExtents returns those of extents, which are in one pack, of which a file of members has a byte. It returns all if a listing fails.
+func selectStoredExtents(ctx context.Context, members []*replica.Member, extents []*download.Extent) []*download.Extent {
+	if len(extents) <= maxUnlistedExtentCount {
+		return extents
+	}
+	packID := extents[0].Address.Pack
+	var stored packstore.Pack
+	for _, m := range members {
+		if m.HasFailed() || m.Files.GetDirectory() == "" || m.RunMonitored(ctx, func(ctx context.Context, m *replica.Member) error {
+			directory, err := m.Files.GetPacks().ListDirectory(ctx, packstore.GetDirectoryName(packID))
+			stored.Files = append(stored.Files, directory[packID].Files...)
+			return err
+		}) != nil {
+			return extents
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(extents), func(extent *download.Extent) bool {
+		return !stored.Overlaps(slice.Address{Offset: extent.Address.Offset + extent.Offset, Length: extent.Length})
+	})
 }
 
 // restoreRecord passes the clone's record of entry to extent, and reports whether that has accepted one. The table fixes its length.
