@@ -115,3 +115,38 @@ func TestRevertOfRepeatedValuesKeepsOnlyEditsOfOtherElements(t *testing.T) {
 		}
 	}
 }
+
+// The lab withdraws its edit of "a" on two branches, and then repeats that edit on one. The analyst edits only "b".
+func TestRevertCountsAnEqualEditOfTwoBranchesOnce(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		analystValue, expected string
+		mayConflict            bool
+	}{
+		"replaced element": {`{"a": %d, "b": 7}`, `{"a": 0, "b": 7}`, false},
+		"added element":    {`{"a": %d, "b": 0, "c": 7}`, `{"a": 0, "b": 0, "c": 7}`, true},
+	} {
+		ctx, repository := t.Context(), listElementFormats()[1].initRepository(t)
+		commitAs := func(author, content string) {
+			repository.options.Author = author
+			commitKey(t, repository, "k", content)
+		}
+		commitAs("analyst", `{"a": 0, "b": 0}`)
+		commitAs("lab", `{"a": 9, "b": 0}`)
+		commitAs("analyst", fmt.Sprintf(c.analystValue, 9))
+		mustReturn(repository.SwitchToNewBranch(ctx, "side", "main"))
+		commitKey(t, repository, "other", "1")
+		commitAs("lab", fmt.Sprintf(c.analystValue, 0))
+		mustReturn(repository.Switch(ctx, "main"))
+		commitAs("lab", fmt.Sprintf(c.analystValue, 0))
+		mustReturn(repository.SwitchToNewBranch(ctx, "later", "main"))
+		commitAs("lab", fmt.Sprintf(c.analystValue, 9))
+		mustReturn(repository.Switch(ctx, "main"))
+		mustReturn(repository.Merge(ctx, []string{"side"}, MergeOptions{}))
+		mustReturn(repository.Merge(ctx, []string{"later"}, MergeOptions{}))
+		_, err := repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{})
+		if actual := readAllValues(t, repository, "HEAD")["k"]; actual != c.expected && (!c.mayConflict || !errors.Is(err, ErrConflict)) {
+			t.Errorf("%s: the revert gives %s, %v; expected %s", name, actual, err, c.expected)
+		}
+	}
+}

@@ -49,6 +49,9 @@ func (i *Inverter) HasRule(key string) bool { return i.set.Find(key) != nil }
 // ForgetKey lets the caller replace the result of InvertChanges for key.
 func (i *Inverter) ForgetKey(key string) { delete(i.isInterleaved, key) }
 
+// RefuseKey makes key a conflict, whatever its base is.
+func (i *Inverter) RefuseKey(key string) { i.isInterleaved[key] = true }
+
 // ApplyInverses is ApplyChange for the commits base and target, which have Old and New of each result of InvertChanges. It may be repeated.
 func (i *Inverter) ApplyInverses(ctx context.Context, base object.Hash, target Head) (Result, error) {
 	m := newMerger(i.objects, i.merger.ours, nil, i.merger.options)

@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/rules"
@@ -80,6 +81,56 @@ func (i *Inverter) RestoreElements(ctx context.Context, key string, changes []tr
 		return value.Ref{}, nil
 	}
 	return value.WriteBytes(i.objects, restored)
+}
+
+// KeepsEdit reports whether inverse applies cleanly to the current value of key, but leaves an element that only changes have edited
+// different from the version before the last of them. The other arguments are those of RestoreElements. A zero inverse changes nothing.
+func (i *Inverter) KeepsEdit(ctx context.Context, key string, inverse tree.Change, changes []tree.Change, otherChanges iter.Seq2[tree.Change, error]) (bool, error) {
+	entry := newChangedKey(key, changes)
+	if isReadable, err := i.loadRuleInputs(ctx, entry); !isReadable || entry.initial.IsZero() || i.isInterleaved[key] {
+		return false, err
+	}
+	reader, rule := i.merger.newCellMerger(entry), entry.rule
+	result, original, err := reader.readChange(ctx, change{base: entry.initial, value: changes[len(changes)-1].Old})
+	if err == nil && inverse.Old != inverse.New {
+		base, target, err := reader.readChange(ctx, change{base: inverse.Old, value: inverse.New})
+		isClean := false
+		if result, isClean = (&elementInverse{rule: rule}).mergeVersions(base, result, target); err != nil || !isClean {
+			return false, err
+		}
+	} else if err != nil {
+		return false, err
+	}
+	differing, isKept := rule.FindEditedElements(original, result), map[string]bool{}
+	for _, next := range entry.changes {
+		before, after, err := reader.readChange(ctx, next)
+		if err != nil {
+			return false, err
+		}
+		for name := range rule.FindEditedElements(before, after) {
+			if _, differs := differing[name]; differs {
+				isKept[name] = true
+			}
+		}
+	}
+	if len(isKept) == 0 {
+		return false, nil
+	}
+	for other, err := range otherChanges {
+		if err != nil {
+			return false, err
+		}
+		otherEntry := newChangedKey(key, []tree.Change{other})
+		if isReadable, err := i.loadRuleInputs(ctx, otherEntry); !isReadable || other.New.IsZero() {
+			return false, err
+		}
+		before, after, err := i.merger.newCellMerger(otherEntry).readChange(ctx, otherEntry.changes[0])
+		edited := rule.FindEditedElements(before, after)
+		if maps.DeleteFunc(isKept, func(name string, _ bool) bool { return newNameFilter(edited)(name) }); err != nil || edited == nil || len(isKept) == 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // findReplacedElements maps each edited element to its content in after. It returns nil if an element is added or removed.

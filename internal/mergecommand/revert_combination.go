@@ -51,6 +51,26 @@ func (c *changeCombiner) combineChanges(ctx context.Context, changes []valueChan
 	return combined, nil
 }
 
+// areConcurrent reports whether changes, which has one for each commit, children first, is not on one line of history. It needs no
+// query for a change of a child of the previous commit, nor if each change starts from the previous result and has a new one.
+func (c *changeCombiner) areConcurrent(ctx context.Context, changes []valueChange) (bool, error) {
+	isSeen := map[Hash]bool{changes[0].new.Hash: true}
+	for _, change := range changes {
+		isSeen[change.old.Hash] = true
+	}
+	if len(isSeen) > len(changes) && len(combineConsecutiveChanges(changes)) == 1 {
+		return false, nil
+	}
+	for index, earlier := range changes[1:] {
+		if later := changes[index].oldest; cmp.Or(c.commits[later].Parents...) != c.commits[earlier.newest].Hash {
+			if isLinear, err := c.isAncestor(ctx, earlier.newest, later); !isLinear || err != nil {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}
+
 func (c *changeCombiner) isAncestor(ctx context.Context, ancestor, descendant int) (_ bool, err error) {
 	pair := [2]int{ancestor, descendant}
 	if _, isCached := c.isAncestorByPair[pair]; !isCached {

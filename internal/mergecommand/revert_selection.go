@@ -139,30 +139,59 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, commits []repo
 		return merge.Result{}, err
 	}
 	bases, targets := map[string]storedValue{}, map[string]storedValue{}
+	check, isChecked := soleWriterCheck{m, inverter, head.Commit, commits, map[Hash]merge.ResolvedKeys{}}, map[string]bool{}
+	decideByHistory := func(key string) (isDecided bool, _ error) {
+		isChecked[key] = true
+		current, _, err := tree.Get(ctx, m.Objects, head.Tree, []byte(key))
+		if err != nil {
+			return false, err
+		}
+		target, err := check.findTarget(ctx, key, current, changes[key])
+		if target != nil {
+			bases[key], targets[key] = storedValue{current, head.Tree}, *target
+			inverter.ForgetKey(key)
+		}
+		return target != nil, err
+	}
 	for key, ofKey := range changes {
+		// Two branches can make the same edit of an element, which a merge counts once, and their inverses twice.
+		isDecided := false
+		isConcurrent, err := combiner.areConcurrent(ctx, ofKey)
+		if err == nil && isConcurrent {
+			isDecided, err = decideByHistory(key)
+		}
+		if err != nil {
+			return merge.Result{}, err
+		} else if isDecided {
+			continue
+		}
 		if ofKey, err = combiner.combineChanges(ctx, slices.Clone(ofKey)); err != nil {
 			return merge.Result{}, err
 		}
 		// Commits that end at their own first value have nothing to undo, and as the newest change would hide a concurrent one.
-		if ofKey = slices.DeleteFunc(ofKey, func(change valueChange) bool { return change.old.Ref == change.new.Ref }); len(ofKey) == 0 {
+		var inverse tree.Change
+		if ofKey = slices.DeleteFunc(ofKey, func(change valueChange) bool { return change.old.Ref == change.new.Ref }); len(ofKey) > 0 {
+			if inverse, err = inverter.InvertChanges(ctx, key, listTreeChanges(ofKey)); err != nil {
+				return merge.Result{}, err
+			}
+			bases[key], targets[key] = storedValue{inverse.Old, ofKey[0].new.root}, storedValue{inverse.New, ofKey[len(ofKey)-1].old.root}
+		}
+		if !isConcurrent {
 			continue
-		}
-		inverse, err := inverter.InvertChanges(ctx, key, listTreeChanges(ofKey))
-		if err != nil {
+		} else if isWrong, err := check.isWrongInverse(ctx, key, changes[key], inverse); err != nil {
 			return merge.Result{}, err
+		} else if isWrong {
+			targets[key] = changes[key][len(changes[key])-1].old
+			inverter.RefuseKey(key)
 		}
-		bases[key], targets[key] = storedValue{inverse.Old, ofKey[0].new.root}, storedValue{inverse.New, ofKey[len(ofKey)-1].old.root}
 	}
 	result, err := m.applyInverses(ctx, inverter, bases, targets)
-	check, isRetried := soleWriterCheck{m, inverter, head.Commit, commits, map[Hash]merge.ResolvedKeys{}}, false
+	isRetried := false
 	for index := 0; index < len(result.Conflicts) && err == nil; index++ {
-		conflict := result.Conflicts[index]
-		if ofKey := changes[conflict.Key]; len(ofKey) > 1 {
-			var target *storedValue
-			if target, err = check.findTarget(ctx, conflict.Key, conflict.Ours, ofKey); target != nil {
-				bases[conflict.Key], targets[conflict.Key], isRetried = storedValue{conflict.Ours, head.Tree}, *target, true
-				inverter.ForgetKey(conflict.Key)
-			}
+		if key := result.Conflicts[index].Key; len(changes[key]) > 1 && !isChecked[key] {
+			var isDecided bool
+			isDecided, err = decideByHistory(key)
+			isRetried = isRetried || isDecided
 		}
 	}
 	if err != nil || !isRetried {

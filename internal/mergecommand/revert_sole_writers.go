@@ -3,6 +3,7 @@ package mergecommand
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/ancestry"
@@ -35,28 +36,15 @@ type soleWriterCheck struct {
 // other commit may have edited what they have. changes has one for each commit, children first.
 func (c *soleWriterCheck) findTarget(ctx context.Context, key string, current value.Ref, changes []valueChange) (*storedValue, error) {
 	oldest := changes[len(changes)-1]
-	isSelected, isWritten := map[Hash]bool{}, map[Hash]bool{oldest.old.Hash: true}
+	isWritten := map[Hash]bool{oldest.old.Hash: true}
 	for _, change := range changes {
-		isSelected[c.commits[change.oldest].Hash], isWritten[change.new.Hash] = true, true
+		isWritten[change.new.Hash] = true
 	}
 	// Without a rule, a further value already shows another writer. That spares most conflicts a walk.
 	if !c.inverter.HasRule(key) && !isWritten[current.Hash] {
 		return nil, nil
 	}
-	parent, revisions := cmp.Or(c.commits[oldest.oldest].Parents...), []string{c.head.String()}
-	if !parent.IsZero() {
-		revisions = append(revisions, "^"+parent.String())
-	}
-	otherChanges := func(yield func(tree.Change, error) bool) {
-		for commit, err := range c.Log(ctx, rev.LogFilter{Key: &key}, revisions) {
-			if err != nil {
-				yield(tree.Change{}, err)
-				return
-			} else if len(commit.Parents) < 2 && !isSelected[commit.Hash] && !yield(c.readChange(ctx, commit, key)) {
-				return
-			}
-		}
-	}
+	parent, otherChanges := c.listOtherChanges(ctx, key, changes)
 	target := oldest.old
 	if _, hasOther, err := pipeline.FindFirst(otherChanges); err != nil {
 		return nil, err
@@ -69,6 +57,38 @@ func (c *soleWriterCheck) findTarget(ctx context.Context, key string, current va
 		return nil, err
 	}
 	return &target, nil
+}
+
+// isWrongInverse reports whether inverse would leave an edit of changes in an element that nobody else has edited or resolved.
+func (c *soleWriterCheck) isWrongInverse(ctx context.Context, key string, changes []valueChange, inverse tree.Change) (bool, error) {
+	parent, otherChanges := c.listOtherChanges(ctx, key, changes)
+	if keepsEdit, err := c.inverter.KeepsEdit(ctx, key, inverse, listTreeChanges(changes), otherChanges); !keepsEdit || err != nil {
+		return false, err
+	}
+	resolved, err := c.readResolvedKeys(ctx, parent)
+	return !resolved.MayContain(key), err
+}
+
+// listOtherChanges returns the parent of the oldest of changes, or zero, and the changes of key by the unselected commits that it lacks.
+func (c *soleWriterCheck) listOtherChanges(ctx context.Context, key string, changes []valueChange) (Hash, iter.Seq2[tree.Change, error]) {
+	isSelected := map[Hash]bool{}
+	for _, change := range changes {
+		isSelected[c.commits[change.oldest].Hash] = true
+	}
+	parent, revisions := cmp.Or(c.commits[changes[len(changes)-1].oldest].Parents...), []string{c.head.String()}
+	if !parent.IsZero() {
+		revisions = append(revisions, "^"+parent.String())
+	}
+	return parent, func(yield func(tree.Change, error) bool) {
+		for commit, err := range c.Log(ctx, rev.LogFilter{Key: &key}, revisions) {
+			if err != nil {
+				yield(tree.Change{}, err)
+				return
+			} else if len(commit.Parents) < 2 && !isSelected[commit.Hash] && !yield(c.readChange(ctx, commit, key)) {
+				return
+			}
+		}
+	}
 }
 
 // readChange returns the change of key by commit, which is no merge.
