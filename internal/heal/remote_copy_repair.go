@@ -91,6 +91,20 @@ func (c *remoteCopy) restoreLostData(ctx context.Context) error {
 			return err
 		}
 	}
+	// A pack may have vanished since an earlier run, and the source is about to be given up.
+	if snapshot := c.session.GetSnapshot(); snapshot.IsUnfinishedRebuild() && (c.mode == modeBeforeMove || c.mode == modeReplace && snapshot.HasCompleteCopy()) {
+		if err := c.runOn(ctx, members, func(ctx context.Context, m *replica.Member) error {
+			sizes, err := listRecordSizes(ctx, m)
+			if err != nil {
+				return err
+			}
+			isShort, err := c.hasShortInventory(ctx, m, sizes)
+			needsHash.CompareAndSwap(false, isShort)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
 	if needsHash.Load() {
 		c.request.Mode = backend.RepairFull
 		if err := c.heal(ctx, members); err != nil || len(c.problems) > 0 {

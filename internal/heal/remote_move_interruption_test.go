@@ -2,6 +2,8 @@ package heal_test
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -153,4 +155,23 @@ func TestReturnThatLacksANewerValueLeavesNoCopy(t *testing.T) {
 		f.expectDates([]datedHead{{time.Now().Add(-time.Minute), MustReturn(main.Resolve(t.Context(), "HEAD"))}}, false)
 		MustReturn(f.collectGarbage(f.Remote, backend.CollectRequest{}))
 	})
+}
+
+func TestReplacementRestoresAPackThatItsDestinationHasLost(t *testing.T) {
+	for _, serverCount := range []int{1, 2} {
+		for _, options := range []bkv.CopyOptions{moveOptions, {Replace: true}} {
+			t.Run(fmt.Sprintf("%d servers %+v", serverCount, options), func(t *testing.T) {
+				runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+					successor := f.newDestination(serverCount)
+					f.newLab("main").saveHourly(2)
+					f.copyTo(successor, bkv.CopyOptions{}, bkv.PushSaved, nil)
+					for index := range serverCount {
+						MustSucceed(os.Remove(successor.GlobFiles(index, "store-*/packs/*/*")[0]))
+					}
+					MustReturn(bkv.CopyRemote(t.Context(), f.URLs, successor.URLs, options, getJointOptions(f.Remote, successor.Remote)))
+					successor.expectHealed()
+				})
+			})
+		}
+	}
 }
