@@ -561,3 +561,18 @@ func TestReturnRestoresSeveralAcceptedLosses(t *testing.T) {
 		f.expectHealed()
 	})
 }
+
+func TestKnownIssueCopyOverlooksItsLostRecordBetweenTwoPasses(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		f.pushTags(1)
+		offsite := f.newDestination(1)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		offsite.removeFiles("/tags/")
+		var failure error
+		result, err := bkv.CopyRemote(t.Context(), f.URLs, offsite.URLs, bkv.CopyOptions{}, getJointOptions(f.Remote, offsite.Remote))
+		if err == nil && result.Status == bkv.PushUpToDate {
+			failure = errors.New("the run has succeeded without the tag")
+		}
+		knownissue.ExpectFailure(t, "ZO14", "without the tag", failure)
+	})
+}
