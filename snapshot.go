@@ -86,7 +86,7 @@ func (s *Snapshot) Stat(ctx context.Context, key string) (Entry, error) {
 	if err != nil {
 		return Entry{Key: key}, err
 	}
-	return s.repository.local.describeContent(ctx, s.core.Root, key, ref)
+	return s.describeContent(ctx, key, ref)
 }
 
 // Get returns the value of key, in memory that the caller owns. If key does not exist, it returns ErrKeyNotFound.
@@ -128,7 +128,7 @@ func (s *Snapshot) ListMatching(ctx context.Context, prefix string, patterns ...
 		for stored, err := range entries {
 			var entry Entry
 			if err == nil {
-				entry, err = s.repository.local.describeContent(ctx, s.core.Root, string(stored.Key), stored.Value)
+				entry, err = s.describeContent(ctx, string(stored.Key), stored.Value)
 			}
 			if !yield(entry, err) || err != nil {
 				return

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/segment"
@@ -47,7 +48,7 @@ func (s *Snapshot) describeKeys(ctx context.Context, keys []string) ([]Entry, er
 	for next, err := range s.core.NewValueReader().PrefetchManifests(ctx, stored) {
 		var entry Entry
 		if err == nil {
-			entry, err = s.repository.local.describeContent(ctx, s.core.Root, string(next.Key), next.Value)
+			entry, err = s.describeContent(ctx, string(next.Key), next.Value)
 		}
 		if err != nil {
 			return nil, err
@@ -55,6 +56,17 @@ func (s *Snapshot) describeKeys(ctx context.Context, keys []string) ([]Entry, er
 		entries = append(entries, entry)
 	}
 	return entries, nil
+}
+
+// describeContent prefers the committed tree as SegmentTree, since a collection frees a staged tree once any key has changed.
+func (s *Snapshot) describeContent(ctx context.Context, key string, stored value.Ref) (Entry, error) {
+	entry, err := s.repository.local.describeContent(ctx, s.core.Root, key, stored)
+	if root := s.core.CommittedRoot; err == nil && !entry.SegmentTree.IsZero() && !root.IsZero() && root != s.core.Root {
+		if committed, _, err := tree.Get(lazy.WithoutDownloads(ctx), s.core.Objects, root, []byte(key)); err == nil && committed == stored {
+			entry.SegmentTree = root
+		}
+	}
+	return entry, err
 }
 
 // describeContent returns the Entry of key, which has the value stored in the tree root, and may be segmented.

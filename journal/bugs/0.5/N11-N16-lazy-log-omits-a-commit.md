@@ -47,3 +47,22 @@ That is quadratic, and a step compares twice. Marking a wide merge `u` instead w
 
 **N16: compare every listed commit with its parents.** That ends the added commits, but not the omitted ones, so N16's test would still fail. After 800 random steps, a lazy `log --key` with 134 results took 1,333 requests and 2.2 MB, against 163 and 0.27 MB.
 A `log --prefix` with 77 results took 623 and 0.77 MB, against 404 and 0.60 MB. It was not kept, since a forger would choose the omission.
+
+## An attempt: rebuild both key indexes at `remote upgrade`
+
+After the fence against release 0.5, the upgrade deleted and rebuilt the key index of one server, and then that of the other. Lazy clones thus always had one index on a pair. That took 40 lines.
+With wrong entries in both indexes, the answers of a lazy clone differed from a full one's before the upgrade, and agreed after it.
+
+| `remote upgrade` of a local pair of release 0.5 with 50,000 commits, in three alternating runs on a busy machine | time | CPU |
+|---|---|---|
+| as it is | 0.03 to 0.11 s | 0.03 s |
+| with the rebuild | 48 to 59 s | 89 to 104 s |
+
+At that rate, 25 million commits take 7 to 8 hours. **It was not kept,** for that cost and for these gaps, which were found by reading:
+
+- A single server, which N16 mostly concerns, has no index meanwhile, so every lazy import of a new directory downloads the history.
+- A lab that is merging old runs during the deletion writes their entries back, and the rebuild skips what they cover. The fix would thus be likely, and not certain. Another cursor token would exclude that, but ends both indexes at once.
+- A repeated command starts again, unless a new file records its progress. Without that, it can delete the first index while the second is incomplete.
+- A rebuild should stop at a tree node that was lost after its indexing (N40). A trial of that was inconclusive, since its control had no usable index either.
+
+An operator who suspects an index gets the same result by deleting `buckets/keys` on one server, running `maintain`, and repeating that for the other.
