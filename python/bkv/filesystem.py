@@ -512,7 +512,7 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self._get_staged_key(path)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"mode {mode!r} is not supported")
-        if mode == "xb" and self.exists(path):
+        if mode == "xb" and (self._list_pending_writers([path]) or self.exists(path)):
             raise FileExistsError(errno.EEXIST, "Key exists", path)
         writer = self._writers[self._parse_path(path)] = ValueWriter(self, path, autocommit, options.get("compressor"))
         return writer
@@ -570,6 +570,17 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             self._stage_written_files(path.items(), lambda files, name, content: files.pipe_file(name, content, **options))
         else:
             self.stage_changes((name, memoryview(content).tobytes()) for name, content in path.items())
+
+    def pipe_file(self, path: str, value: Any, *arguments: Any, **options: Any) -> None:
+        # Older versions of fsspec have no parameter `mode`.
+        if "create" in (*arguments, options.get("mode")) and self._list_pending_writers([path]):
+            raise FileExistsError(errno.EEXIST, "The transaction has written this key", path)
+        super().pipe_file(path, value, *arguments, **options)
+
+    def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
+        if not truncate and self._list_pending_writers([path]):
+            raise NotImplementedError("a key has no time")  # The inherited method raises this for a staged key.
+        super().touch(path, truncate, **options)
 
     def _stage_written_files(self, sources: Iterable[tuple[str, Any]], write_file: Callable[["BkvFileSystem", str, Any], None]) -> None:
         """Stage all or none of the files that `write_file` writes, one for each path and source of `sources`."""
@@ -702,7 +713,8 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         if isinstance(path, str) and self._find_open_writer(path := self._resolve_joined_path(path)) is not None:
             self.rm_file(path)
             return
-        writers = self._select_pending_writers(path, recursive, maxdepth)
+        open_writers = list(filter(None, map(self._find_open_writer, path))) if isinstance(path, list) else []
+        writers = self._select_pending_writers(path, recursive, maxdepth) + open_writers
         try:
             paths = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
         except FileNotFoundError:
@@ -716,6 +728,8 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             raise IsADirectoryError(other_paths[0]) if self.isdir(other_paths[0]) else _create_absence_error(other_paths[0])
         self.stage_changes((name, None) for name in entries)
         self._discard_pending_writers([*entries, *(writer.path for writer in writers)])
+        for writer in open_writers:
+            writer.is_discarded = True
 
     def rm_file(self, path: str) -> None:
         if not self.isfile(path := self._resolve_joined_path(path)) and not self._list_pending_writers([path]):
