@@ -18,8 +18,8 @@ import (
 
 const (
 	corruptionSuffix = "-corruption"
-	// maxCorruptionCount bounds the stored list. A server with more needs a repair, which hashes everything.
-	maxCorruptionCount = 256
+	// MaxCorruptionCount bounds the stored findings of each URL. A server with more needs a repair, which hashes everything.
+	MaxCorruptionCount = 256
 )
 
 // Corruption is a slice of which a clone has read corrupt bytes. It leaves the server in service, since readers use the other one.
@@ -77,7 +77,14 @@ func (s *Session) UpdateCorruptions(found, repaired []Corruption) {
 			}
 		}
 	}
-	next = next[max(len(next)-maxCorruptionCount, 0):]
+	counts := map[string]int{}
+	for _, c := range next {
+		counts[c.URL]++
+	}
+	next = slices.DeleteFunc(next, func(c storedCorruption) bool { // The oldest go first.
+		counts[c.URL]--
+		return counts[c.URL] >= MaxCorruptionCount
+	})
 	if s.Config.Files == nil || slices.Equal(next, stored) {
 		return
 	}

@@ -1,0 +1,57 @@
+package heal_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/protocol"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/replica"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// expectLastCopyRetained lets a clone find a saved value corrupt on every server, calls change, and collects in that clone. A refused
+// push has the last intact copy.
+func expectLastCopyRetained(t *testing.T, serverCount int, change func(*Remote, *bkv.Repository)) {
+	servers := StartOnHTTP(t, serverCount)
+	SaveNewCommit(t, servers.CloneFrom(), "first")
+	winner, loser, operator, value := servers.CloneFrom(), servers.CloneFrom(), servers.CloneLazily(), GetRevision(1000, 1)
+	CommitKey(t, winner, "result", value)
+	ExpectPush(t, winner, bkv.PushSaved, nil)
+	for index := range serverCount {
+		servers.FindCopies(index, value)[0].EditBytes(func(record []byte) { record[len(record)/2] ^= 1 })
+	}
+	CommitKey(t, loser, "copy", value)
+	ExpectPush(t, loser, bkv.PushRefused, bkv.ErrRefused)
+	_, err := operator.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{})
+	expectError(t, "VerifyRemote", err, bkv.ErrCorrupt)
+	change(servers, operator)
+	MustReturn(operator.CollectRemoteGarbage(t.Context(), bkv.RemoteGCOptions{}))
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+}
+
+func TestCollectionRetainsTheLastCopyAfterAChangeOfURLs(t *testing.T) {
+	expectLastCopyRetained(t, 2, func(servers *Remote, operator *bkv.Repository) {
+		MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.Roots...))
+	})
+}
+
+func TestCollectionRetainsTheLastCopyAfterManyOtherFindings(t *testing.T) {
+	for _, counts := range [][2]int{{1, 1}, {2, 1}, {2, 2}} {
+		t.Run(fmt.Sprintf("on %d of %d servers", counts[1], counts[0]), func(t *testing.T) {
+			expectLastCopyRetained(t, counts[0], func(servers *Remote, operator *bkv.Repository) {
+				session := MustReturn(OpenBackend(operator, bkv.DefaultRemote))
+				defer session.Close()
+				var found []replica.Corruption
+				for _, url := range servers.URLs[:counts[1]] {
+					for index := range 600 {
+						found = append(found, replica.Corruption{URL: url, Address: slice.Address{Pack: codec.ID{1}, Offset: int64(index)}})
+					}
+				}
+				session.(*protocol.Session).Replica.UpdateCorruptions(found, nil)
+			})
+		})
+	}
+}
