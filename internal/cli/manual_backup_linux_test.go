@@ -134,3 +134,17 @@ func TestManualBackupFailsIfTheServerLeavesServiceDuringIt(t *testing.T) {
 		}
 	}
 }
+
+func TestManualBackupIgnoresATornEntryInTheWindow(t *testing.T) {
+	for length := 0; length < commitlog.WindowSize; length += 8 {
+		generator := &stateGenerator{Rand: rand.New(rand.NewPCG(1, 2))}
+		base := generator.appendBase(commitlog.EncodeBarrier)
+		end := len(generator.data) + length
+		generator.appendSnapshot(t, base, backedUpDirectory, 0)
+		generator.data = generator.data[:end]
+		generator.appendSnapshot(t, base, backedUpDirectory, commitlog.StaleLoss)
+		if expected := isInService(generator.data); runManualBackup(t, generator.data, generator.data) != expected {
+			t.Errorf("after %d bytes of a torn entry, the success of the backup is %t, expected %t", length, !expected, expected)
+		}
+	}
+}
