@@ -18,6 +18,8 @@ const (
 	copyPrefix = "copy-of-"
 	// replacementPrefix lets the clones of that repository use this one instead. The value is the time of the replacement.
 	replacementPrefix = "replaces-"
+	// formerPrefix precedes the name of a replacement that was undone. It lets the clones of this repository return to that one.
+	formerPrefix = "formerly-"
 )
 
 // sourceSetting of a copy has the settings of its source, as a JSON object. They take effect at a replacement.
@@ -143,7 +145,8 @@ func (s Snapshot) Succeeds(known Snapshot) bool {
 			return !loss.HadIntactPeer && loss.StartTime == 0 && startTime <= loss.UnixTime && loss.UnixTime <= endTime
 		})
 	}
-	for name, value := range known.SelectReplacementSettings() {
+	for name, value := range known.SelectPredecessorSettings() {
+		name = strings.TrimPrefix(name, formerPrefix)
 		if name == replacementPrefix+s.Repository.String() {
 			isAdmitted := !slices.ContainsFunc(s.Members, func(m Membership) bool { return m.StaleReasons&StaleAdmission == 0 })
 			// Each restore is admitted, which raises the generation, or is upgraded from an old format. A copy only inherits the loss.
@@ -163,6 +166,17 @@ func (s Snapshot) SelectReplacementSettings() map[string]string {
 	settings := maps.Clone(s.Settings)
 	maps.DeleteFunc(settings, func(name, _ string) bool { return !strings.HasPrefix(name, replacementPrefix) })
 	return settings
+}
+
+// SelectPredecessorSettings is SelectReplacementSettings with the replacements that were undone.
+func (s Snapshot) SelectPredecessorSettings() map[string]string {
+	settings := maps.Clone(s.Settings)
+	maps.DeleteFunc(settings, func(name, _ string) bool { return !isPredecessorSetting(name) })
+	return settings
+}
+
+func isPredecessorSetting(name string) bool {
+	return strings.HasPrefix(strings.TrimPrefix(name, formerPrefix), replacementPrefix)
 }
 
 // IsCopyOf reports whether s is that of a copy of repository.
@@ -199,7 +213,7 @@ func (s *Snapshot) MarkAsCopy(source Snapshot, unixTime int64) {
 			times[id] = min(unixTime, parseTime(value))
 		} else if id, isReplaced := strings.CutPrefix(name, replacementPrefix); isReplaced {
 			times[id] = unixTime
-		} else if name != sourceSetting && name != rebuildSetting && name != laterLossSetting {
+		} else if name != sourceSetting && name != rebuildSetting && name != laterLossSetting && !isPredecessorSetting(name) {
 			settings[name] = value
 		}
 	}
@@ -239,6 +253,7 @@ func (s *Snapshot) MarkAsReplacement(unixTime, order int64, isComplete bool) {
 	for name := range maps.Clone(s.Settings) {
 		if id, isCopy := strings.CutPrefix(name, copyPrefix); isCopy {
 			delete(s.Settings, name)
+			delete(s.Settings, formerPrefix+replacementPrefix+id)
 			s.Settings[replacementPrefix+id] = formatTime(unixTime)
 		}
 	}
@@ -247,5 +262,9 @@ func (s *Snapshot) MarkAsReplacement(unixTime, order int64, isComplete bool) {
 // UndoReplacement precedes MarkAsCopy for a successor. Its predecessors' clones then refuse it. It also loses its ordinary settings, which
 // MarkAsReplacement has taken from the source.
 func (s *Snapshot) UndoReplacement() {
+	replacements := s.SelectReplacementSettings()
 	maps.DeleteFunc(s.Settings, func(name, _ string) bool { return !strings.HasPrefix(name, copyPrefix) && name != laterLossSetting })
+	for name, value := range replacements {
+		s.Settings[formerPrefix+name] = value
+	}
 }

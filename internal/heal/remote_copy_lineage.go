@@ -3,6 +3,7 @@ package heal
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"slices"
@@ -283,7 +284,10 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 		next.UndoReplacement()
 	}
 	isUnused := !isRelated || current.IsUnfinishedRebuild() || isCopy && !c.isDestinationInUse() && !source.Replaces(current.Repository)
-	next.SetUnfinishedRebuild(c.mode != modeCopy && !replaces && isUnused)
+	// The merge of a diverged ref reads the destination, which has all other refs.
+	needsMerge := len(c.failures) > 0 && !c.source.HasIgnoredMoveNotice() &&
+		!slices.ContainsFunc(sortRefs(c.failures), func(ref commitlog.RefID) bool { return !errors.Is(c.failures[ref], failure.ErrRefused) })
+	next.SetUnfinishedRebuild(c.mode != modeCopy && !replaces && isUnused && !needsMerge)
 	next.RequiredFeatures = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.RequiredFeatures, source.RequiredFeatures))))
 	next.MarkAsCopy(source, unixTime)
 	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.

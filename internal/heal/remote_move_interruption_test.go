@@ -175,3 +175,37 @@ func TestReplacementRestoresAPackThatItsDestinationHasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedMoveLeavesItsDestinationReadable(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main, successor := f.newLab("main"), f.newDestination(2)
+		main.save(1)
+		f.copyTo(successor, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		SaveNewCommit(t, successor.OpenClone(false), "on the copy")
+		main.save(1)
+		for _, options := range []bkv.CopyOptions{moveOptions, {Replace: true}} {
+			f.copyTo(successor, options, bkv.PushRefused, bkv.ErrRefused)
+			_, err := bkv.ListRemote(t.Context(), successor.URLs, successor.Options.Remote)
+			expectError(t, "ListRemote", err, nil)
+		}
+	})
+}
+
+func TestCloneOfAFormerSuccessorReturnsToTheOldServers(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		successor := f.newSuccessor()
+		main, reader := f.newLab("main"), f.newLab("other")
+		reader.save(1)
+		f.copyTo(successor, moveOptions, bkv.PushSaved, nil)
+		MustSucceed(reader.SetRemoteURLs(t.Context(), bkv.DefaultRemote, successor.URLs...))
+		MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
+		time.Sleep(time.Minute)
+		f.restoreBackups(f.BackUp(0), f.BackUp(1))
+		f.admit(newOperator(f.Remote), nil)
+		main.save(1)
+		f.copyTo(successor, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
+		MustSucceed(reader.SetRemoteURLs(t.Context(), bkv.DefaultRemote, f.URLs...))
+		reader.save(1)
+	})
+}

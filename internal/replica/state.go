@@ -381,7 +381,7 @@ func ChangeURLs(_ context.Context, config backend.Config, next []string) (change
 	}
 	if len(stored.servers) == 0 && len(next) > 0 && s.snapshot.Generation > 0 {
 		// Every real snapshot outranks this one, which keeps the repository and the number of its servers. A successor may have more.
-		stored.snapshot = commitlog.Snapshot{Generation: 1, Repository: s.snapshot.Repository, Settings: s.snapshot.SelectReplacementSettings()}
+		stored.snapshot = commitlog.Snapshot{Generation: 1, Repository: s.snapshot.Repository, Settings: s.snapshot.SelectPredecessorSettings()}
 		for index := range max(len(s.snapshot.Members), len(next)) {
 			stored.snapshot.Members = append(stored.snapshot.Members, commitlog.Membership{Directory: fmt.Sprint("unknown-", index)})
 		}

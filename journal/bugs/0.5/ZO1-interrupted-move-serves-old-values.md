@@ -6,3 +6,4 @@
 - **Fix.** Each replacing run sets it, also the first one of a move, unless labs may be using the destination. A push can still precede it, so a retired source keeps a diverged branch under `recovered/`. That run is not complete, and records a loss for the dates.
 - **Cost.** A copy whose replacement has failed needs `--allow-partial` until a plain copy or a repeat. A diverged tag still needs another destination, which `--retire-source` accepts.
 - **Test.** `TestInterruptedMoveServesNoNewClone`, `TestInterruptedRebuildAfterAPlainCopyServesNoNewClone`, `TestRetiredSourceKeepsADivergedHeadOnItsSuccessor`.
+- **A regression (ZF1).** A move that exited 3 kept the setting, which refused the pull for the advised merge. A run whose only failures are diverged refs now deletes it, unless the source is retired: `TestRefusedMoveLeavesItsDestinationReadable`.

@@ -6,3 +6,4 @@
 - **Fix.** The run that makes an unused successor a copy deletes both.
 - **Cost.** Nothing records which settings were taken, so the copy also loses its own. Clones accept it until a plain copy brings a new head.
 - **Test.** `TestSuccessorThatBecomesACopyServesNoLabAndDropsItsSettings`.
+- **A regression (ZF2).** A clone that had switched, and read the copy once more, lost the only evidence by which it accepts the old servers again. The copy now keeps that as `formerly-replaces-ID`: `TestCloneOfAFormerSuccessorReturnsToTheOldServers`.
