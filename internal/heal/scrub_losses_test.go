@@ -144,6 +144,26 @@ func TestStepRetriesASliceThatWasLostOnlyDuringAnOutage(t *testing.T) {
 	}
 }
 
+func TestStepRetriesALostSliceAlthoughTheScrubLimitIsUsedUp(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		_, value := f.saveOldValue()
+		operator := newOperator(f.Remote)
+		f.corruptValue(0, value)
+		f.Servers[1].IsDown.Store(true)
+		time.Sleep(8 * 24 * time.Hour)
+		expectError(t, "the step", RunMaintenanceStep(t.Context(), operator), nil)
+		f.Servers[1].IsDown.Store(false)
+		MustReturn(operator.ConfigureRemote(t.Context(), "", heal.ScrubLimitSetting, "1"))
+		if count := f.readProgress(0).MissingCommitCount; count != 1 {
+			t.Fatalf("the scrub has found %d lost slices, expected 1", count)
+		}
+		time.Sleep(time.Hour)
+		f.runSteps()
+		f.expectMissingCommits(false)
+		f.expectAlone(0)
+	})
+}
+
 func TestCollectionRetainsTheLastCopyOfAValueWhoseSliceIsLost(t *testing.T) {
 	runOnRemote(t, 1, func(t *testing.T, f *fixture) {
 		f.newLab("main").save(1)
