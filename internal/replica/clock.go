@@ -76,6 +76,7 @@ func (m *Member) StartClockReading() func(modTime time.Time) {
 		}
 		next := &clockReading{modTime, sent, m.session.getInstant()}
 		defer m.Files.lock()()
+		m.lastFileTime = modTime
 		// An earlier reading is kept if it is more precise, and the server's clock has not been set since.
 		if m.clock != nil {
 			old, observed := m.clock.getOffset(next.received), next.getOffset(next.received)
@@ -139,17 +140,23 @@ func (m *Member) readClock(ctx context.Context) (time.Time, error) {
 }
 
 // ReadSharedTime returns the current time on the clock of m, for a schedule that all clients store there. It measures that clock once in
-// a session. The client's clock stands in if it agrees, or if the server's is unknown or has not advanced since it dated `state`.
+// a session, and again after a snapshot if it disagrees. The client's clock stands in if it agrees, or if the server's is unknown or has not
+// advanced since it dated `state`.
 func (m *Member) ReadSharedTime(ctx context.Context) time.Time {
-	if _, isKnown := m.getClock(); !isKnown {
+	if clock, isKnown := m.getClock(); !isKnown || !clock.mayAgree() && !m.hasClockAdvanced() {
 		_ = m.MeasureClock(ctx) // The write of the schedule reports a failure.
 	}
 	clock, isKnown := m.getClock()
-	defer m.Files.lock()()
-	if !isKnown || clock.mayAgree() || !m.clock.modTime.After(m.stateModTime) {
+	if !isKnown || clock.mayAgree() || !m.hasClockAdvanced() {
 		return m.session.now()
 	}
 	return m.session.now().Add(clock.high)
+}
+
+// hasClockAdvanced reports whether the last reading of the server's clock follows the time of `state`.
+func (m *Member) hasClockAdvanced() bool {
+	defer m.Files.lock()()
+	return m.lastFileTime.After(m.stateModTime)
 }
 
 // listServerClocks returns a server's clock that agrees with the client's, or else those that may agree, or else all that have been read.

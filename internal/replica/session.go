@@ -123,7 +123,9 @@ type Member struct {
 	outdatedCheck *lossCheck
 	clock         *clockReading
 	stateModTime  time.Time
-	check         *lossCheck
+	// lastFileTime is that of the last reading of the server's clock, which may be less precise than clock.
+	lastFileTime time.Time
+	check        *lossCheck
 	// stateEnd is zero until the session has read "state", or has confirmed its size.
 	stateEnd StateEnd
 	// presumption is set from Session.PresumeUnchanged until the next read of "state".
