@@ -13,4 +13,6 @@ So most steps listed and hashed both servers again, with about 10,000 requests e
 
 **Test.** `TestSeriesOfStepsBeginsOnePassOfTheScrub`. The seed passes with the fix and the unchanged bound.
 
-Seed 8000220001268 was reported with the same message. It passed in three replays with the simulator of that commit, in which no process sent over 37,000 requests, so its cause is unknown.
+Seed 8000220001268 was reported with the same message. With the simulator of that commit it passed alone, and failed again in the range 8000220001100:8000220001500 with one worker.
+Three traced runs after different earlier seeds passed, and differed from each other, so some state outlives a run. A collection at the memory limit is not the cause of the lone run's result, which had none.
+One trace showed three series with over 30,000 requests each, one of them across a return to service. That fits this cause and that of [seed 9500260000020](seed-9500260000020-old-clock-reading-looks-stopped.md), but neither is shown.
