@@ -2,11 +2,13 @@ package bkv
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/segment"
@@ -169,6 +171,14 @@ func (r *Repository) readSegmentedRange(ctx context.Context, index int, entry En
 		snapshot := &Snapshot{r, &repo.Snapshot{Objects: r.objects, Root: entry.SegmentTree, Name: "in tree " + entry.SegmentTree.String()}}
 		output := &rangeWriter{selected: selected}
 		err := snapshot.CopyValue(ctx, output, entry.Key)
+		if errors.Is(err, object.ErrMissing) { // A collection may have freed that tree, while the staged state has the same value.
+			if staged, openErr := r.OpenSnapshot(ctx, Staged); openErr == nil {
+				if current, statErr := staged.Stat(ctx, entry.Key); statErr == nil && current.Hash == entry.Hash {
+					output = &rangeWriter{selected: selected}
+					err = staged.CopyValue(ctx, output, entry.Key)
+				}
+			}
+		}
 		yield(Piece{index, output.data}, err)
 	}
 }

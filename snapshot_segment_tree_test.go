@@ -31,5 +31,12 @@ func TestEntryOfACommittedLogOutlivesTheStagedTree(t *testing.T) {
 		mustReturn(repository.CollectGarbage(ctx, GCOptions{}))
 	}
 	expectContent(entry, "first\n")
+	entry.SegmentTree = Hash{1} // as after a collection of a dropped commit
+	expectContent(entry, "first\n")
 	expectContent(importLog("first\nsecond\n"), "first\nsecond\n")
+	for piece, err := range repository.ReadRanges(ctx, []Range{{Entry: entry, Length: entry.Size}}) {
+		if err == nil {
+			t.Errorf("ReadRanges = %q for a missing tree and another staged value, expected an error", piece.Data)
+		}
+	}
 }

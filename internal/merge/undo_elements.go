@@ -83,6 +83,36 @@ func (i *Inverter) RestoreElements(ctx context.Context, key string, changes []tr
 	return value.WriteBytes(i.objects, restored)
 }
 
+// RepeatsContent reports whether two of changes give one element of key the same content, or replace the same content in it. Otherwise
+// no merge has counted two of their edits as one.
+func (i *Inverter) RepeatsContent(ctx context.Context, key string, changes []tree.Change) (bool, error) {
+	entry := newChangedKey(key, changes)
+	if isReadable, err := i.loadRuleInputs(ctx, entry); !isReadable {
+		return i.HasRule(key), err
+	}
+	type elementContent struct {
+		name, content string
+		side          int
+	}
+	reader, isSeen := i.merger.newCellMerger(entry), map[elementContent]bool{}
+	for _, next := range entry.changes {
+		before, after, err := reader.readChange(ctx, next)
+		for side, versions := range [][2][]byte{{before, after}, {after, before}} {
+			contents := entry.rule.FindEditedElements(versions[0], versions[1])
+			if err != nil || contents == nil {
+				return true, err
+			}
+			for name, content := range contents {
+				if isSeen[elementContent{name, content, side}] && content != "" {
+					return true, nil
+				}
+				isSeen[elementContent{name, content, side}] = true
+			}
+		}
+	}
+	return false, nil
+}
+
 // KeepsEdit reports whether inverse applies cleanly to the current value of key, but leaves an element that only changes have edited
 // different from the version before the last of them. The other arguments are those of RestoreElements. A zero inverse changes nothing.
 func (i *Inverter) KeepsEdit(ctx context.Context, key string, inverse tree.Change, changes []tree.Change, otherChanges iter.Seq2[tree.Change, error]) (bool, error) {

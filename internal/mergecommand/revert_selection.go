@@ -3,6 +3,7 @@ package mergecommand
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/glob"
 	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rev"
@@ -139,7 +141,7 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, commits []repo
 		return merge.Result{}, err
 	}
 	bases, targets := map[string]storedValue{}, map[string]storedValue{}
-	check, isChecked := soleWriterCheck{m, inverter, head.Commit, commits, map[Hash]merge.ResolvedKeys{}}, map[string]bool{}
+	check, isChecked := newSoleWriterCheck(m, inverter, head.Commit, commits, changes), map[string]bool{}
 	decideByHistory := func(key string) (isDecided bool, _ error) {
 		isChecked[key] = true
 		current, _, err := tree.Get(ctx, m.Objects, head.Tree, []byte(key))
@@ -153,14 +155,27 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, commits []repo
 		}
 		return target != nil, err
 	}
+	refuseKey := func(key string) {
+		targets[key] = changes[key][len(changes[key])-1].old
+		inverter.RefuseKey(key)
+	}
+	// A lost version of one key makes that a conflict, and leaves the others to be reverted.
+	isAcceptedLoss := func(err error) bool { return errors.Is(err, object.ErrMissing) && !m.Graph.GetLosses().IsEmpty() }
 	for key, ofKey := range changes {
 		// Two branches can make the same edit of an element, which a merge counts once, and their inverses twice.
 		isDecided := false
-		isConcurrent, err := combiner.areConcurrent(ctx, ofKey)
-		if err == nil && isConcurrent {
+		mayRepeatEdit, err := combiner.areConcurrent(ctx, ofKey)
+		if err == nil && mayRepeatEdit {
+			mayRepeatEdit, err = inverter.RepeatsContent(ctx, key, listTreeChanges(ofKey))
+		}
+		if err == nil && mayRepeatEdit {
 			isDecided, err = decideByHistory(key)
 		}
-		if err != nil {
+		if mayRepeatEdit && isAcceptedLoss(err) {
+			isChecked[key] = true
+			refuseKey(key)
+			continue
+		} else if err != nil {
 			return merge.Result{}, err
 		} else if isDecided {
 			continue
@@ -176,13 +191,12 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, commits []repo
 			}
 			bases[key], targets[key] = storedValue{inverse.Old, ofKey[0].new.root}, storedValue{inverse.New, ofKey[len(ofKey)-1].old.root}
 		}
-		if !isConcurrent {
+		if !mayRepeatEdit {
 			continue
-		} else if isWrong, err := check.isWrongInverse(ctx, key, changes[key], inverse); err != nil {
+		} else if isWrong, err := check.isWrongInverse(ctx, key, changes[key], inverse); err != nil && !isAcceptedLoss(err) {
 			return merge.Result{}, err
-		} else if isWrong {
-			targets[key] = changes[key][len(changes[key])-1].old
-			inverter.RefuseKey(key)
+		} else if isWrong || err != nil {
+			refuseKey(key)
 		}
 	}
 	result, err := m.applyInverses(ctx, inverter, bases, targets)

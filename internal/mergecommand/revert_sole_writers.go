@@ -30,6 +30,19 @@ type soleWriterCheck struct {
 	commits []repo.Commit
 	// resolvedKeys memoizes readResolvedKeys.
 	resolvedKeys map[Hash]merge.ResolvedKeys
+	// changes has those of commits, by key.
+	changes map[string][]valueChange
+	// logCount is the number of keys whose own log was read.
+	logCount int
+	// writers is nil until readWriters has listed, by key of changes, the commits that are no merge and have written it, children first.
+	writers map[string][]repo.Commit
+}
+
+// maxKeyLogCount is the number of keys after which a full clone reads the writers of all keys in one walk.
+const maxKeyLogCount = 8
+
+func newSoleWriterCheck(m *Merger, inverter *merge.Inverter, head Hash, commits []repo.Commit, changes map[string][]valueChange) *soleWriterCheck {
+	return &soleWriterCheck{Merger: m, inverter: inverter, head: head, commits: commits, changes: changes, resolvedKeys: map[Hash]merge.ResolvedKeys{}}
 }
 
 // findTarget returns the reverted value of key, or nil. Since the parent of the oldest of changes, no merge may have resolved key, and no
@@ -75,12 +88,9 @@ func (c *soleWriterCheck) listOtherChanges(ctx context.Context, key string, chan
 	for _, change := range changes {
 		isSelected[c.commits[change.oldest].Hash] = true
 	}
-	parent, revisions := cmp.Or(c.commits[changes[len(changes)-1].oldest].Parents...), []string{c.head.String()}
-	if !parent.IsZero() {
-		revisions = append(revisions, "^"+parent.String())
-	}
+	parent := cmp.Or(c.commits[changes[len(changes)-1].oldest].Parents...)
 	return parent, func(yield func(tree.Change, error) bool) {
-		for commit, err := range c.Log(ctx, rev.LogFilter{Key: &key}, revisions) {
+		for commit, err := range c.logKey(ctx, key, parent) {
 			if err != nil {
 				yield(tree.Change{}, err)
 				return
@@ -89,6 +99,75 @@ func (c *soleWriterCheck) listOtherChanges(ctx context.Context, key string, chan
 			}
 		}
 	}
+}
+
+// logKey yields, children first, the writers of key that parent, which may be zero, lacks. It may omit merges. A lazy clone has a key index.
+func (c *soleWriterCheck) logKey(ctx context.Context, key string, parent Hash) iter.Seq2[repo.Commit, error] {
+	if c.logCount++; c.logCount <= maxKeyLogCount || c.Objects.IsLazy() || !c.Graph.GetLosses().IsEmpty() {
+		return c.Log(ctx, rev.LogFilter{Key: &key}, c.formatRange(parent))
+	} else if c.writers == nil {
+		if err := c.readWriters(ctx); err != nil {
+			return pipeline.Fail[repo.Commit](err)
+		}
+	}
+	return func(yield func(repo.Commit, error) bool) {
+		for _, commit := range c.writers[key] {
+			var isEarlier bool
+			var err error
+			if !parent.IsZero() {
+				isEarlier, err = c.Graph.IsAncestor(ctx, commit.Hash, parent)
+			}
+			if (err != nil || !isEarlier) && !yield(commit, err) {
+				return
+			}
+		}
+	}
+}
+
+// formatRange returns the revisions of the ancestors of c.head that excluded, which may be zero, lacks.
+func (c *soleWriterCheck) formatRange(excluded Hash) []string {
+	if excluded.IsZero() {
+		return []string{c.head.String()}
+	}
+	return []string{c.head.String(), "^" + excluded.String()}
+}
+
+// readWriters sets c.writers. It omits the history of a common ancestor of the parents of the selected commits.
+func (c *soleWriterCheck) readWriters(ctx context.Context) error {
+	common := cmp.Or(c.commits[len(c.commits)-1].Parents...)
+	for _, commit := range c.commits {
+		if parent := cmp.Or(commit.Parents...); parent.IsZero() || common.IsZero() {
+			common = Hash{}
+		} else if isAncestor, err := c.Graph.IsAncestor(ctx, common, parent); err != nil {
+			return err
+		} else if !isAncestor {
+			bases, err := c.Graph.FindMergeBases(ctx, common, parent)
+			if common = cmp.Or(bases...); err != nil {
+				return err
+			}
+		}
+	}
+	writers := map[string][]repo.Commit{}
+	for commit, err := range c.Log(ctx, rev.LogFilter{}, c.formatRange(common)) {
+		if err != nil {
+			return err
+		} else if len(commit.Parents) > 1 {
+			continue
+		}
+		parentTree, err := c.ReadTree(ctx, cmp.Or(commit.Parents...))
+		if err != nil {
+			return err
+		}
+		for change, err := range tree.Diff(ctx, c.Objects, parentTree, commit.Tree, nil) {
+			if err != nil {
+				return err
+			} else if key := string(change.Key); len(c.changes[key]) > 1 {
+				writers[key] = append(writers[key], commit)
+			}
+		}
+	}
+	c.writers = writers
+	return nil
 }
 
 // readChange returns the change of key by commit, which is no merge.

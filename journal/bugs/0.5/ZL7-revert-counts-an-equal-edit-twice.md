@@ -14,5 +14,6 @@
 
 - **Cost.** With 80 further seeds, 10 wrong keys became none, and 254 conflicts became 266, among 7,488 keys. A key with concurrent changes takes one `log --key` of the range, or two if the check finds a difference.
   A key whose values repeat, or that others have changed in between, takes up to one ancestry query for each change, which all keys share. Neither was timed.
+- **Regressions.** This cost and those conflicts were too high, so it now applies [only to repeated edits](ZG1-ZG5-regressions-of-ZL7-and-ZL8.md).
 - **Not checked.** An element that another author has edited too, and a key that a merge has resolved, have no single right result to compare with.
 - **Test.** `TestRevertCountsAnEqualEditOfTwoBranchesOnce`.

@@ -1,0 +1,91 @@
+package bkv
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
+)
+
+// revertPositionalRows reverts the lab after commits, each of which has a branch, an author and rows. Each letter is a row.
+func revertPositionalRows(t *testing.T, initialRows string, commits ...[3]string) (rows string, _ error) {
+	ctx, repository := t.Context(), initRepositoryAt(t, new(int64(1)))
+	commitRows := func(author, rows string) {
+		repository.options.Author = author
+		commitKey(t, repository, "k", "sample\n"+strings.Join(strings.Split(rows, ""), "\n")+"\n")
+	}
+	commitKey(t, repository, RulesKey, "rule = [{pattern = 'k', merge = 'csv', rows = 'position'}]")
+	commitRows("analyst", initialRows)
+	mustReturn(repository.CreateBranch(ctx, "side", "main"))
+	mustReturn(repository.CreateBranch(ctx, "third", "main"))
+	for _, commit := range commits {
+		mustReturn(repository.Switch(ctx, commit[0]))
+		commitRows(commit[1], commit[2])
+	}
+	mustReturn(repository.Switch(ctx, "main"))
+	mustReturn(repository.Merge(ctx, []string{"side"}, MergeOptions{}))
+	mustReturn(repository.Merge(ctx, []string{"third"}, MergeOptions{}))
+	_, err := repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{})
+	return strings.Join(strings.Fields(readAllValues(t, repository, "HEAD")["k"])[1:], ""), err
+}
+
+func TestRevertOfConcurrentChangesKeepsARowThatTakesARevertedIndex(t *testing.T) {
+	t.Parallel()
+	rows, err := revertPositionalRows(t, "abc", [3]string{"main", "lab", "abcL"}, [3]string{"main", "analyst", "abcLO"}, [3]string{"side", "lab", "aBc"})
+	if rows != "abcO" || err != nil {
+		t.Errorf("the revert gives the rows %s, %v; expected abcO", rows, err)
+	}
+}
+
+func TestKnownIssueRevertRestoresAPositionalRowTwice(t *testing.T) {
+	t.Parallel()
+	rows, err := revertPositionalRows(t, "abcdef", [3]string{"main", "lab", "abdef"}, [3]string{"side", "lab", "abdf"}, [3]string{"third", "analyst", "acdef"})
+	var failure error
+	if err != nil && !errors.Is(err, ErrConflict) {
+		t.Fatal(err)
+	} else if err == nil && rows != "acdef" {
+		failure = fmt.Errorf("the revert gives the rows %s, expected acdef", rows)
+	}
+	knownissue.ExpectFailure(t, "ZG3", "the rows accdef", failure)
+}
+
+// The lab makes one edit of each table on two branches. The analyst edits every other table afterwards.
+func TestRevertOfRepeatedEditsWalksTheHistoryOnce(t *testing.T) {
+	const otherCommitCount = 1000
+	countAllocations := func(keyCount int) float64 {
+		ctx, repository := t.Context(), initRepositoryAt(t, new(int64(1)))
+		commitTables := func(author, content string, stride int) {
+			for index := 0; index < keyCount; index += stride {
+				mustSucceed(repository.PutBytes(ctx, fmt.Sprint("k", index), []byte(content)))
+			}
+			repository.options.Author = author
+			mustReturn(repository.Commit(ctx, content))
+		}
+		commitKey(t, repository, RulesKey, "rule = [{pattern = 'k*', merge = 'json'}]")
+		commitTables("analyst", `{"a": 0, "b": 0, "c": 0}`, 1)
+		mustReturn(repository.SwitchToNewBranch(ctx, "side", "main"))
+		commitTables("lab", `{"a": 9, "b": 5, "c": 0}`, 1)
+		mustReturn(repository.Switch(ctx, "main"))
+		commitTables("lab", `{"a": 9, "b": 0, "c": 0}`, 1)
+		mustReturn(repository.Merge(ctx, []string{"side"}, MergeOptions{}))
+		commitTables("analyst", `{"a": 9, "b": 5, "c": 7}`, 2)
+		for index := range otherCommitCount {
+			commitKey(t, repository, "other", fmt.Sprint(index))
+		}
+		count := testing.AllocsPerRun(1, func() {
+			mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{}))
+		})
+		values := readAllValues(t, repository, "HEAD")
+		for index := range keyCount {
+			if expected := fmt.Sprintf(`{"a": 0, "b": 0, "c": %d}`, 7*(1-index%2)); values[fmt.Sprint("k", index)] != expected {
+				t.Errorf("key %d has %s, expected %s", index, values[fmt.Sprint("k", index)], expected)
+			}
+		}
+		return count
+	}
+	if few, many := countAllocations(20), countAllocations(100); many > 2*few {
+		t.Errorf("the revert of 100 keys makes %.0f allocations, expected at most twice the %.0f of 20 keys", many, few)
+	}
+}
