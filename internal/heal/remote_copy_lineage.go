@@ -287,7 +287,10 @@ func (c *remoteCopy) updateLineage(ctx context.Context, unixTime int64, replaces
 	// The merge of a diverged ref reads the destination, which has all other refs.
 	needsMerge := len(c.failures) > 0 && !c.source.HasIgnoredMoveNotice() &&
 		!slices.ContainsFunc(sortRefs(c.failures), func(ref commitlog.RefID) bool { return !errors.Is(c.failures[ref], failure.ErrRefused) })
-	next.SetUnfinishedRebuild(c.mode != modeCopy && !replaces && isUnused && !needsMerge)
+	// A plain copy deletes the setting only at its start. It and a running replacement would otherwise restart each other.
+	isOvertaken := c.mode == modeCopy && c.hasUpdatedLineage && current.IsUnfinishedRebuild()
+	next.SetUnfinishedRebuild(isOvertaken || c.mode != modeCopy && !replaces && isUnused && !needsMerge)
+	c.hasUpdatedLineage = true
 	next.RequiredFeatures = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.RequiredFeatures, source.RequiredFeatures))))
 	next.MarkAsCopy(source, unixTime)
 	next.CollectionCount = max(next.CollectionCount, min(source.CollectionCount+int64(len(source.Losses)), 1)) // A fetch then reads `absent`.

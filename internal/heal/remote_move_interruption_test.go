@@ -209,3 +209,22 @@ func TestCloneOfAFormerSuccessorReturnsToTheOldServers(t *testing.T) {
 		reader.save(1)
 	})
 }
+
+func TestRunningCopyKeepsTheSettingOfALaterReplacement(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main, offsite, successor := f.newLab("main"), f.newDestination(1), f.newDestination(2)
+		main.save(1)
+		f.copyTo(successor, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		main.saveHourly(1)
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		var hasBegun atomic.Bool
+		overlapped := successor.WithAppendHook(0, func(path string, _ []byte) error {
+			if strings.Contains(path, "/heads/") && !hasBegun.Swap(true) {
+				killRebuild(t, offsite, successor)
+			}
+			return nil
+		})
+		MustReturn(bkv.CopyRemote(t.Context(), f.URLs, successor.URLs, bkv.CopyOptions{}, getJointOptions(f.Remote, overlapped)))
+		successor.expectUnfinished()
+	})
+}

@@ -7,3 +7,4 @@
 - **Cost.** A copy whose replacement has failed needs `--allow-partial` until a plain copy or a repeat. A diverged tag still needs another destination, which `--retire-source` accepts.
 - **Test.** `TestInterruptedMoveServesNoNewClone`, `TestInterruptedRebuildAfterAPlainCopyServesNoNewClone`, `TestRetiredSourceKeepsADivergedHeadOnItsSuccessor`.
 - **A regression (ZF1).** A move that exited 3 kept the setting, which refused the pull for the advised merge. A run whose only failures are diverged refs now deletes it, unless the source is retired: `TestRefusedMoveLeavesItsDestinationReadable`.
+- **A regression (ZF3).** A plain copy that overlapped a move deleted the setting in each attempt, so the two restarted each other for a minute. It now does so only at its start: `TestRunningCopyKeepsTheSettingOfALaterReplacement`.
