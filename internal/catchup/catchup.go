@@ -21,6 +21,7 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/commitlog"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
@@ -322,7 +323,13 @@ func (c *Copier) planRef(ctx context.Context, ref commitlog.RefID) (err error) {
 		}
 	case ref.IsTag:
 	case last.Generation < head.Generation:
-		if isAhead, _, err = c.containsMove(ctx, c.target, ref, head, last); err != nil && !errors.Is(err, ErrNoCopy) {
+		// Another remote may keep a head that a repair has discarded here. The record then has its move, although it is no ancestor.
+		if c.IsForeign && c.Absent != nil && c.Absent.HasEntry(loss.Entry{Commit: last.Head, Ref: b.name}) {
+			isAhead, err = IsAncestor(ctx, c.session, c.target, last.Head, last.Generation, head)
+		} else {
+			isAhead, _, err = c.containsMove(ctx, c.target, ref, head, last)
+		}
+		if err != nil && !errors.Is(err, ErrNoCopy) {
 			return err
 		} else if err != nil && c.target.GetError() == nil {
 			return nil // The lost slice is the target's, so it blocks the catch-up in the other direction.

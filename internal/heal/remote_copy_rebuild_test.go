@@ -576,3 +576,23 @@ func TestKnownIssueCopyOverlooksItsLostRecordBetweenTwoPasses(t *testing.T) {
 		knownissue.ExpectFailure(t, "ZO14", "without the tag", failure)
 	})
 }
+
+func TestReturnKeepsADiscardedHeadThatItsBranchHasOutgrown(t *testing.T) {
+	runOnRemote(t, 2, func(t *testing.T, f *fixture) {
+		main, offsite := f.newLab("main"), f.newDestination(1)
+		main.save(1)
+		retired := &lab{f.OpenClone(false), f, "main"}
+		key := retired.save(1)
+		lost := backend.Head{Name: "heads/main", Commit: MustReturn(retired.Resolve(t.Context(), "HEAD"))}
+		f.copyTo(offsite, bkv.CopyOptions{}, bkv.PushSaved, nil)
+		for index := range f.Servers {
+			f.corruptValue(index, retired.getValue(key))
+		}
+		f.repair(bkv.RepairOptions{AcceptLoss: true}, nil)
+		SaveNewCommit(t, main.Repository, "later")
+		SaveNewCommit(t, main.Repository, "last")
+		offsite.copyTo(f, bkv.CopyOptions{Replace: true}, bkv.PushSaved, nil)
+		ExpectValue(t, f.OpenClone(false), lost.Commit.String(), key, string(retired.getValue(key)))
+		offsite.copyTo(f, bkv.CopyOptions{Replace: true}, bkv.PushUpToDate, nil)
+	})
+}
