@@ -512,7 +512,7 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         self._get_staged_key(path)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"mode {mode!r} is not supported")
-        if mode == "xb" and (self._list_pending_writers([path]) or self.exists(path)):
+        if mode == "xb" and (self._has_pending_writer(path) or self.exists(path)):
             raise FileExistsError(errno.EEXIST, "Key exists", path)
         writer = self._writers[self._parse_path(path)] = ValueWriter(self, path, autocommit, options.get("compressor"))
         return writer
@@ -540,6 +540,13 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
         keys = {key for revision, key in map(self._parse_path, paths) if revision == STAGED}
         prefixes = tuple(key + "/" if key else "" for key in keys if recursive)
         return [writer for writer in writers if (key := self._parse_path(writer.path)[1]) in keys or key.startswith(prefixes)]
+
+    def _has_pending_writer(self, path: str) -> bool:
+        """Parse only the paths that contain the key of `path`, since a transaction may call this for each of its files."""
+        pending, parts = find_transaction(self), self._parse_path(path)
+        key = parts[1]
+        candidates = [writer for writer in (pending.list_writers() if pending else []) if key in writer.path]
+        return any(not writer.is_discarded and self._parse_path(writer.path) == parts for writer in candidates)
 
     def _select_pending_writers(self, paths: Any, recursive: bool, maxdepth: int | None) -> list[ValueWriter]:
         """Return the files of the current transaction that `expand_path` would select if they were staged."""
@@ -573,12 +580,12 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
 
     def pipe_file(self, path: str, value: Any, *arguments: Any, **options: Any) -> None:
         # Older versions of fsspec have no parameter `mode`.
-        if "create" in (*arguments, options.get("mode")) and self._list_pending_writers([path]):
+        if "create" in (*arguments, options.get("mode")) and self._has_pending_writer(path):
             raise FileExistsError(errno.EEXIST, "The transaction has written this key", path)
         super().pipe_file(path, value, *arguments, **options)
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
-        if not truncate and self._list_pending_writers([path]):
+        if not truncate and self._has_pending_writer(path):
             raise NotImplementedError("a key has no time")  # The inherited method raises this for a staged key.
         super().touch(path, truncate, **options)
 

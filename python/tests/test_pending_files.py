@@ -50,3 +50,18 @@ def test_failed_write_that_another_thread_closes_is_not_staged(files: BkvFileSys
 
     pytest.raises(EOFError, asyncio.run, write_value())
     assert files.find(":") == []
+
+
+def test_exclusive_creation_parses_no_path_of_another_key(files: BkvFileSystem, monkeypatch: pytest.MonkeyPatch) -> None:
+    parsed_paths: list[str] = []
+    parse_path = files._parse_path
+
+    def record_path(path: str) -> tuple[str, str]:
+        parsed_paths.append(path)
+        return parse_path(path)
+
+    with files.transaction:
+        files.pipe({f":{index}": b"x" for index in range(100)})
+        monkeypatch.setattr(files, "_parse_path", record_path)
+        files.pipe(":a", b"new", mode="create")
+        assert set(parsed_paths) == {":a"}
