@@ -89,3 +89,35 @@ func TestRevertOfRepeatedEditsWalksTheHistoryOnce(t *testing.T) {
 		t.Errorf("the revert of 100 keys makes %.0f allocations, expected at most twice the %.0f of 20 keys", many, few)
 	}
 }
+
+func TestKnownIssueRevertOfARepeatedEditReadsEveryLaterVersion(t *testing.T) {
+	countAllocations := func(versionCount int) float64 {
+		ctx, repository := t.Context(), initRepositoryAt(t, new(int64(1)))
+		var rows strings.Builder
+		for index := range 500 {
+			fmt.Fprintf(&rows, "r%d,1\n", index)
+		}
+		commitTable := func(author string, gain, offset, note int) {
+			repository.options.Author = author
+			commitKey(t, repository, "k", fmt.Sprintf("id,value\ngain,%d\noffset,%d\nnote,%d\n%s", gain, offset, note, &rows))
+		}
+		commitKey(t, repository, RulesKey, "rule = [{pattern = 'k', merge = 'csv', key = 'id'}]")
+		commitTable("analyst", 0, 0, 0)
+		mustReturn(repository.SwitchToNewBranch(ctx, "side", "main"))
+		commitTable("lab", 9, 5, 0)
+		mustReturn(repository.Switch(ctx, "main"))
+		commitTable("lab", 9, 0, 0)
+		mustReturn(repository.Merge(ctx, []string{"side"}, MergeOptions{}))
+		for index := range versionCount {
+			commitTable("analyst", 9, 5, index+1)
+		}
+		return testing.AllocsPerRun(1, func() {
+			mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{}))
+		})
+	}
+	var failure error
+	if few, many := countAllocations(5), countAllocations(100); many > 3*few {
+		failure = fmt.Errorf("the revert makes %.0f allocations after 100 later versions, and %.0f after 5", many, few)
+	}
+	knownissue.ExpectFailure(t, "ZG7", "after 100 later versions", failure)
+}

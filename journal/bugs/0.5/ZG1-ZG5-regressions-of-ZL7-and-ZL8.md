@@ -25,3 +25,9 @@ Release 0.5 has it too. The lab deletes one row on two branches, and another aut
 The check of ZL7 is the attempt that failed here: rows are named by their index, so the other author's deletion counts as an edit of the same elements.
 Comparing the number of rows with the other authors' net change could refuse the first case. That was not built. The test is `TestKnownIssueRevertRestoresAPositionalRowTwice`.
 In the tester's differential fuzzer, 14 of 13,851 keys are still wrong, against 17 before ZL7's fix. All 14 are positional tables, and no key has a worse result than before.
+
+## Open: ZG7, the remaining cost of ZL7's fix
+
+For a key with a repeated edit, `RestoreElements` compares and merges every later version. For 100 tables of 500 rows, the tester measured 14 s with 100 later versions and 25 s with 200, against under 1 s before. The results are right.
+Computing the inverse first, and reading the history only if it keeps an edit, would avoid that in most cases. It was not built, and the wrong answers of ZL7 are worse than this cost.
+The test is `TestKnownIssueRevertOfARepeatedEditReadsEveryLaterVersion`.
