@@ -850,6 +850,8 @@ Tests that only gained cases, and expected failures that became ordinary tests w
 | The auditor's comparison of slices (6498a47d) | A standalone record may differ if it decodes to its hash | Right. A new test flips each bit, and requires that a client accepts whatever the auditor does |
 | The auditor's I3 (4ad13862) | An unsynced side file counts after the writeback delay | Right, and narrow: a process from before the last loss must have created it, and an earlier disk must have had the slice |
 | `checkWithdrawals` (c82734e3) | A merge may follow a conflict whose error has announced it | Right. Release 0.5 has that exception in its promise, and the checker is narrower, since the leader must already have been running |
+| The mutation "truncate without a seal" (c75f6e0c) | The mutant omits the check of the seal too | Right. It expects the same violation of I2, which the first seed shows. **But the product change had a fault:** a server without pipelines could answer that check first, and the rollback then truncated without a seal. 6a3ce420 fixes and tests that |
+| The expected failures of a returned head and of seed 9000210001623 (6744d135, c37d7875) | Ordinary tests | Stricter. Each keeps its scenario, and the second also asserts the recorded ancestors |
 | The expected failure of a forgotten split (77eacfbb) | Another scenario | Right. The earlier one is the first case of an ordinary test |
 | The expected failures of XO4 and XO12 (0b5ea52b, 63261087) | Ordinary tests, without their remedies | Stricter. The limit on bytes is 100,000 instead of 500,000 |
 | DuckDB's compressed `COPY` in a transaction (5021df01) | An expected failure | Right. Its fix was undone, the manual says so, and a new test guards the reason |
@@ -863,11 +865,16 @@ Tests that only gained cases, and expected failures that became ordinary tests w
 | An expected failure ended three tests before their checks of successful writes | No test ran a text write, `to_parquet` or a deferred write through `simplecache` | Those checks are ordinary tests |
 | Three cases were deleted as tests of the removed class, although they test behaviour | A failed file in a cache's transaction is staged. After a failed append between two others, the value is `complete2` in `files.transaction`, and `complete1failed2` in the cache's | They are expected failures. The test of another file system's cache is back too, and passes |
 
+### Each fix has a test that fails without it
+
+For each of the 52 commits from 0ae622d0 to 347af444 that change the Go product, its new tests ran with that change undone. At least one failed for 50. The tests of 4b1a18f1 and 2c720d20 then do not compile, so they were only read.
+That shows one test for each commit, and not for each of its fixes. The Python fixes and the later commits were not checked in this way.
+
 ### Remainders that only the journal had
 
 | remainder | verdict |
 |---|---|
-| TS15, CN6 with a read-only directory, YR3, and seeds 8000052000174 and 9000210001623 | Each reproduces, and has an expected failure and a row. That of TS15 tests only the decision of the stat cache |
+| TS15, CN6 with a read-only directory, YR3, and seeds 8000052000174 and 9000210001623 | Each reproduces. The last is now fixed, and the others have an expected failure and a row. That of TS15 tests only the decision of the stat cache |
 | CN6 with a restored copy or a repeated run | No bug. The first has the bytes of a new file, and the manual states the second |
 | RA1 | No bug. The manual says that a name of under 7 digits selects its ref |
 | YO4 | No bug. The manual promises the notice only from a clone that has fetched from the old URL, and otherwise says to wipe that disk |

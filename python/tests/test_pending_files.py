@@ -6,6 +6,7 @@ import contextlib
 import bkv
 import pytest
 from bkv.filesystem import BkvFileSystem
+from conftest import expect_failure
 
 
 @pytest.fixture
@@ -38,7 +39,7 @@ def test_exclusive_creation_sees_a_file_of_its_transaction(files: BkvFileSystem)
     assert files.cat(":a") == b"first"
 
 
-@pytest.mark.xfail(strict=True, reason="the thread that closes the file sees no exception")
+@expect_failure(r"\[':a'\] == \[\]", "the thread that closes the file sees no exception")
 def test_failed_write_that_another_thread_closes_is_not_staged(files: BkvFileSystem) -> None:
     async def write_value() -> None:
         file = files.open(":a", "wb")
