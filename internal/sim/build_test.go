@@ -137,6 +137,8 @@ func mustBuildSimulator(t *testing.T, executable string, sources overlay) {
 	}
 	sources[mustGetAbsolutePath(t, "seed_hook_test.go")] = seedHookSource
 	for _, edit := range []struct{ fileName, anchor, replacement string }{
+		// Over 256 runnable goroutines overflow into the global queue, whose periodic poll depends on all earlier scheduling.
+		{"runtime/proc.go", "pp.schedtick%61 == 0", "false"},
 		{"context/context.go", "children map[canceler]struct{}", "childCount int; children map[canceler]int"},
 		{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
 		{"context/context.go", "p.children[child] = struct{}{}", "p.childCount++; p.children[child] = p.childCount"},
