@@ -852,6 +852,8 @@ Tests that only gained cases, and expected failures that became ordinary tests w
 | `checkWithdrawals` (c82734e3) | A merge may follow a conflict whose error has announced it | Right. Release 0.5 has that exception in its promise, and the checker is narrower, since the leader must already have been running |
 | The mutation "truncate without a seal" (c75f6e0c) | The mutant omits the check of the seal too | Right. It expects the same violation of I2, which the first seed shows. **But the product change had a fault:** a server without pipelines could answer that check first, and the rollback then truncated without a seal. 6a3ce420 fixes and tests that |
 | The expected failures of a returned head and of seed 9000210001623 (6744d135, c37d7875) | Ordinary tests | Stricter. Each keeps its scenario, and the second also asserts the recorded ancestors |
+| The simulator's runtime (f10ce434) | No periodic poll of the global run queue | Right. No check, limit or seed has changed. A starved goroutine would hang a run, and not pass it |
+| `TestStepRetriesASliceThatWasLostOnlyDuringAnOutage`, which failed under load (47cc43ac) | None | Right. The product was fixed, and a new test forces that case |
 | The expected failure of a forgotten split (77eacfbb) | Another scenario | Right. The earlier one is the first case of an ordinary test |
 | The expected failures of XO4 and XO12 (0b5ea52b, 63261087) | Ordinary tests, without their remedies | Stricter. The limit on bytes is 100,000 instead of 500,000 |
 | DuckDB's compressed `COPY` in a transaction (5021df01) | An expected failure | Right. Its fix was undone, the manual says so, and a new test guards the reason |
