@@ -101,7 +101,7 @@ func TestKnownIssueRevertOfARepeatedEditReadsEveryLaterVersion(t *testing.T) {
 			repository.options.Author = author
 			commitKey(t, repository, "k", fmt.Sprintf("id,value\ngain,%d\noffset,%d\nnote,%d\n%s", gain, offset, note, &rows))
 		}
-		commitKey(t, repository, RulesKey, "rule = [{pattern = 'k', merge = 'csv', key = 'id'}]")
+		commitKey(t, repository, RulesKey, "rule = [{pattern = 'k', merge = 'csv', key = 'id', stable_rows = true}]")
 		commitTable("analyst", 0, 0, 0)
 		mustReturn(repository.SwitchToNewBranch(ctx, "side", "main"))
 		commitTable("lab", 9, 5, 0)

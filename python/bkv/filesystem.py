@@ -574,7 +574,10 @@ class BkvFileSystem(AbstractFileSystem, metaclass=_FileSystemType):
             with discard_on_failure(self, path if isinstance(path, dict) else []):
                 super().pipe(path, value, **options)
         elif options:
-            self._stage_written_files(path.items(), lambda files, name, content: files.pipe_file(name, content, **options))
+            if options.get("mode") == "create" and len(set(map(self._parse_path, path))) < len(path):
+                raise FileExistsError(errno.EEXIST, "Two paths name the same key")
+            sources = ((self._strip_protocol(name), content) for name, content in path.items())
+            self._stage_written_files(sources, lambda files, name, content: files.pipe_file(name, content, **options))
         else:
             self.stage_changes((name, memoryview(content).tobytes()) for name, content in path.items())
 

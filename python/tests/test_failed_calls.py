@@ -70,3 +70,10 @@ def test_file_whose_temporary_file_cannot_be_created_is_not_staged(
         if not is_handled_in_block:
             raise failure.value
     assert files.cat(":a") == b"old"
+
+
+def test_pipe_with_an_option_normalizes_its_paths(files: BkvFileSystem) -> None:
+    pytest.raises(FileExistsError, files.pipe, {":a": b"1", "bkv://:/a": b"2"}, mode="create")
+    assert files.find(":") == []
+    files.pipe({":a.gz/": b"1"}, compression="infer")
+    assert files.cat(":a.gz").startswith(b"\x1f\x8b")
