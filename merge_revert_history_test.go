@@ -112,7 +112,7 @@ func TestKnownIssueRevertOfARepeatedEditReadsEveryLaterVersion(t *testing.T) {
 			commitTable("analyst", 9, 5, index+1)
 		}
 		return testing.AllocsPerRun(1, func() {
-			mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{}))
+			mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{MergeOptions: MergeOptions{DryRun: true}})) // it runs twice
 		})
 	}
 	var failure error
