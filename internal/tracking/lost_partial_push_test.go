@@ -31,7 +31,8 @@ func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
 		return nil
 	}).CloneFrom()
 	// A full disk makes a step due, which would complete the push once the hook has gone.
-	GetOptions(clone).Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+	skipUpkeep := func(string, string, time.Duration) error { return nil }
+	GetOptions(clone).Remote.StartUpkeep = skipUpkeep
 	tagged := CommitKey(t, clone, "gain", "1.02")
 	MustReturn(clone.CreateTag(ctx, "v1", "HEAD"))
 	head := PushPartially(t, clone, "data")
@@ -39,6 +40,7 @@ func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
 		head = PushPartially(t, clone, "later")
 	}
 	GetOptions(clone).Remote = pair.Options.Remote
+	GetOptions(clone).Remote.StartUpkeep = skipUpkeep // That step would also push the tag back, concurrently with the command under test.
 	if !isAuthor {
 		clone = pair.CloneFrom()
 	}
