@@ -854,6 +854,8 @@ Tests that only gained cases, and expected failures that became ordinary tests w
 | The expected failures of a returned head and of seed 9000210001623 (6744d135, c37d7875) | Ordinary tests | Stricter. Each keeps its scenario, and the second also asserts the recorded ancestors |
 | The simulator's runtime (f10ce434) | No periodic poll of the global run queue | Right. No check, limit or seed has changed. A starved goroutine would hang a run, and not pass it |
 | `TestStepRetriesASliceThatWasLostOnlyDuringAnOutage`, which failed under load (47cc43ac) | None | Right. The product was fixed, and a new test forces that case |
+| `TestLostPartialPushReturnsWithItsTag` (fab41b02) | The author starts no background step | Right. The assertions are the same, and no step can now satisfy them in place of the command. The earlier failure lost nothing, and the tag was unsaved. The reader's cases are unchanged. Both cases with a stale server pass 900 runs on two loaded cores |
+| The expected failure of ZG7 (55f18ca0, 272f288d) | Stable rows, and a dry run | Right. It had panicked, and then measured a second revert. Its limit is the same, and it fails for its reason: 66,355 allocations against 5,732 |
 | The expected failure of a forgotten split (77eacfbb) | Another scenario | Right. The earlier one is the first case of an ordinary test |
 | The expected failures of XO4 and XO12 (0b5ea52b, 63261087) | Ordinary tests, without their remedies | Stricter. The limit on bytes is 100,000 instead of 500,000 |
 | DuckDB's compressed `COPY` in a transaction (5021df01) | An expected failure | Right. Its fix was undone, the manual says so, and a new test guards the reason |
