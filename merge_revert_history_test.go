@@ -74,9 +74,10 @@ func TestRevertOfRepeatedEditsWalksTheHistoryOnce(t *testing.T) {
 		for index := range otherCommitCount {
 			commitKey(t, repository, "other", fmt.Sprint(index))
 		}
-		count := testing.AllocsPerRun(1, func() {
-			mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{}))
+		count := testing.AllocsPerRun(1, func() { // It runs the function twice.
+			mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{MergeOptions: MergeOptions{DryRun: true}}))
 		})
+		mustReturn(repository.RevertSelection(ctx, CommitSelection{Author: "lab"}, PickOptions{}))
 		values := readAllValues(t, repository, "HEAD")
 		for index := range keyCount {
 			if expected := fmt.Sprintf(`{"a": 0, "b": 0, "c": %d}`, 7*(1-index%2)); values[fmt.Sprint("k", index)] != expected {
