@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/codec"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/protocol"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/replica"
@@ -57,14 +56,10 @@ func TestCollectionRetainsTheLastCopyAfterManyOtherFindings(t *testing.T) {
 	}
 }
 
-func TestKnownIssueQuickRepairIgnoresALossThatItsCloneHasFound(t *testing.T) {
-	expectLastCopyRetained(t, 2, func(_ *Remote, operator *bkv.Repository) {
-		var failure error
-		if _, err := operator.Repair(t.Context(), bkv.RepairOptions{Quick: true}); err == nil {
-			if _, err = operator.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); err != nil {
-				failure = fmt.Errorf("the quick repair has succeeded, and then: %w", err)
-			}
-		}
-		knownissue.ExpectFailure(t, "of a quick repair", "the quick repair has succeeded", failure)
-	})
+func TestQuickRepairReportsALossThatItsCloneHasFound(t *testing.T) {
+	for _, serverCount := range []int{1, 2} {
+		expectLastCopyRetained(t, serverCount, func(_ *Remote, operator *bkv.Repository) {
+			ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, bkv.ErrCorrupt)
+		})
+	}
 }

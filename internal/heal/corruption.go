@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/catchup"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/packstore"
 	"github.com/cuvela/bkv/internal/replica"
 	"github.com/cuvela/bkv/internal/slice"
@@ -40,9 +41,23 @@ func (h *Healer) RewriteCorruptions(ctx context.Context, m *replica.Member) erro
 	return err
 }
 
+// reportCorruptions writes again the slices of which this clone has read corrupt bytes on m, and adds a problem if a move reaches one
+// without an intact copy. Every member must be usable.
+func (t *task) reportCorruptions(ctx context.Context, m *replica.Member) error {
+	err := t.checkCorruptions(ctx, m, true, true)
+	if list := t.listCorruptions(m); err == nil && len(list) > 0 {
+		t.addProblem(m, "", object.Hash{}, "pack %s has data without an intact copy; run `bkv repair` without --quick", list[0].Address.Pack)
+	}
+	return err
+}
+
+func (t *task) listCorruptions(m *replica.Member) []replica.Corruption {
+	return slices.DeleteFunc(replica.ListCorruptions(t.session.Config), func(c replica.Corruption) bool { return c.URL != m.URL })
+}
+
 // checkCorruptions is CheckCorruptions for m. With searches it calls continueReachSearch, which may write to m.
 func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites, searches bool) error {
-	list := slices.DeleteFunc(replica.ListCorruptions(t.session.Config), func(c replica.Corruption) bool { return c.URL != m.URL })
+	list := t.listCorruptions(m)
 	if len(list) == 0 {
 		return nil
 	}
