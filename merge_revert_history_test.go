@@ -9,12 +9,17 @@ import (
 	"github.com/cuvela/bkv/internal/knownissue"
 )
 
-// revertPositionalRows reverts the lab after commits, each of which has a branch, an author and rows. Each letter is a row.
+// revertPositionalRows reverts the lab after commits, each of which has a branch, an author and rows. Each letter is a row,
+// unless the rows have three cells each and spaces between them.
 func revertPositionalRows(t *testing.T, initialRows string, commits ...[3]string) (rows string, _ error) {
 	ctx, repository := t.Context(), initRepositoryAt(t, new(int64(1)))
 	commitRows := func(author, rows string) {
 		repository.options.Author = author
-		commitKey(t, repository, "k", "sample\n"+strings.Join(strings.Split(rows, ""), "\n")+"\n")
+		header, separator := "sample\n", ""
+		if strings.Contains(rows, ",") {
+			header, separator = "sample,first,second\n", " "
+		}
+		commitKey(t, repository, "k", header+strings.Join(strings.Split(rows, separator), "\n")+"\n")
 	}
 	commitKey(t, repository, RulesKey, "rule = [{pattern = 'k', merge = 'csv', rows = 'position'}]")
 	commitRows("analyst", initialRows)
@@ -39,16 +44,45 @@ func TestRevertOfConcurrentChangesKeepsARowThatTakesARevertedIndex(t *testing.T)
 	}
 }
 
-func TestKnownIssueRevertRestoresAPositionalRowTwice(t *testing.T) {
+func TestRevertOfConcurrentPositionalRowsIsExactOrAConflict(t *testing.T) {
 	t.Parallel()
-	rows, err := revertPositionalRows(t, "abcdef", [3]string{"main", "lab", "abdef"}, [3]string{"side", "lab", "abdf"}, [3]string{"third", "analyst", "acdef"})
+	for name, test := range map[string]struct {
+		commits  [][3]string
+		expected string
+	}{
+		"equal deletions":             {[][3]string{{"main", "lab", "abdef"}, {"side", "lab", "abdf"}, {"third", "analyst", "acdef"}}, "acdef"},
+		"different deletions":         {[][3]string{{"side", "lab", "abcdf"}, {"side", "analyst", "abcf"}, {"third", "lab", "abdef"}}, "abcef"},
+		"an insertion and a deletion": {[][3]string{{"side", "lab", "Labcdef"}, {"third", "lab", "abdef"}, {"side", "analyst", "LabcDef"}}, "abcDef"},
+	} {
+		if rows, err := revertPositionalRows(t, "abcdef", test.commits...); !errors.Is(err, ErrConflict) && (err != nil || rows != test.expected) {
+			t.Errorf("%s: the revert gives the rows %s, %v; expected %s or a conflict", name, rows, err, test.expected)
+		}
+	}
+}
+
+func TestRevertOfConcurrentChangesKeepsAnotherCellOfAPositionalRow(t *testing.T) {
+	t.Parallel()
+	rows, err := revertPositionalRows(t, "a,0,0 b,0,0 c,0,0",
+		[3]string{"main", "lab", "A,0,0 b,0,0 c,0,0"}, [3]string{"main", "analyst", "A,0,1 b,0,0 c,0,0"}, [3]string{"side", "lab", "a,0,0 b,0,0 c,0,0 L,0,0"})
+	if rows != "a,0,1b,0,0c,0,0" || err != nil {
+		t.Errorf("the revert gives the rows %s, %v; expected a,0,1b,0,0c,0,0", rows, err)
+	}
+}
+
+func TestKnownIssueRevertKeepsAPositionalRowThatAnotherAuthorHasEdited(t *testing.T) {
+	t.Parallel()
+	rows, err := revertPositionalRows(t, "a,0,0 b,0,0 c,0,0 d,0,0 e,0,0 f,0,0",
+		[3]string{"side", "lab", "a,0,0 b,0,0 c,0,0 d,0,0 e,0,0 f,0,0 M,0,0"},
+		[3]string{"main", "analyst", "a,0,0 b,0,0 c,0,0 e,0,0 f,0,0"},
+		[3]string{"third", "lab", "a,0,0 b,0,0 c,0,0 d,0,0 L,0,0 e,0,0 f,0,0"},
+		[3]string{"third", "analyst", "a,0,0 b,0,0 c,0,0 d,0,0 L,0,1 e,0,0 f,0,0"})
 	var failure error
 	if err != nil && !errors.Is(err, ErrConflict) {
 		t.Fatal(err)
-	} else if err == nil && rows != "acdef" {
-		failure = fmt.Errorf("the revert gives the rows %s, expected acdef", rows)
+	} else if err == nil {
+		failure = fmt.Errorf("the revert gives the rows %s, expected a conflict", rows)
 	}
-	knownissue.ExpectFailure(t, "ZG3", "the rows accdef", failure)
+	knownissue.ExpectFailure(t, "ZG3", "L,0,1", failure)
 }
 
 // The lab makes one edit of each table on two branches. The analyst edits every other table afterwards.
@@ -96,7 +130,7 @@ func TestKnownIssueRevertOfARepeatedEditReadsEveryLaterVersion(t *testing.T) {
 		ctx, repository := t.Context(), initRepositoryAt(t, new(int64(1)))
 		var rows strings.Builder
 		for index := range 500 {
-			fmt.Fprintf(&rows, "r%d,1\n", index)
+			fmt.Fprintf(&rows, "r%d,0,1\n", index)
 		}
 		commitTable := func(author string, gain, offset, note int) {
 			repository.options.Author = author

@@ -66,6 +66,22 @@ These parts need no inference, and remain:
 | PY1, and OU3 behind a cache | A cache calls nothing at `open`, and uploads by an ordinary `put`, also after a failure. Replacing its class of files [was undone](bugs/0.5/PY1-YL3-writes-behind-a-cache.md). |
 | OU3, pyarrow's compressor | Its destructor calls `close` after the handler, exactly as a program does that keeps its file. |
 
+### Reading the opener's exception, tried for a `close` in another thread
+
+Both were built as prototypes. In *thread*, a `close` in another thread reads the opener's entry in `sys._current_exceptions()`. A suspended coroutine has no such entry, so *task* also
+searches the referents of the opener's asyncio task for an exception. Each program ran 20 times on Python 3.12, with the same result each time.
+
+| program | now | thread | task |
+|---|---|---|---|
+| fails, with `pool.submit(file.close).result()` in `finally` | partial value | right | right |
+| fails, with `await asyncio.to_thread(file.close)` in `finally` | partial value | partial value | right |
+| the same in a coroutine that the task awaits | partial value | partial value | partial value |
+| succeeds, while the opener's thread handles an unrelated exception | right | **complete value discarded** | **complete value discarded** |
+| succeeds, with an exception object in a variable of the coroutine | right | right | **complete value discarded** |
+
+Neither was kept: each discards complete values, depending on what another thread is doing at that moment.
+Both also seem to end the two asyncio cases if the pool is new, because its first worker runs before the coroutine is suspended. The table is for a pool with an idle worker, so the existing test alone would pass a wrong fix.
+
 ### A delay and an undo, tried for RA6 and pyarrow's compressor
 
 Both were built as prototypes. The *delay* held each closed file until the exit, and dropped it if an exception had ended the program. The *undo* staged at once, noted the instructions that the main

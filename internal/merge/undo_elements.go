@@ -117,20 +117,11 @@ func (i *Inverter) RepeatsContent(ctx context.Context, key string, changes []tre
 // different from the version before the last of them. The other arguments are those of RestoreElements. A zero inverse changes nothing.
 func (i *Inverter) KeepsEdit(ctx context.Context, key string, inverse tree.Change, changes []tree.Change, otherChanges iter.Seq2[tree.Change, error]) (bool, error) {
 	entry := newChangedKey(key, changes)
-	if isReadable, err := i.loadRuleInputs(ctx, entry); !isReadable || entry.initial.IsZero() || i.isInterleaved[key] {
+	original, result, isClean, err := i.previewInverse(ctx, entry, inverse)
+	if !isClean {
 		return false, err
 	}
 	reader, rule := i.merger.newCellMerger(entry), entry.rule
-	result, original, err := reader.readChange(ctx, change{base: entry.initial, value: changes[len(changes)-1].Old})
-	if err == nil && inverse.Old != inverse.New {
-		base, target, err := reader.readChange(ctx, change{base: inverse.Old, value: inverse.New})
-		isClean := false
-		if result, isClean = (&elementInverse{rule: rule}).mergeVersions(base, result, target); err != nil || !isClean {
-			return false, err
-		}
-	} else if err != nil {
-		return false, err
-	}
 	differing, isKept := rule.FindEditedElements(original, result), map[string]bool{}
 	for _, next := range entry.changes {
 		before, after, err := reader.readChange(ctx, next)
@@ -161,6 +152,25 @@ func (i *Inverter) KeepsEdit(ctx context.Context, key string, inverse tree.Chang
 		}
 	}
 	return true, nil
+}
+
+// previewInverse returns the version before the last change of entry, and the current value with inverse applied. isClean is false
+// after an error, for a conflict, and if no rule can read the versions.
+func (i *Inverter) previewInverse(ctx context.Context, entry *contendedKey, inverse tree.Change) (original, result []byte, isClean bool, err error) {
+	if isReadable, err := i.loadRuleInputs(ctx, entry); !isReadable || entry.initial.IsZero() || i.isInterleaved[entry.key] {
+		return nil, nil, false, err
+	}
+	reader := i.merger.newCellMerger(entry)
+	result, original, err = reader.readChange(ctx, change{base: entry.initial, value: entry.changes[len(entry.changes)-1].base})
+	if err != nil || inverse.Old == inverse.New {
+		return original, result, err == nil, err
+	}
+	base, target, err := reader.readChange(ctx, change{base: inverse.Old, value: inverse.New})
+	if err != nil {
+		return nil, nil, false, err
+	}
+	result, isClean = (&elementInverse{rule: entry.rule}).mergeVersions(base, result, target)
+	return original, result, isClean, nil
 }
 
 // findReplacedElements maps each edited element to its content in after. It returns nil if an element is added or removed.

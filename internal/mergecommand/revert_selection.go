@@ -163,8 +163,8 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, commits []repo
 	isAcceptedLoss := func(err error) bool { return errors.Is(err, object.ErrMissing) && !m.Graph.GetLosses().IsEmpty() }
 	for key, ofKey := range changes {
 		// Two branches can make the same edit of an element, which a merge counts once, and their inverses twice.
-		isDecided := false
-		mayRepeatEdit, err := combiner.areConcurrent(ctx, ofKey)
+		isConcurrent, err := combiner.areConcurrent(ctx, ofKey)
+		isDecided, mayRepeatEdit := false, isConcurrent
 		if err == nil && mayRepeatEdit {
 			mayRepeatEdit, err = inverter.RepeatsContent(ctx, key, listTreeChanges(ofKey))
 		}
@@ -191,11 +191,12 @@ func (m *Merger) undoChanges(ctx context.Context, head repo.Head, commits []repo
 			}
 			bases[key], targets[key] = storedValue{inverse.Old, ofKey[0].new.root}, storedValue{inverse.New, ofKey[len(ofKey)-1].old.root}
 		}
-		if !mayRepeatEdit {
+		if !isConcurrent {
 			continue
-		} else if isWrong, err := check.isWrongInverse(ctx, key, changes[key], inverse); err != nil && !isAcceptedLoss(err) {
+		} else if isWrong, err := check.isWrongInverse(ctx, key, changes[key], inverse, mayRepeatEdit); err != nil && !isAcceptedLoss(err) {
 			return merge.Result{}, err
 		} else if isWrong || err != nil {
+			isChecked[key] = isChecked[key] || err != nil // A retry would read the lost version again.
 			refuseKey(key)
 		}
 	}

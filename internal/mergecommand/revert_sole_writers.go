@@ -73,9 +73,14 @@ func (c *soleWriterCheck) findTarget(ctx context.Context, key string, current va
 }
 
 // isWrongInverse reports whether inverse would leave an edit of changes in an element that nobody else has edited or resolved.
-func (c *soleWriterCheck) isWrongInverse(ctx context.Context, key string, changes []valueChange, inverse tree.Change) (bool, error) {
+// Without mayRepeatEdit, it checks only the rows of a positional table, since one edit of those can have two indexes.
+func (c *soleWriterCheck) isWrongInverse(ctx context.Context, key string, changes []valueChange, inverse tree.Change, mayRepeatEdit bool) (bool, error) {
 	parent, otherChanges := c.listOtherChanges(ctx, key, changes)
-	if keepsEdit, err := c.inverter.KeepsEdit(ctx, key, inverse, listTreeChanges(changes), otherChanges); !keepsEdit || err != nil {
+	isWrong, err := c.inverter.HasWrongRows(ctx, key, inverse, listTreeChanges(changes), otherChanges)
+	if mayRepeatEdit && !isWrong && err == nil {
+		isWrong, err = c.inverter.KeepsEdit(ctx, key, inverse, listTreeChanges(changes), otherChanges)
+	}
+	if !isWrong || err != nil {
 		return false, err
 	}
 	resolved, err := c.readResolvedKeys(ctx, parent)

@@ -19,12 +19,12 @@
 - **ZG4.** If the tree of an entry is missing, the read uses the staged state, provided that it has the same value.
 - **Tests.** `TestRevertOfRepeatedEditsWalksTheHistoryOnce`, `TestRevertOfConcurrentChangesKeepsARowThatTakesARevertedIndex`, `TestRevertOfConcurrentChangesBesideALostVersion`, `TestEntryOfACommittedLogOutlivesTheStagedTree`.
 
-## Open: ZG3, a row of a positional table is restored twice
+## ZG3, a row of a positional table is restored twice
 
 Release 0.5 has it too. The lab deletes one row on two branches, and another author deletes another. The revert exits 0 with the lab's row twice. In a similar history it can keep a row that the lab has inserted.
 The check of ZL7 is the attempt that failed here: rows are named by their index, so the other author's deletion counts as an edit of the same elements.
-Comparing the number of rows with the other authors' net change could refuse the first case. That was not built. The test is `TestKnownIssueRevertRestoresAPositionalRowTwice`.
-In the tester's differential fuzzer, 14 of 13,851 keys are still wrong, against 17 before ZL7's fix. All 14 are positional tables, and no key has a worse result than before.
+[A later check](ZG3-revert-of-positional-rows.md) identifies the rows by their cells.
+In the tester's differential fuzzer, 14 of 13,851 keys were wrong before that check, against 17 before ZL7's fix. All 14 are positional tables, and no key has a worse result than before.
 
 ## Open: ZG7, the remaining cost of ZL7's fix
 
