@@ -6,7 +6,7 @@
 - **Fix.** The backup reads that snapshot with two regular expressions, before and after the copy, and needs the same epoch without a stale reason both times.
   The window rule is a back reference: an entry is accepted if the anchor in its body also ends less than 192 bytes before it. A name with its length byte refuses a retired or unadmitted directory too.
 - **Cost.** No change of a program, a format or a request, so it also works beside release 0.5. The backup needs GNU `grep -P`, and each of its two reads takes 0.45 s for each MB of `state`.
-- **Limits.** It checks no digest, and ignores an entry's second frame, so bit rot in the last entry can make it refuse, or use the previous one. No file shows a loss that no client has recorded on that server.
+- **Limits.** It checks no digest, and ignores an entry's second frame, so bit rot in the last entry can make it refuse, or use the previous one, as `TestKnownIssueManualBackupMissesAStaleReasonAfterBitRot` shows. No file shows a loss that no client has recorded on that server.
 - **Tests.** `TestManualBackupFailsWhileTheServerIsOutOfService`, `TestManualBackupFailsIfTheServerLeavesServiceDuringIt`, and `TestManualBackupReadsTheSnapshotAsAClientDoes`, which compares the block with the decoder on void, torn and escaped entries.
 
 | other option | why not |

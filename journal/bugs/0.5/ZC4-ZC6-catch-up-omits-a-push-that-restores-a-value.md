@@ -13,3 +13,6 @@ The lack of such a move is not reported as a loss of the target, since equal hea
 **Cost.** Only those moves and slices. No format changes.
 
 **Tests.** `TestRestoredServerGetsThePushesThatHaveRestoredValues`, `TestCopyGetsThePushesThatHaveRestoredValues`.
+
+**Open, a regression of this fix.** Such a move is copied even if the target has all of its objects. If its slice is corrupt on every server, `remote copy` now exits 8 for that branch. No fix was attempted.
+The test is `TestKnownIssueCopyFailsForACorruptSliceWhoseObjectsItAlreadyHas`.

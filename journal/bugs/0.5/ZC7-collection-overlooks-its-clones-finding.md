@@ -12,3 +12,4 @@
 A finding that was displaced on every server is forgotten once later pushes have healed some of the others. The scrub still finds that slice.
 
 **Tests.** `TestCollectionRetainsTheLastCopyAfterAChangeOfURLs`, `TestCollectionRetainsTheLastCopyAfterManyOtherFindings`.
+`TestKnownIssueCollectionForgetsAFindingThatEveryServerHasDisplaced` is expected to fail, and so is `TestKnownIssueCollectionOfAnotherCloneDeletesTheLastCopy`, for the rest of YS5. No fix of either was attempted.

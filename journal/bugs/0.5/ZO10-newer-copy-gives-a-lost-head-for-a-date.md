@@ -5,4 +5,4 @@
 - **Cause.** A copy [extends](copy-gives-a-lost-head-for-a-date.md) only the loss of a restore. That of a rebuild ends at once, and its order precedes the moves that only the newer copy has.
 - **Fix.** A copy that inherits the loss of a replacement, and whose own time is later than its start, adds the loss of a restore at that time. The copy from which the pair was rebuilt does not.
 - **Cost.** That copy refuses the dates of each branch until its next push, as after a restore. A head that it has only from a run that was not complete, and so has not advanced its time, is not noticed.
-- **Test.** `TestCopyRefusesTheDatesAfterARebuildFromAnOlderCopy`.
+- **Test.** `TestCopyRefusesTheDatesAfterARebuildFromAnOlderCopy`. `TestKnownIssueCopyGivesALostHeadOfAnIncompleteRunForADate` is expected to fail. No fix of that case was attempted.

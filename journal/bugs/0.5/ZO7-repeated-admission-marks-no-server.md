@@ -5,4 +5,4 @@
 - **Cause.** An admission that found no new directory returned before that step.
 - **Fix.** An explicit one runs it too. A clone that has stored no directory of the old server still cannot: only the first admission knows which one it has replaced.
 - **Cost.** A repeat waits a few seconds for an old server that is silent, and warns again.
-- **Test.** `TestRepeatedAdmissionMarksTheReplacedServer`.
+- **Test.** `TestRepeatedAdmissionMarksTheReplacedServer`. `TestKnownIssueRepeatedAdmissionMarksNoServerThatItsCloneHasNeverStored` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** A quick repair finds missing files by the other member's listings. The inventory stood in for those only on a single server that was stale.
 
-**Fix.** It does so in service too, and a short or missing pack makes the repair hash the server. A pair whose servers both lack a pack is still left to the scrub and to `remote status`.
+**Fix.** It does so in service too, and a short or missing pack makes the repair hash the server. A pair whose servers both lack a pack is still left to the scrub and to `remote status`, as `TestKnownIssueQuickRepairMissesAPackThatBothServersLack` shows.
 
 **Cost.** A listing of each pack directory, and the headers of the moves that the stored inventory lacks. An intact server has no byte hashed.
 

@@ -10,3 +10,6 @@ I first blamed a collection at the memory limit, but the run allocates only 749 
 **Fix.** The simulator's runtime takes from that queue only when the local one is empty. 180 runs of the seed, half of them after another seed, then had one trace.
 
 **Test.** `TestReplayOfLosses`, unchanged.
+
+**Undiagnosed.** [Seed 8000220001268](seed-7000220001304-series-repeats-the-scrub.md) of an earlier commit had a step with over 150,000 requests, and failed only after other seeds. This cause would explain that dependence, but not the requests.
+A seed replays only at its own commit, which lacks this fix, so its failure stays undiagnosed.

@@ -16,6 +16,6 @@ An upload now proves nothing if it links to the lost commit, or if the head that
 A link can also name the resent commit itself, so the parents from an upload without a move are dropped if they form a cycle.
 Dropping only the parent that closes a cycle was rejected: which one that is depends on the order of the packs, and the wrong one can stay.
 This costs the parents of a lost commit whose upload has no move, if the one link that the repair keeps names an older commit.
-Wrong parents without a cycle are still conceivable if a link names the resent commit, and its children are lost with unknown parents. That was not reproduced.
+Wrong parents without a cycle remain if a link names the resent commit, and its children are lost with unknown parents. `TestKnownIssueResentCommitGetsADescendantWithUnknownParentsAsAParent` shows that with uploads that the test writes itself. No seed has, and no fix of it was attempted.
 
 **Tests.** `TestCloneAfterTheAcceptedLossOfAResentCommitAndItsChild`, and those of `internal/heal/losstest/resent_without_move_test.go`.
