@@ -130,7 +130,7 @@ func TestKnownIssueRevertOfARepeatedEditReadsEveryLaterVersion(t *testing.T) {
 		ctx, repository := t.Context(), initRepositoryAt(t, new(int64(1)))
 		var rows strings.Builder
 		for index := range 500 {
-			fmt.Fprintf(&rows, "r%d,0,1\n", index)
+			fmt.Fprintf(&rows, "r%d,1\n", index)
 		}
 		commitTable := func(author string, gain, offset, note int) {
 			repository.options.Author = author

@@ -856,6 +856,8 @@ Tests that only gained cases, and expected failures that became ordinary tests w
 | `TestStepRetriesASliceThatWasLostOnlyDuringAnOutage`, which failed under load (47cc43ac) | None | Right. The product was fixed, and a new test forces that case |
 | `TestLostPartialPushReturnsWithItsTag` (fab41b02) | The author starts no background step | Right. The assertions are the same, and no step can now satisfy them in place of the command. The earlier failure lost nothing, and the tag was unsaved. The reader's cases are unchanged. Both cases with a stale server pass 900 runs on two loaded cores |
 | The expected failure of ZG7 (55f18ca0, 272f288d) | Stable rows, and a dry run | Right. It had panicked, and then measured a second revert. Its limit is the same, and it fails for its reason: 66,355 allocations against 5,732 |
+| `TestRevertOfRepeatedEditsWalksTheHistoryOnce` (858b2df2) | It measures a dry run | Stricter. It had measured a second revert. Without the single walk it fails, at 2,144,783 allocations against 440,423 |
+| The expected failures of a quick repair and of ZG3 (11639ea7, 1160484a) | Ordinary tests | Right. Each keeps its scenario. The second commit also gave the rows in the test of ZG7 a third cell under two columns, without saying so. That is undone |
 | The expected failure of a forgotten split (77eacfbb) | Another scenario | Right. The earlier one is the first case of an ordinary test |
 | The expected failures of XO4 and XO12 (0b5ea52b, 63261087) | Ordinary tests, without their remedies | Stricter. The limit on bytes is 100,000 instead of 500,000 |
 | DuckDB's compressed `COPY` in a transaction (5021df01) | An expected failure | Right. Its fix was undone, the manual says so, and a new test guards the reason |
