@@ -1,16 +1,17 @@
 # The outcome of each bug after release 0.5
 
-This round of fixes began at 9dcd9345, release 0.5, of which an independent check had listed 214 bugs. This note gives their state at c82734e3, then that of the bugs found meanwhile, and the promises that changed.
+This round of fixes began at 9dcd9345, release 0.5, of which an independent check had listed 214 bugs. This note gives their state at 2d354195, then that of the bugs found meanwhile, and the promises that changed.
 The outcomes are model-labelled, from the notes in [bugs/0.5/](bugs/0.5/), the [known issues](../docs/known-issues.md) and the commits. Each test that those name was checked to exist, and was not run again for this note.
 
 ## The 214 bugs of release 0.5
 
 | outcome | count | ids |
 |---|---|---|
-| fixed, with a test | 149 | [below](#fixed-with-a-test) |
-| narrowed | 30 | CO9, GU4, HI1, ME8, ME9, N11, N14, N15, N16, N18, N21, N22, N24, N36, N39, N40, N41, N46, N47, N48, N52, N76, N77, N84, N86, OU3, OU10, OU12, SL5, WL1 |
+| fixed, with a test | 148 | [below](#fixed-with-a-test) |
+| narrowed | 31 | CN6, CO9, GU4, HI1, ME8, ME9, N11, N14, N15, N16, N18, N21, N22, N24, N36, N39, N40, N41, N46, N47, N48, N52, N76, N77, N84, N86, OU3, OU10, OU12, SL5, WL1 |
 | tried and failed | 8 | N10, N13, N17, N25, N35, N42, N43, N57 |
-| examined, with no fix built | 4 | N26, N34, N38, N75 |
+| examined, with no fix built | 3 | N34, N38, N75 |
+| shown impossible in this round | 1 | N26 |
 | shown impossible before this round | 3 | N59, N62, N65 |
 | closed without a test of the fix | 4 | N37, N91, US12, WL4 |
 | not reached | 16 | N19, N29, N30, N73, N74, N78, N79, N80, N81, N82, N83, N87, N88, N89, N90, N92 |
@@ -21,16 +22,17 @@ A part is fixed, and a part remains.
 
 | id | the bug | what remains |
 |---|---|---|
+| [CN6](bugs/0.5/CN6-passing-fault-stops-imports.md) | A passing fault stopped imports until a person acted | That is fixed, but the marker now stays valid if another clone imports during a read-only period, so a reverted edit can be repeated. No fix of that was built. |
 | [CO9](bugs/0.5/CO9-resolved-sync-never-ends.md) | `sync --resolve` never ended beside a faster writer | It exits 3 if each round takes over 30 s. |
 | [GU4](bugs/0.5/GU4-tag-hides-revision.md) | A tag hid a hash prefix or a remote branch | A name of 4 to 6 digits still selects the ref. Below 12 digits, a lazy clone checks only the commits that it has. |
 | [HI1](bugs/0.5/HI1-finding-never-ends.md) | A read-only clone never used a healed server again | A finding that release 0.5 has stored lasts until the next epoch. |
 | [ME8](bugs/0.5/ME3-ME8-reordered-records.md) | The deletion of a record that merges had reordered was a conflict | It can still conflict in a merge of bases. |
 | [ME9](bugs/0.5/ME9-N39-daily-merges-read-the-history.md) | Daily merges of equal writes read the whole history | The first such merge of a clone still does. |
-| [N11](bugs/0.5/N11-N16-lazy-log-omits-a-commit.md) | A lazy log omitted a merge that bkv had not made | A merge that imitates the record of bkv, or that release 0.5 has indexed. Two further fixes were built, and cost too much. |
+| [N11](bugs/0.5/N11-N16-lazy-log-omits-a-commit.md) | A lazy log omitted a merge that bkv had not made | A merge that imitates the record of bkv, or that release 0.5 has indexed. Three further fixes were built, and cost too much. The last was a rebuild of the key indexes at the upgrade. |
 | [N14](bugs/0.5/N12-N14-dates-are-too-early.md) | Two wrong clocks misdated a push | Fewer than two other labs confirm the clock, or the wrong lab pushes to the same branch. Two further fixes failed. |
 | [N15](bugs/0.5/N15-split-append-looks-lost.md) | A reader of one server took a split append for a loss | A remote without marks, if the witness is of release 0.5 or of a push that has not read its entry. |
-| [N16](bugs/0.5/N11-N16-lazy-log-omits-a-commit.md) | A wrong entry of the key index changed a lazy log | A forgery on every server that answers, or a wrong run of release 0.5 on the only one. A further fix left the omissions. |
-| [N18](bugs/0.5/N17-N18-order-of-merges.md) | Under `log`, one of two moves of a record was dropped | `import`, `revert` and `cherry-pick`, which read no history. |
+| [N16](bugs/0.5/N11-N16-lazy-log-omits-a-commit.md) | A wrong entry of the key index changed a lazy log | A forgery on every server that answers, or a wrong run of release 0.5 on the only one. One further fix left the omissions, and that rebuild was not kept. |
+| [N18](bugs/0.5/N17-N18-order-of-merges.md) | Under `log`, one of two moves of a record was dropped | `import`, `revert` and `cherry-pick`, which read no history. No fix of those was built. |
 | [N21](bugs/0.5/N21-commits-are-lost-with-their-table.md) | Intact commits were lost with the table of their slice | A commit whose hash is in none of the remaining bytes. |
 | [N22](bugs/0.5/N22-unsafe-server-is-not-tested-again.md) | Storage whose appends had become unsafe was not tested again | A move behind OpenSSH without an admission. Three prototypes failed or cost a round trip. |
 | [N24](bugs/0.5/N24-N25-unrenamed-copies.md) | The original of a moved or copied server still saved pushes | A move now retires its source. A file copy that keeps the name of its store directory remains: its fix was undone after four faults. |
@@ -45,7 +47,7 @@ A part is fixed, and a part remains.
 | [N76, N77](large-remote-simulation.md) | The last fixes of 0.5 had no review, and too few schedules ran | Over 44,000 new schedules ran on later commits. No review of those fixes is recorded, nor a run of the planned 200,000. |
 | [N84](large-remote-simulation.md) | The simulation omitted much, and permitted any refusal during faults | A failure now needs a cause, and seeds reach the code of a large remote. It still has no real transports, lab service or upgrade. |
 | [N86](bugs/0.5/seed-9000200000578-harmless-bit-rot.md) | The auditor rejected harmless bit rot; the merge model disagrees on three seeds | A record that fragments divide. The three seeds were not examined. |
-| [OU3](bugs/0.5/OU3-failed-python-write-is-staged.md) | A failed Python write staged a truncated value | An unclosed pyarrow compressor, and most writes behind an fsspec cache. Two wider fixes were undone. |
+| [OU3](bugs/0.5/OU3-failed-python-write-is-staged.md) | A failed Python write staged a truncated value | An unclosed pyarrow compressor, a `close` in another thread, and most writes behind an fsspec cache. Two wider fixes were undone, and [four prototypes](python-failed-writes.md) lost complete values. |
 | [OU10](bugs/0.5/CN6-passing-fault-stops-imports.md) | A recreated directory stopped imports | A run that repeats the bytes of an earlier one conflicts. A restored copy without markers can replace a key, if no import has read its content. |
 | [OU12](bugs/0.5/OU12-wrong-names-at-the-root.md) | fsspec gave wrong names at the root | `DirFileSystem` at the root, and DuckDB's overwrite of `:KEY`. One fix was undone, and one failed. |
 | [SL5](bugs/0.5/SL5-verify-fills-tmpdir.md) | `verify` filled `TMPDIR` | It needs half as much, which still grows with the history. |
@@ -72,14 +74,21 @@ The bug is open. Options were only judged, which is no attempt.
 
 | id | the bug | the reasoning |
 |---|---|---|
-| [N26](bugs/0.5/N26-exclusive-directory-repeats-a-reverted-edit.md) | An import of an `--exclusive` directory repeats an edit that another clone has imported and reverted | It is argued to be impossible before a pull. No second reader has accepted that. |
 | [N34](fresh-stall-timeout.md#still-open) | A firewall that passes only handshakes holds a push for 151 s; with an old format, a command waits for a server that is down | A second reader named a fix for the first, which is untried. |
 | [N38](bugs/0.5/N38-fragments-are-sent-again.md) | A killed push sends a fragmented slice again | Reading the fragments back would move as many bytes. |
 | [N75](bugs/0.5/SL6-many-tags-take-quadratic-time.md) | Five costs are above those of release 0.4 | The 3,000 tags were measured: no change within format 3 reaches 0.4, and a saving of 44% was not built. The other four were not reached. |
 
+### Shown impossible in this round
+
+A second reader has [accepted the argument](fault-test-review.md#two-claims-that-no-fix-exists).
+
+| id | the bug | the attempt |
+|---|---|---|
+| [N26](bugs/0.5/N26-exclusive-directory-repeats-a-reverted-edit.md) | An import of an `--exclusive` directory repeats an edit that another clone has imported and reverted | A search of the history after a pull was built. It helped only a full clone, and gave conflicts to users whose declaration was true. |
+
 ### Shown impossible before this round
 
-A second reader [accepted each argument](known-issue-outcomes.md) before release 0.5. This round has shown no further bug to be impossible.
+A second reader [accepted each argument](known-issue-outcomes.md) before release 0.5.
 
 | id | the bug | in this round |
 |---|---|---|
@@ -124,7 +133,7 @@ No commit or note of this round fixes or attempts these.
 |---|---|
 | N59, N62, N65 | Accepted before release 0.5. |
 | N14, N22, N43, N57 | Accepted for one case each: no other lab has pushed; a move while an append is in transit; a server without any protection; two entries with one name, and exchanged rows. The rest stays open, and the fix that the reader named was then tried, except AppArmor. |
-| N11, N13, N16, OU12 | Not accepted. Each had a further attempt. For N11 and N16, a rebuild of the key indexes of release 0.5 at the upgrade is untried. |
+| N11, N13, N16, OU12 | Not accepted. Each had a further attempt. For N11 and N16, a rebuild of the key indexes at the upgrade was built too. It would take 7 to 8 hours for 25 million commits, and was not kept. |
 | N24, N25, N34 | Not accepted. The reader's fixes are untried: a stored host key for each member, a digest of the author's URLs in each entry, and evidence from other labs' pushes. Commit 49c109b8 has the first two. |
 | N26 | [Accepted](fault-test-review.md#two-claims-that-no-fix-exists). |
 | N18 | Not accepted, so it is an open bug. |
@@ -141,7 +150,6 @@ Each note names the tests. The fixes that rest on [marks](marks.md) are complete
 | [CN3](bugs/0.5/WL1-first-import-needs-the-history.md) | a lazy clone never imported a renamed directory |
 | [CN4](bugs/0.5/CN4-lazy-lab-commits-nothing-offline.md) | a lazy lab committed nothing during an outage |
 | [CN5, US5](bugs/0.5/CN5-backlog-exceeds-the-disk.md) | a backlog above the free space saved nothing |
-| [CN6](bugs/0.5/CN6-passing-fault-stops-imports.md) | a passing fault stopped imports until a person acted |
 | [CN7, SL7](bugs/0.5/CN7-backlog-above-max-push-size.md) | a backlog above `max-push-size` is never saved |
 | [CN8, CN9](bugs/0.5/CN8-long-lived-reader-keeps-old-sessions.md) | a long-lived lazy reader reported false corruption or a false outage |
 | [CN10, OU2, US6, US8, US9](bugs/0.5/OU2-unsaved-files-are-called-saved.md) | files were never saved or reported, while `status` said `Saved` |
@@ -247,26 +255,44 @@ Each note names the tests. The fixes that rest on [marks](marks.md) are complete
 
 ## The bugs found during the round
 
-[bugs/0.5/](bugs/0.5/) has 316 notes, of which 133 are about the bugs above. The other 183 are counted here. A note can cover several finds, and many of those were regressions of this round's own fixes.
+[bugs/0.5/](bugs/0.5/) has 363 notes, of which 133 are about the bugs above. The other 230 are counted here. A note can cover several finds, and many of those were regressions of this round's own fixes.
 TL1, TL3, TL6 (b) and TL10 share a note with a bug above, and are fixed.
 
 | outcome | notes |
 |---|---|
-| fixed, with a test | 139 |
-| fixed, with a test, but the note names a remainder that the known issues omit | 18 |
+| fixed, with a test | 169 |
+| fixed, with a test, and with a remainder that is no bug | 2 |
 | fixed, in part without a test: [seed 7000103001105](bugs/0.5/seed-6000103000113-fence-receipt.md) has only its seed | 1 |
-| open or narrowed, and among the known issues | 18 |
-| a fault of a test or checker, corrected: [RW6](bugs/0.5/RW6-listing-hides-faults-of-the-feeds.md), [a returning server](bugs/0.5/checker-misses-a-returning-server.md), [the reflog](bugs/0.5/seed-6000200000125-reflog-of-one-server.md), [a late side file](bugs/0.5/seed-7000210000696-late-side-file.md), [harmless bit rot](bugs/0.5/seed-9000200000578-harmless-bit-rot.md), [an announced merge](bugs/0.5/seed-230002465-announced-merge-after-a-conflict.md) | 6 |
+| open or narrowed, and among the known issues | 49 |
+| a fault of a test or checker, corrected: [RW6](bugs/0.5/RW6-listing-hides-faults-of-the-feeds.md), [a returning server](bugs/0.5/checker-misses-a-returning-server.md), [the reflog](bugs/0.5/seed-6000200000125-reflog-of-one-server.md), [a late side file](bugs/0.5/seed-7000210000696-late-side-file.md), [harmless bit rot](bugs/0.5/seed-9000200000578-harmless-bit-rot.md), [an announced merge](bugs/0.5/seed-230002465-announced-merge-after-a-conflict.md), [replays](bugs/0.5/replay-depends-on-earlier-scheduling.md), [a lost tag](bugs/0.5/test-of-a-lost-tag-races-a-step.md) | 8 |
 | [no bug](bugs/0.5/take-resolutions-and-a-testers-model.md) | 1 |
 
 ### Still open
 
+Most of these notes record a fix, and the row is what that has left. The last column is about that remainder. *Untested* means that no expected failure shows it.
+
 | note | what remains | kind | was a fix attempted? |
 |---|---|---|---|
 | [PY1, YL3, YP3, YP4](bugs/0.5/PY1-YL3-writes-behind-a-cache.md) | Behind an fsspec cache, a failed write is staged, or an unclosed one is dropped | wrong result | Yes. It was undone after two rounds of regressions. |
-| [RA6](bugs/0.5/RA2-RA5-successful-python-writes-are-lost.md) | DuckDB's failed, compressed `COPY` to several files is staged | wrong result | Only in part. Two neighbouring cases had attempts, of which one stayed. A delay or an undo of the staging was not built. |
+| [RA6](bugs/0.5/RA2-RA5-successful-python-writes-are-lost.md) | DuckDB's failed, compressed `COPY` to several files is staged | wrong result | Yes. A delay and an undo of the staging each lost complete values. |
 | [RA7](bugs/0.5/RA7-discarded-python-write-exits-0.md) | A pool hides the loss of a file that its worker holds unclosed | loss | Yes. Three fixes left this case. |
-| [dates after a return](bugs/0.5/copy-gives-a-lost-head-for-a-date.md) | `BRANCH@{DATE}` gives a head that was returned from the offsite copy, for the time in which it was lost | wrong result | Yes, and it refused too many dates. A gap in the record of each moved ref is untried. |
+| [OU3, ZG6](bugs/0.5/python-calls-that-miss-an-unstaged-file.md) | A failed write that another thread closes is staged. Exclusive creations in a transaction take quadratic time | wrong result | Yes. Two prototypes discarded complete values. The time is a fifth. |
+| [ZG3](bugs/0.5/ZG3-revert-of-positional-rows.md) | `revert --author` keeps a positional row that another author has edited | wrong result | Yes. Four checks were compared, and 2 of 209 wrong results remain. |
+| [ZO14](bugs/0.5/ZO14-copy-overlooks-its-lost-record.md) | Between two passes, `remote copy` exits 0 without a ref that the copy has lost | wrong result | Yes. A check of every mark made each run grow with the refs. |
+| [ZO7](bugs/0.5/ZO7-repeated-admission-marks-no-server.md) | A repeated admission marks no server that its clone has never stored | wrong result | No. |
+| [YO4](bugs/0.5/YO4-replaced-server-gets-no-notice.md) | A replaced server whose unrecorded URL is silent gets no notice | wrong result | Only a warning, which was undone. |
+| [YS5](bugs/0.5/YC1-scrub-forgets-its-lost-slices.md) | `remote gc` in another clone deletes the last copy of a value that `verify` has found corrupt | loss | No. |
+| [ZC7](bugs/0.5/ZC7-collection-overlooks-its-clones-finding.md) | So does that clone, if later findings have displaced that one on every server | loss | No. |
+| [TS15](bugs/0.5/TS15-long-write-is-never-saved.md) | One direct write below 1 MiB/s, by a process that the watcher cannot see, is saved incomplete | loss | No. Reading each file for an hour was judged too costly. |
+| [XO10](bugs/0.5/XO10-backup-of-a-stale-server.md) | Bit rot in the last entry of `state` misleads the backup's check | wrong result | No. |
+| [ZO10](bugs/0.5/ZO10-newer-copy-gives-a-lost-head-for-a-date.md) | A copy gives a lost head for a date, if it has that from an incomplete run | wrong result | No. |
+| [quick repair](bugs/0.5/quick-repair-misses-a-pack-of-a-single-server.md) | It exits 0 if both servers of a pair lack a pack | wrong result | No. |
+| [seed 9000210001623](bugs/0.5/seed-9000210001623-resent-commit-gets-its-descendant.md) | An accepted loss records a wrong parent for a resent commit, if that closes no cycle | wrong result | No. |
+| [seed 8000052000174](bugs/0.5/seed-8000052000174-cache-outlives-a-rollback.md) | A cached head outlives a rollback to the second of a listing | wrong result | No. An exact check was judged too costly. |
+| [RO5](bugs/0.5/RO5-admission-prefers-an-abandoned-generation.md) | A very wrong clock selects the other settings after two restores | wrong result, untested | No. |
+| [ZL6](bugs/0.5/ZL6-recreated-directory-gets-the-marker.md) | An import overwrites another clone's marker, if the directory is replaced at that instant | wrong result, untested | No. |
+| [XH3](bugs/0.5/XH3-deleted-buckets-end-a-lost-head.md) | Two repairs of release 0.5 drop each other's lost heads | wrong result, untested | No. It is in that release. |
+| [YO3, YR3](bugs/0.5/YO3-unfinished-rebuild-serves-new-clones.md) | A clone of release 0.5 reads an unfinished rebuild. A rebuild refuses a copy whose runs have all met a split | wrong result, untested; refusal | No. |
 | [dates of a split](bugs/0.5/replaced-server-hides-a-split-from-the-dates.md) | `BRANCH@{DATE}` gives an unsaved head after some splits and a replacement | wrong result | Yes. Four fixes narrowed it. The one complete rule was not built. |
 | [seed 200000106](bugs/0.5/seed-200000106-server-confirms-itself.md) | A fast server misdates a push within 2 s of a slow lab's (part of N14) | wrong result | Yes, for the other dates. A fix for the rest was rejected for its cost. |
 | [RA7](bugs/0.5/RA7-handled-failure-of-open-files-exits-1.md) | A program that leaves its file unclosed fails, also after a handled failure | refusal | Yes. An inference was undone after six faults. |
@@ -278,6 +304,21 @@ TL1, TL3, TL6 (b) and TL10 share a note with a bug above, and are fixed.
 | [seed 7000160002232](bugs/0.5/seed-7000160002232-split-receipt-looks-lost.md) | A witness of release 0.5 behind torn appends looks like a loss (part of N15) | false alarm | The writer is fixed. No fix of the reader was built. |
 | [seed 9000104000189](bugs/0.5/seed-9000104000189-finding-of-an-unreached-slice.md) | `status` says `Not saved` for many syncs after it has read a corrupt, unsaved slice | false alarm | Yes. It now ends, but slowly. |
 | [seed 7000106001005](bugs/0.5/seed-7000106001005-old-unsaved-move.md) | A server returns to service with an old, unsaved move whose slice is lost | invariant I5 | No. Six options were judged. |
+| [seed 7000260005427](bugs/0.5/seed-7000260005427-second-loss-breaks-an-unsaved-head.md) | A server returns with an unsaved head that a second loss has broken | invariant I5 | Yes. The check had no time limit. |
+| [seed 8000102000645](bugs/0.5/seed-8000102000645-loss-behind-the-comparison.md) | In a large store, a file that is shortened during a return to service is left to the scrub | invariant I5, untested | No. |
+| [seed 9700260000715](bugs/0.5/seed-9700260000715-lazy-switch-to-a-lost-head.md) | A lazy `switch` to a lost, unsaved head reports corruption | false alarm | No. |
+| [ZC4](bugs/0.5/ZC4-ZC6-catch-up-omits-a-push-that-restores-a-value.md) | `remote copy` exits 8 for a corrupt slice that only repeats objects. That is a regression of its fix | false alarm | No. |
+| [seed 9000230002037](bugs/0.5/seed-9000230002037-lazy-merge-of-a-broken-partial-push.md) | A read-only lazy clone cannot merge a broken partial push before a maintenance step | refusal, untested | No. |
+| [deleted file](bugs/0.5/deleted-export-file-returns-late.md) | An export restores it only after 100 times the duration of its last comparison | delay | No. |
+| [XO7](bugs/0.5/XO7-lazy-clone-gives-up-a-branch.md) | A plain `sync` leaves the lost head of another branch to a `fetch` or `repair` | delay, untested | No. |
+| [ZG7](bugs/0.5/ZG1-ZG5-regressions-of-ZL7-and-ZL8.md) | `revert --author` of a repeated edit compares every later version | cost | Yes, for the other keys. |
+| [ZL9](bugs/0.5/ZL9-range-of-a-log-reads-all-of-it.md) | A ranged read of an append-only file downloads all of it | cost | No. |
+| [ZC5](bugs/0.5/ZC5-missing-pack-is-read-for-each-object.md) | Each corrupt record of a full-length pack is retried alone | cost, untested | No. |
+| [FL9](bugs/0.5/FL9-wrong-clock-ignores-a-lease.md) | Two labs whose clocks disagree can both win a lease | cost, untested | No. |
+| [seed 1066](bugs/0.5/seed-1066-wrong-clocks-repeat-the-passes.md) | Wrong clocks repeat passes on a server whose file times have stopped | cost, untested | No. |
+| [deferred history](bugs/0.5/gc-keeps-values-below-a-deferred-history.md) | `gc` frees nothing below a head that only a refused push has seen, until the next pull | cost, untested | No. |
+| [refused push](bugs/0.5/refused-push-walks-the-missed-pushes.md) | It follows the merged pushes of other branches one by one | cost, untested | No. |
+| [long wait](bugs/0.5/long-wait-outlasts-a-quick-race.md) | Waits of up to 13 s remain behind a proxy, and 45 s of one repair are unexplained | cost, untested | No. |
 | [`blame` of a log](bugs/0.5/blame-of-a-log-is-quadratic.md) | Its time is quadratic for partial lines, merges and tables | cost | Yes, for whole lines. |
 | [hung mount](bugs/0.5/hung-import-blocks-gc.md) | An export that hangs blocks `gc` | cost | Yes, for imports and the start of an export. |
 | [idle scan](bugs/0.5/idle-scan-of-many-directories.md) | A scan of 25,000 directories takes over a second of CPU time | cost | No. It was profiled, and has no test. |
@@ -292,29 +333,16 @@ These open costs have no note of their own.
 | [The indexes stop growing](bugs/0.5/N40-indexes-that-stop-growing.md) at a lost tree node, or beyond a million chains; each step downloads all commits of a very long push | The limit was 65,536 chains. No fix of the other two was built. |
 | Indexing one commit with tens of millions of keys takes [quadratic time](bugs/0.5/RI1-repaired-key-index-omits-a-commit.md) | No. |
 
-### Remainders that the known issues omit
+### Undiagnosed
 
-None of these has an expected failure or an attempt of its own.
+[Seed 8000220001268](bugs/0.5/replay-depends-on-earlier-scheduling.md) of an earlier commit had a step with over 150,000 requests, and failed only after other seeds.
+
+### Remainders that are no bugs
 
 | note | remainder |
 |---|---|
-| [TS15](bugs/0.5/TS15-long-write-is-never-saved.md) | One direct write below 1 MiB/s, by a process that the watcher cannot see, can be saved incomplete. `CAP_LEASE` ends that on a local disk. |
-| [seed 8000052000174](bugs/0.5/seed-8000052000174-cache-outlives-a-rollback.md) | A cached head can outlive a rollback to the same second as the previous note. |
-| [seed 8000102000645](bugs/0.5/seed-8000102000645-loss-behind-the-comparison.md) | In a large store, a file that is shortened during a return to service is left to the scrub. |
-| [quick repair](bugs/0.5/quick-repair-misses-a-pack-of-a-single-server.md) | It misses a pack that both servers of a pair lack. |
-| [YS5](bugs/0.5/YC1-scrub-forgets-its-lost-slices.md) | `remote gc` in another clone does not know what `verify` has found, until the scrub has. |
-| [YO3](bugs/0.5/YO3-unfinished-rebuild-serves-new-clones.md) | A clone of release 0.5 still uses an unfinished rebuild. |
-| [YO4](bugs/0.5/YO4-replaced-server-gets-no-notice.md) | A replaced server whose unrecorded URL does not answer gets no notice, and causes no warning. |
-| [XH3](bugs/0.5/XH3-deleted-buckets-end-a-lost-head.md) | Two repairs of release 0.5 can drop each other's lost heads. |
-| [XO10](bugs/0.5/XO10-backup-of-a-stale-server.md) | Bit rot in the last entry of `state` can mislead the backup's check. |
-| [XO7](bugs/0.5/XO7-lazy-clone-gives-up-a-branch.md) | A plain `sync` leaves the lost head of another branch to a `fetch` or `repair`. |
-| [RO5](bugs/0.5/RO5-admission-prefers-an-abandoned-generation.md) | A very wrong clock can select the other settings after two restores. |
-| [TS6](bugs/0.5/TS6-exported-file-is-never-saved.md) | `status` keeps listing an exported version that only another branch has. |
-| [FL9](bugs/0.5/FL9-wrong-clock-ignores-a-lease.md) | Two labs whose clocks disagree can both win a lease in one round trip. |
-| [seed 1066](bugs/0.5/seed-1066-wrong-clocks-repeat-the-passes.md) | Wrong clocks repeat passes on a server whose file times have stopped. |
-| [deferred history](bugs/0.5/gc-keeps-values-below-a-deferred-history.md) | `gc` frees nothing below a head that only a refused push has seen, until the next pull. |
-| [refused push](bugs/0.5/refused-push-walks-the-missed-pushes.md) | It follows the merged pushes of other branches one by one. |
-| [long wait](bugs/0.5/long-wait-outlasts-a-quick-race.md) | Waits of up to 13 s remain behind a proxy, and 45 s of one repair are unexplained. |
+| [TS6](bugs/0.5/TS6-exported-file-is-never-saved.md) | `status` keeps listing an exported version that only another branch has, since this branch does not save it. |
+| [ZO4](bugs/0.5/ZO4-copy-stays-a-successor.md) | After a move is given up, clones accept the successor until a plain copy brings a new head, as the manual says. |
 
 ## The promises that changed
 
@@ -331,8 +359,8 @@ The [changelog](../CHANGELOG.md) has every change of behaviour. These are the on
 | Python stages a file whenever it is closed, also by the garbage collector. | An unclosed file is discarded, with an error. | It cannot be told from a failed write ([RA7](bugs/0.5/RA7-discarded-python-write-exits-0.md)). |
 | A sync copies its branch's whole backlog, and one with resolutions does not starve. | The first exits 5 after about 2 minutes. The second makes other writers wait for up to 30 s, and exits 3 after 8 rounds. | Neither had a bound ([N33](bugs/0.5/N33-sync-copies-the-whole-backlog.md), [CO9](bugs/0.5/CO9-resolved-sync-never-ends.md)). |
 | A push above `max-push-size` sends nothing, and one above 1 MiB leaves `min-free-space`. | A sync applies the first to each commit or scan, and can exit 1 after a part. Accepted commits that are sent again count for neither. | A backlog was never saved ([CN7](bugs/0.5/CN7-backlog-above-max-push-size.md), [RP2](bugs/0.5/RP2-resent-pushes-need-free-space.md)). |
-| A copy, and a remote with wrong clocks, answer the dates that they can determine. | They refuse more: a copy after its source's last write or a restore, and any remote around some splits and wrong clocks. | Those answers could be wrong ([TO5](bugs/0.5/TO5-copy-time-from-a-fast-clock.md), [a lost head](bugs/0.5/copy-gives-a-lost-head-for-a-date.md), [N14](bugs/0.5/N12-N14-dates-are-too-early.md)). |
-| `revert --author` undoes exactly the selected commits. | Some reverts that 0.5 made are conflicts, and one across a lost commit exits 2. | Some of its results were wrong ([RA9](bugs/0.5/RA9-revert-of-concurrent-branches.md), [TL6](bugs/0.5/TL6a-queries-after-a-lost-commit.md)). |
+| A copy, and a remote with wrong clocks, answer the dates that they can determine. | They refuse more: a copy after its source's last write, a restore or the loss of one of its heads, a pair for the time in which a returned head was lost, and any remote around some splits and wrong clocks. | Those answers could be wrong ([TO5](bugs/0.5/TO5-copy-time-from-a-fast-clock.md), [a lost head](bugs/0.5/copy-gives-a-lost-head-for-a-date.md), [N14](bugs/0.5/N12-N14-dates-are-too-early.md)). |
+| `revert --author` undoes exactly the selected commits. | Some reverts that 0.5 made are conflicts, and one across a lost commit exits 2. | Some of its results were wrong ([RA9](bugs/0.5/RA9-revert-of-concurrent-branches.md), [TL6](bugs/0.5/TL6a-queries-after-a-lost-commit.md), [ZL7](bugs/0.5/ZL7-revert-counts-an-equal-edit-twice.md), [ZG3](bugs/0.5/ZG3-revert-of-positional-rows.md)). |
 | The storage probe precedes each clone's first write. | It is omitted behind OpenSSH if that file system has passed one. | [The cost of first pushes](sftp-requests.md#first-pushes). |
 | `remote status` and `gc` only read the servers. | They may append to a record. With a read-only key they warn or exit 6 for two minutes after a killed push. | They trusted an entry that was not durable ([N7](bugs/0.5/N7-status-trusts-a-provisional-entry.md), [N8](bugs/0.5/N8-gc-frees-values-of-a-provisional-entry.md)). |
 | 300 standard pushes have a p99 of 0.75 to 1.1 s. | 1.2 s, where 0.5 takes 1.1 to 1.3 s on that machine. For 3,000 small pushes the stated 2.7 to 7.6 s became 2.2 to 2.9 s, but 0.5 takes 1.9 to 2.5 s there. | [New measurements](fleet-after-0.5.md), and the new detection of stalls. |
@@ -348,6 +376,7 @@ Release 0.5 behaved in the same way. Most come from its [contradictions](promise
 | No command removes saved data, and no branch or tag moves back. | `--accept-loss` and `--include-retained` can, after a loss on every server. | They always could. |
 | Exit 2 and exit 4 mean that nothing has changed. | The message of a `sync` can say that its commit may be published. | Another client can merge its offer. |
 | Readers never wait; formatting never conflicts; a lazy clone answers as a full one. | Readers take no lock; a move of rows or columns without a key can conflict; a lazy `status` can differ in its count of unsaved commits. | Other pages already had those exceptions. |
+| A lazy clone downloads only the chunks that a read overlaps. An export runs about once for each interval. | A read of an append-only file downloads all of it. An unchanged branch is compared again after 100 times the duration of the last comparison. | [ZL9](bugs/0.5/ZL9-range-of-a-log-reads-all-of-it.md), [a deleted file](bugs/0.5/deleted-export-file-returns-late.md) |
 | An upgrade needs 0.8 GB of memory. | About 1 GB. | It took 898 MiB. |
 | No such limit was stated. | If every server also loses the mark of a push, only clones know of that push. N26 is listed as a limit. | They were unstated. |
 
@@ -358,6 +387,8 @@ Release 0.5 behaved in the same way. Most come from its [contradictions](promise
 | Release 0.5 refuses a new remote, and one after `remote upgrade`. | Its pushes leave no [marks](marks.md). |
 | `repair --admit` changes nothing without a new directory. A rollback of every server needs `--rolled-back`, and a single URL `--single-server`. | It inferred both wrongly ([OP10](bugs/0.5/OP10-admission-infers-too-much.md)). |
 | An `[[export]]` deletes only the files of keys that it has had. An import stays on the branch of its first scan. | They deleted an instrument's files, and published on another branch ([CN2](bugs/0.5/CN2-export-deletes-other-files.md), [US17](bugs/0.5/US17-import-follows-a-switch.md)). |
+| During a rebuild or a move, the new servers refuse clones, pushes, `verify` and `remote status`. | They served old values ([YO3](bugs/0.5/YO3-unfinished-rebuild-serves-new-clones.md), [ZO1](bugs/0.5/ZO1-interrupted-move-serves-old-values.md)). |
+| While one server is out of service, a fetch replaces an unpublished tag by the other's, which may be unsaved. | It kept the clone's own ([ZC1](bugs/0.5/ZC1-fetch-keeps-a-refused-tag-beside-a-stale-server.md)). |
 | A return from the offsite copy keeps a diverged head under `recovered/`, and exits 0 instead of 3. | It never ended while labs pushed ([XO6](bugs/0.5/XO6-return-is-refused-while-labs-push.md)). |
 
 ### Strengthened
