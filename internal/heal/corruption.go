@@ -44,22 +44,24 @@ func (h *Healer) RewriteCorruptions(ctx context.Context, m *replica.Member) erro
 // reportCorruptions writes again the slices of which this clone has read corrupt bytes on m, and adds a problem if a move reaches one
 // without an intact copy. Every member must be usable.
 func (t *task) reportCorruptions(ctx context.Context, m *replica.Member) error {
-	err := t.checkCorruptions(ctx, m, true, true)
-	if list := t.listCorruptions(m); err == nil && len(list) > 0 {
-		t.addProblem(m, "", object.Hash{}, "pack %s has data without an intact copy; run `bkv repair` without --quick", list[0].Address.Pack)
+	lost, err := t.findLostCorruptions(ctx, m, true, true)
+	if len(lost) > 0 {
+		t.addProblem(m, "", object.Hash{}, "%s has no intact copy; run `bkv repair` without --quick", lost[0])
 	}
 	return err
 }
 
-func (t *task) listCorruptions(m *replica.Member) []replica.Corruption {
-	return slices.DeleteFunc(replica.ListCorruptions(t.session.Config), func(c replica.Corruption) bool { return c.URL != m.URL })
-}
-
 // checkCorruptions is CheckCorruptions for m. With searches it calls continueReachSearch, which may write to m.
 func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites, searches bool) error {
-	list := t.listCorruptions(m)
+	_, err := t.findLostCorruptions(ctx, m, rewrites, searches)
+	return err
+}
+
+// findLostCorruptions is checkCorruptions, and returns the slices that a move is known to reach, and that stay unreadable.
+func (t *task) findLostCorruptions(ctx context.Context, m *replica.Member, rewrites, searches bool) (lost []slice.Address, _ error) {
+	list := slices.DeleteFunc(replica.ListCorruptions(t.session.Config), func(c replica.Corruption) bool { return c.URL != m.URL })
 	if len(list) == 0 {
-		return nil
+		return nil, nil
 	}
 	c, err := t.getCopier(ctx, m)
 	unreadable := map[replica.Corruption][]slice.Address{}
@@ -69,7 +71,7 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 			addresses, err = t.listCorruptSlices(ctx, corruption)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		addresses = slices.DeleteFunc(addresses, c.Absent.HasSlice)
 		var headers []*slice.Header
@@ -81,13 +83,13 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 			headers, err = newHeaderVisitor(t.session, m)(ctx, addresses)
 		}
 		if err == nil && slices.Contains(headers, nil) {
-			unreadable[corruption] = addresses
+			unreadable[corruption], lost = addresses, append(lost, selectUnreadable(slices.Clone(addresses), headers)...)
 		} else if err == nil && !isCorrupt {
 			t.session.UpdateCorruptions(nil, []replica.Corruption{corruption})
 		}
 	}
 	if err != nil || len(unreadable) == 0 {
-		return err
+		return nil, err
 	}
 	// m need not have a slice that none of its moves reaches, as after a restore, a salvage or a partial push to the other server.
 	candidates := slices.SortedFunc(slices.Values(slices.Concat(slices.Collect(maps.Values(unreadable))...)), catchup.CompareLocations)
@@ -100,7 +102,7 @@ func (t *task) checkCorruptions(ctx context.Context, m *replica.Member, rewrites
 			t.session.UpdateCorruptions(nil, []replica.Corruption{corruption})
 		}
 	}
-	return err
+	return slices.DeleteFunc(lost, func(address slice.Address) bool { return !isReached[address] }), err
 }
 
 // listCorruptSlices returns the whole addresses that corruption may name.

@@ -8,6 +8,9 @@
 
 **Fix.** With every server usable, a quick repair checks those findings before it ends, and exits 8 if a move reaches one that has no intact copy.
 
-**Cost.** None in a clone without findings.
+**A regression (ZH1), and a gap (ZH4).** My first version reported whatever was still in the clone's list after that check. A tester got a false loss from a finding that a reader had added meanwhile, and from a clone that could not be written.
+It now reports only the slices that the check itself has found unreadable and reached. It also follows a change of URLs first.
 
-**Test.** `TestQuickRepairReportsALossThatItsCloneHasFound`.
+**Cost.** None in a clone without findings. A clone that repairs a single server by itself during a sync, and knows of such a loss, exits 8 in that sync; that is from reading the code.
+
+**Tests.** `TestQuickRepairReportsALossThatItsCloneHasFound`, `TestQuickRepairReportsALossOfItsCloneAfterAChangeOfURLs`, `TestQuickRepairTakesNoConcurrentFindingForALoss`.
