@@ -277,7 +277,7 @@ Most of these notes record a fix, and the row is what that has left. The last co
 | [RA6](bugs/0.5/RA2-RA5-successful-python-writes-are-lost.md) | DuckDB's failed, compressed `COPY` to several files is staged | wrong result | Yes. A delay and an undo of the staging each lost complete values. |
 | [RA7](bugs/0.5/RA7-discarded-python-write-exits-0.md) | A pool hides the loss of a file that its worker holds unclosed | loss | Yes. Three fixes left this case. |
 | [OU3, ZG6](bugs/0.5/python-calls-that-miss-an-unstaged-file.md) | A failed write that another thread closes is staged. Exclusive creations in a transaction take quadratic time | wrong result | Yes. Two prototypes discarded complete values. The time is a fifth. |
-| [ZG3](bugs/0.5/ZG3-revert-of-positional-rows.md) | `revert --author` keeps a positional row that another author has edited | wrong result | Yes. Four checks were compared, and 2 of 209 wrong results remain. |
+| [ZG3, ZH2, ZH3](bugs/0.5/ZG3-revert-of-positional-rows.md) | `revert --author` keeps a positional row that another author has edited. The fix has added a false conflict and a cost | wrong result | Yes. Four checks were compared, and 2 of 209 wrong results remain. |
 | [ZO14](bugs/0.5/ZO14-copy-overlooks-its-lost-record.md) | Between two passes, `remote copy` exits 0 without a ref that the copy has lost | wrong result | Yes. A check of every mark made each run grow with the refs. |
 | [ZO7](bugs/0.5/ZO7-repeated-admission-marks-no-server.md) | A repeated admission marks no server that its clone has never stored | wrong result | No. |
 | [YO4](bugs/0.5/YO4-replaced-server-gets-no-notice.md) | A replaced server whose unrecorded URL is silent gets no notice | wrong result | Only a warning, which was undone. |

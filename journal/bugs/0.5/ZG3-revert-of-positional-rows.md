@@ -33,3 +33,18 @@ One of the 3 is an error of the fuzzer's model, for two rows with one name. The 
 Comparing the total for every such table could refuse the first. That would read the history of each, as in ZG1 and ZG5, and was not built.
 
 **Tests.** `TestRevertOfConcurrentPositionalRowsIsExactOrAConflict`, `TestRevertOfConcurrentChangesKeepsAnotherCellOfAPositionalRow`, and for the rest `TestKnownIssueRevertKeepsAPositionalRowThatAnotherAuthorHasEdited`.
+
+## Open: two regressions of this fix
+
+An independent test of the fix found both. It stays, because a wrong table is worse than either.
+
+**ZH2, a false conflict.** The lab only edits cells, on two branches, and another author edits another cell of one of those rows. Others delete or append one unrelated row on both branches, as a cherry-pick does.
+The revert exits 4 and changes nothing, where release 0.5 gives the right table. `HasWrongRows` subtracts the added rows of each other commit from the total, so an edit that the merge has counted once counts twice. Beside a shared row, that total decides.
+The test is `TestKnownIssueRevertConflictsAfterEqualDeletionsOfAPositionalRow`.
+
+**ZH3, a cost.** The lab makes different edits on two branches, and another author later changes another cell of one of those rows. No other commit has that row as it was before the lab's edit, so the check reads every later version.
+For 100 tables of 500 rows with 100 later versions, the tester measured 17.6 s, against 1.9 s before the fix and 2.7 s if that cell is in another row. The result is right. It is listed with ZG7, whose test covers only the repeated edit.
+
+**Attempt.** A prototype skips the check if no selected change alters the number of rows. It passes the history of ZH2 and the other tests of positional rows, and would also skip the reads of ZH3, which was not timed.
+In the tester's fuzzer it changed none of 11,424 results, of which 3 are wrong with or without it. That fuzzer makes one edit of a table in each commit.
+So it cannot show the risk: a commit that inserts one row and deletes another would lose the check. The fix to try skips it only if each selected change also leaves every row at its index.
