@@ -46,3 +46,23 @@ An otherwise idle machine of 32 cores ran release 0.5 and 56196b35 in turn, thre
 
 The ranges of the small pushes now overlap, but the new code was slower in two of the three pairs. Its median was also higher in all three, so that regression is not shown to have ended.
 The comparison is uneven: a fault is timed by the preceding phase, whose first pushes take twice as long in release 0.5, so more of its faults probably came after the push had ended.
+
+## At the end of the fixes
+
+The same commands ran release 0.5 and 11639ea7 in turn, three times each. Later commits change only `revert --author` and the report of `repair --quick`. No push failed, and no value was lost.
+
+| | 9dcd9345 | 11639ea7 |
+|---|---|---|
+| 300 standard pushes with faults, p99 in s | 1.34, 1.42, 1.26 | 1.07, 1.21, 1.23 |
+| their first pushes, without faults | 1.96, 1.66, 1.47 | 1.30, 1.31, 1.14 |
+| 1,000 small pushes with faults, p99 in s | 2.03, 1.44, 1.44 | 1.52, 1.93, 1.44 |
+| the slowest of them | 2.65, 1.53, 2.17 | 2.87, 2.64, 3.12 |
+| the faults that those met | 20, 10, 10 | 22, 23, 17 |
+| the clients' CPU time for each, ms | 40.8, 27.7, 27.9 | 29.0, 33.8, 25.7 |
+| the clients' requests for each | 17.5, 17.4, 17.5 | 16.2, 15.8, 16.2 |
+| their first pushes, without faults | 4.78, 4.27, 4.08 | 2.29, 2.77, 2.36 |
+| the time that the virtual processors waited for the host during the whole run, s | 209, 11, 3 | 11, 30, 3 |
+
+The worst run of each commit is the one in which the host made it wait longest. In the pair with equal waits, the p99 is equal for the small pushes, and 0.03 s lower for the standard ones.
+The standard pushes were faster in all three pairs, but in only one of the previous three, so I read no gain from that. First pushes are faster in both series.
+The slowest small push was slower in all three pairs. That fits [the cost of a black hole](black-holes-in-a-burst.md), but the new code also met more faults, and I did not separate the two.
