@@ -229,7 +229,8 @@ func (c *client) runRequired(ctx context.Context, kind history.Kind, args ...str
 			ID: c.recorder.generateName(), Client: c.name, Kind: kind, Lazy: c.isLazy, OldRelease: c.recorder.getOldRelease(c.BKVPath),
 			Start: result.Start, End: result.End, ExitCode: result.ExitCode, Diagnostics: err.Error(),
 		})
-		isTransient := c.isLazy && (result.ExitCode == bench.ExitUnreachable || result.ExitCode == bench.ExitCorrupt)
+		// A collection makes a full clone download, as a lazy one does.
+		isTransient := (c.isLazy || c.evictsValues()) && result.ExitCode == bench.ExitUnreachable || c.isLazy && result.ExitCode == bench.ExitCorrupt
 		if c.isLazy && c.recorder.Upgrade && bytes.Contains(result.Stderr, []byte("upgrade bkv")) {
 			if isTransient = true; c.recorder.isUpgraded.Load() {
 				c.BKVPath = c.recorder.environment.BKVPath
