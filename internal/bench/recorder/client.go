@@ -226,7 +226,8 @@ func (c *client) runRequired(ctx context.Context, kind history.Kind, args ...str
 			return result, ctx.Err()
 		}
 		c.recorder.writer.Write(&history.Operation{
-			ID: c.recorder.generateName(), Client: c.name, Kind: kind, Lazy: c.isLazy, OldRelease: c.recorder.getOldRelease(c.BKVPath),
+			ID: c.recorder.generateName(), Client: c.name, Kind: kind, OldRelease: c.recorder.getOldRelease(c.BKVPath),
+			Lazy:  c.isLazy || c.evictsValues() && result.ExitCode == bench.ExitUnreachable,
 			Start: result.Start, End: result.End, ExitCode: result.ExitCode, Diagnostics: err.Error(),
 		})
 		// A collection makes a full clone download, as a lazy one does.
