@@ -180,6 +180,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [healing-review.md](healing-review.md): Independent review of self-healing
 - [fault-test-review.md](fault-test-review.md): Review of the changed tests, and of the claims that no fix exists
 - [test-changes-after-0.5.md](test-changes-after-0.5.md): Review of the tests that changed after release 0.5
+- [final-check-after-0.5.md](final-check-after-0.5.md): The final check of the fixes after release 0.5, and the bugs that it found
 - [outcomes-after-0.5.md](outcomes-after-0.5.md): The outcome of each bug after release 0.5, and the promises that changed
 - [known-issue-outcomes.md](known-issue-outcomes.md): The outcome of each known issue of release 0.4
 - [user-check.md](user-check.md): A new user's check of arguments, rules, conflicts, files and setup

@@ -44,7 +44,7 @@ A part is fixed, and a part remains.
 | [N47](bugs/bug-UG21-keys-of-a-lost-tree-node.md) | A key in a tree node whose loss was accepted cannot be written (UG21) | That write still exits 8, and no fix was built. It no longer stops the other files of a watcher. |
 | [N48](bugs/bug-LIM12-replaced-head.md) | Healing did not merge a diverged, unsaved head (LIM12) | A merge above 64 MiB. |
 | [N52](bugs/0.5/N52-saved-sync-exits-1.md) | A saved sync exited 1 for a later conflict of the servers | It still does after a concurrent local commit, or with several merge bases. Its message is true. |
-| [N76, N77](large-remote-simulation.md) | The last fixes of 0.5 had no review, and too few schedules ran | Over 44,000 new schedules ran on later commits. No review of those fixes is recorded, nor a run of the planned 200,000. |
+| [N76, N77](large-remote-simulation.md) | The last fixes of 0.5 had no review, and too few schedules ran | [120,000 new schedules](final-check-after-0.5.md) ran at the end. No review of those fixes is recorded, nor a run of the planned 200,000 on one commit. |
 | [N84](large-remote-simulation.md) | The simulation omitted much, and permitted any refusal during faults | A failure now needs a cause, and seeds reach the code of a large remote. It still has no real transports, lab service or upgrade. |
 | [N86](bugs/0.5/seed-9000200000578-harmless-bit-rot.md) | The auditor rejected harmless bit rot; the merge model disagrees on three seeds | A record that fragments divide. The three seeds were not examined. |
 | [OU3](bugs/0.5/OU3-failed-python-write-is-staged.md) | A failed Python write staged a truncated value | An unclosed pyarrow compressor, a `close` in another thread, and most writes behind an fsspec cache. Two wider fixes were undone, and [four prototypes](python-failed-writes.md) lost complete values. |
@@ -256,6 +256,7 @@ Each note names the tests. The fixes that rest on [marks](marks.md) are complete
 ## The bugs found during the round
 
 [bugs/0.5/](bugs/0.5/) has 363 notes, of which 133 are about the bugs above. The other 230 are counted here. A note can cover several finds, and many of those were regressions of this round's own fixes.
+The counts omit the twelve open bugs that [the final check](final-check-after-0.5.md) found afterwards, the fixed ZH1 and ZH4, and the open [ZH2 and ZH3](../docs/known-issues.md).
 TL1, TL3, TL6 (b) and TL10 share a note with a bug above, and are fixed.
 
 | outcome | notes |
