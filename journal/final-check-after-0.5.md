@@ -61,7 +61,7 @@ All 87 scripts for release 0.3 that still apply pass. So do 136 of the 142 for r
 |---|---|
 | three | They show N13, N34 and SL5, which are open. |
 | dead connections | Its server has the settings of the old manual, and it waits for two connections of each watcher after an outage. With one instead, its control, which has today's settings, keeps no dead connection. |
-| a branch's push fails as a new tag | It reports that its control shows the bug. I did not examine that again. |
-| an upload that is never freed | Its setup finds no upload of the refused push. I did not examine that again. |
+| a branch's push fails as a new tag | `min-free-space` now refuses its push of 4 MB, as the changelog says. With 0.6 MB it passes, and still shows the bug on 0.5. |
+| an upload that is never freed | Its refused push leaves no upload now, so its setup fails. `TestCollectionFreesEveryCopyOfAPackWhoseOldestCopyIsOldEnough` covers that bug. |
 
 [cost-of-the-fixes.md](cost-of-the-fixes.md#at-the-end-of-the-fixes) has the time of the main job. No cluster ran the last fixes.
